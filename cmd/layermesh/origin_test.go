@@ -38,14 +38,14 @@ type originLives struct {
 	restarts  []time.Duration  // from starting a process to its first announcement
 }
 
-// live runs an origin until end, called once it is serving, has seen it off.
-func (o *originLives) live(end func(*os.Process)) error {
+// live runs an origin until end, called once it is serving, has seen it off. The channel is closed when it announces a new segment.
+func (o *originLives) live(end func(*os.Process, <-chan struct{})) error {
 	cmd := program(o.t, "origin", "--data", o.data, "--name", "final", "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0")
 	for _, setting := range []string{"SEGMENT_MS=100", "HISTORY_S=3600", "LOG_LEVEL=debug", "LOG_FORMAT=json"} {
 		cmd.Env = append(cmd.Env, "LAYERMESH_ORIGIN_"+setting)
 	}
 	stderr, _ := cmd.StderrPipe()
-	began, before := time.Now(), len(o.announced)
+	began, before, resumed := time.Now(), len(o.announced), make(chan struct{})
 	if err := cmd.Start(); err != nil {
 		o.t.Fatal(err)
 	}
@@ -61,13 +61,15 @@ func (o *originLives) live(end func(*os.Process)) error {
 			o.t.Errorf("the origin said: %s", lines.Bytes())
 		case line.Msg == "origin started":
 			o.admin.Store(strings.TrimPrefix(line.Dashboard, "http://"))
-			go end(cmd.Process)
+			go end(cmd.Process, resumed)
 		case line.Msg == "announced":
-			if was, ok := o.announced[line.Seq]; ok && was != line.DueMs {
+			was, again := o.announced[line.Seq]
+			if again && was != line.DueMs {
 				o.t.Errorf("segment %d was announced for %d, then for %d", line.Seq, was, line.DueMs)
 			}
 			o.empty[line.Seq] = line.Bytes[0] == 0
-			if o.announced[line.Seq] = line.DueMs; len(o.announced) == before+1 {
+			if o.announced[line.Seq] = line.DueMs; !again && len(o.announced) == before+1 {
+				close(resumed)
 				o.restarts = append(o.restarts, time.Since(began))
 			}
 		}
@@ -76,7 +78,8 @@ func (o *originLives) live(end func(*os.Process)) error {
 }
 
 func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
-	const kills = 40
+	// The first kills go by the clock, so on a busy machine they find origins that are still starting. The rest wait for an announcement.
+	const early, kills = 40, 50
 	format := stream.Format{Segment: 100 * time.Millisecond, Delay: 8 * time.Second, Ladder: []int{400, 500, 700, 1000, 1400}}
 	o := &originLives{t: t, data: t.TempDir(), announced: map[uint32]int64{}, empty: map[uint32]bool{}}
 	segments := filepath.Join(o.data, "broadcasts", "final")
@@ -119,8 +122,14 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 	writing := func() bool { _, err := os.Stat(filepath.Join(segments, "ledger.draft")); return err == nil }
 	torn := 0
 	for i := range kills {
-		o.live(func(p *os.Process) {
-			<-onAir
+		o.live(func(p *os.Process, resumed <-chan struct{}) {
+			if <-onAir; i >= early {
+				select {
+				case <-resumed:
+				case <-time.After(format.Delay):
+					t.Errorf("origin %d announced nothing within the delay", i+1)
+				}
+			}
 			time.Sleep(rand.N(3 * format.Segment))
 			for limit := time.Now().Add(time.Second); i%2 == 0 && !writing() && time.Now().Before(limit); {
 				runtime.Gosched()
@@ -144,7 +153,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		}
 	}
 	stop()
-	err := o.live(func(p *os.Process) {
+	err := o.live(func(p *os.Process, _ <-chan struct{}) {
 		if err := <-drained; err != nil {
 			t.Error(err)
 		}
@@ -185,7 +194,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 			t.Fatalf("segment %d has the wrong bytes", seq)
 		}
 	}
-	if len(o.restarts) < kills/8 || torn == 0 {
+	if len(o.restarts) < kills-early || torn == 0 {
 		t.Fatalf("only %d origins lived to announce anything, and %d died writing, so little was tested", len(o.restarts), torn)
 	}
 	slices.Sort(o.restarts)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/clip"
@@ -33,11 +33,8 @@ func broadcastClipWithConfig(t *testing.T, alter func(n int, layers [][]byte)) (
 			t.Fatal(err)
 		}
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(err)
-	free.Close()
 	c, quiet, ctx := origin.DefaultConfig(), slog.New(slog.DiscardHandler), t.Context()
-	c.Data, c.Listen, c.Admin, c.LayersKbps, c.DelayMs = t.TempDir(), "127.0.0.1:0", free.Addr().String(), clip.Ladder(), 3000
+	c.Data, c.Listen, c.Admin, c.LayersKbps, c.DelayMs = t.TempDir(), "127.0.0.1:0", ports.Loopback(), clip.Ladder(), 3000
 	o, err := origin.Start(ctx, c, origin.Options{Log: quiet})
 	check(err)
 	t.Cleanup(func() { o.Wait() })

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
 )
@@ -67,7 +68,7 @@ func TestNoStrangerStopsTheMatch(t *testing.T) {
 
 // prepare returns an origin of fifteen copies that has yet to start.
 func prepare(t *testing.T, ladder []int) *siege {
-	s := &siege{public: freeAddress(t), admin: freeAddress(t), buildUp: usualBuildUp}
+	s := &siege{public: ports.Loopback(), admin: ports.Loopback(), buildUp: usualBuildUp}
 	s.broadcast = newBroadcast(t, ladder, 15, "--admin", s.admin, "--listen", s.public)
 	return s
 }
@@ -82,7 +83,7 @@ func newSiege(t *testing.T, loneTracker bool, sources int) *siege {
 	fewFiles := []string{"sh", "-c", `ulimit -n 4096 && exec "$@"`, "sh"}
 	s.command, s.env = slices.Concat(fewFiles, s.command), append(s.env, "LAYERMESH_ORIGIN_PROXIES="+proxyIP)
 	if loneTracker {
-		s.public = freeAddress(t)
+		s.public = ports.Loopback()
 		s.env = append(s.env, "LAYERMESH_ORIGIN_OWN_TRACKER=false", "LAYERMESH_ORIGIN_TRACKERS=http://"+s.public)
 	}
 	s.start()

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"layermesh/internal/network/ports"
 )
 
 var (
@@ -33,7 +35,7 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	tls := certify(t)
 	var addresses []string
 	for range trackers + 1 {
-		addresses = append(addresses, freeAddress(t))
+		addresses = append(addresses, ports.Loopback())
 	}
 	s.command = append([]string{"setsid"}, s.command...)
 	s.env = append(slices.Concat(s.env, tls), "LAYERMESH_ORIGIN_TRACKERS=https://"+strings.Join(addresses[:trackers], ",https://"))

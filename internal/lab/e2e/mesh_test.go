@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"layermesh/internal/network/ports"
 )
 
 var (
@@ -24,7 +26,7 @@ func TestTwentyViewersOutliveAThirdOfThemAndTheOrigin(t *testing.T) {
 	if *full {
 		ladder = fullLadder
 	}
-	b := newBroadcast(t, ladder, 3, "--listen", freeAddress(t))
+	b := newBroadcast(t, ladder, 3, "--listen", ports.Loopback())
 	b.start()
 	var viewers []*viewer
 	for range 10 {
@@ -57,7 +59,7 @@ func TestTwentyViewersOutliveAThirdOfThemAndTheOrigin(t *testing.T) {
 
 func TestAMeshCarriesOnWithoutItsTrackers(t *testing.T) {
 	t.Parallel()
-	addresses := []string{freeAddress(t), freeAddress(t)}
+	addresses := []string{ports.Loopback(), ports.Loopback()}
 	b := newBroadcast(t, modestLadder, 2, "--listen", "127.0.0.1:0", loopback)
 	b.env = append(b.env, "LAYERMESH_ORIGIN_OWN_TRACKER=false",
 		"LAYERMESH_ORIGIN_TRACKERS=http://"+strings.Join(addresses, ",http://"))

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,23 +86,6 @@ func start(t *testing.T, env []string, command ...string) process {
 	})
 	return process{bufio.NewScanner(stdout), kill, cmd.Process.Pid}
 }
-
-// freeAddress returns a loopback address for a process that must come back on
-// the same one.
-func freeAddress(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer l.Close()
-	if _, given := addresses.LoadOrStore(l.Addr().String(), true); given {
-		return freeAddress(t)
-	}
-	return l.Addr().String()
-}
-
-// addresses are those that it has returned, which the kernel may offer again until they are used.
-var addresses sync.Map
 
 // broadcast is an origin that sends noise, and the link to it.
 type broadcast struct {

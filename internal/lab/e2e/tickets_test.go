@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -91,7 +92,7 @@ func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tracker, relay := freeAddress(t), freeAddress(t)
+	tracker, relay := ports.Loopback(), ports.Loopback()
 	b := newBroadcast(t, modestLadder[:2], 8, "--listen", "127.0.0.1:0", loopback, "--ticket-issuer="+ticket.KeyText(key.Public().(ed25519.PublicKey)))
 	b.env = append(b.env, "LAYERMESH_ORIGIN_TRACKERS=http://"+tracker, "LAYERMESH_ORIGIN_RELAYS=http://"+relay)
 	b.start()

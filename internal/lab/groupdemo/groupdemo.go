@@ -22,6 +22,7 @@ import (
 
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
@@ -126,14 +127,11 @@ func (d *demo) setUp(data string) error {
 		if i == 0 {
 			m.cfg.Listen = d.Listen
 		}
-		// A member must have the same ports after a restart. Each is held until all are chosen, so that they differ.
+		// A member must have the same ports after a restart.
 		for _, address := range []*string{&m.cfg.Listen, &m.cfg.Admin, &m.cfg.Member} {
-			l, err := net.Listen("tcp", *address)
-			if err != nil {
+			if *address, err = lasting(*address); err != nil {
 				return fmt.Errorf("%w; choose another address with --listen", err)
 			}
-			defer l.Close()
-			*address = l.Addr().String()
 		}
 		d.members, group = append(d.members, m), append(group, m.cfg.Member)
 	}
@@ -152,6 +150,18 @@ func (d *demo) setUp(data string) error {
 		}
 	}
 	return nil
+}
+
+// lasting returns an address at which a member can listen again after a restart.
+func lasting(address string) (string, error) {
+	if host, port, _ := net.SplitHostPort(address); port == "0" {
+		return ports.Reserve(host)
+	}
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	return l.Addr().String(), l.Close()
 }
 
 // keepRunning starts a member, and starts it again a while after it has died.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
 )
 
@@ -52,8 +53,8 @@ func TestServedCertificate(t *testing.T) {
 	want(t, check(p256, -1, true), Fail, "Renew it")
 	want(t, check(p256, 60, false), Fail, "unknown authority")
 	want(t, check(must(rsa.GenerateKey(rand.Reader, 1024)), 60, true), Warn, "ECDSA")
-	want(t, checkServed(t.Context(), &url.URL{Scheme: "https", Host: unused()}, nil), Fail, "shows none")
-	want(t, checkServed(t.Context(), &url.URL{Scheme: "http", Host: unused()}, nil), Warn, "has none")
+	want(t, checkServed(t.Context(), &url.URL{Scheme: "https", Host: ports.Loopback()}, nil), Fail, "shows none")
+	want(t, checkServed(t.Context(), &url.URL{Scheme: "http", Host: ports.Loopback()}, nil), Warn, "has none")
 }
 
 func TestSavedCertificate(t *testing.T) {
@@ -66,7 +67,7 @@ func TestSavedCertificate(t *testing.T) {
 
 	managed := origin.Config{Host: "live.example.org", Data: t.TempDir(), ACMEDirectory: authority.URL}
 	want(t, check(managed), OK, "will order one")
-	managed.ACMEDirectory = "https://" + unused()
+	managed.ACMEDirectory = "https://" + ports.Loopback()
 	want(t, check(managed), Fail, "acme_directory")
 	file := managed.ACME().File()
 	os.MkdirAll(filepath.Dir(file), 0o700)

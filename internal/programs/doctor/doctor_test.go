@@ -3,7 +3,6 @@ package doctor
 import (
 	"context"
 	"log/slog"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -38,13 +37,6 @@ func answers(t *testing.T, checks []Check, topic string) (found []Finding) {
 		}
 	}
 	return found
-}
-
-// unused returns an address of loopback at which nothing listens.
-func unused() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
 }
 
 func TestChecksRunTogetherAndAreReportedByTopic(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
@@ -69,12 +70,12 @@ func awaitFinding(t *testing.T, cfg origin.Config, topic string, verdict Verdict
 
 func TestARealGroupBeforeAndAfterItStarts(t *testing.T) {
 	base := settings(t)
-	base.Members = []string{unused(), unused(), unused()}
+	base.Members = []string{ports.Loopback(), ports.Loopback(), ports.Loopback()}
 	var members []origin.Config
 	var secrets bytes.Buffer
 	for i, address := range base.Members {
 		cfg := base
-		if cfg.Member, cfg.Data, cfg.Admin = address, t.TempDir(), unused(); i == 0 {
+		if cfg.Member, cfg.Data, cfg.Admin = address, t.TempDir(), ports.Loopback(); i == 0 {
 			must(origin.NewGroup(cfg))
 			origin.Export(cfg, &secrets)
 		} else {

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/logging"
 	"github.com/pion/turn/v5"
 
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -34,7 +35,7 @@ func TestSTUNAndTURN(t *testing.T) {
 	want(t, check(t.Context(), "turn:viewer:secret@"+overUDP), OK, "relays from 127.0.0.1")
 	want(t, check(t.Context(), "turn:viewer:secret@"+overTCP), OK, "relays from 127.0.0.1")
 	want(t, check(t.Context(), "turn:viewer:wrong@"+overUDP), Fail, "user and password")
-	want(t, check(t.Context(), "turn:viewer:secret@"+unused()+"?transport=tcp"), Fail, "refused")
+	want(t, check(t.Context(), "turn:viewer:secret@"+ports.Loopback()+"?transport=tcp"), Fail, "refused")
 	want(t, iceChecks(nil)[0].Run(t.Context()), Fail, "coturn")
 
 	mute := must(net.ListenPacket("udp4", "127.0.0.1:0"))

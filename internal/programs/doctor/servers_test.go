@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
@@ -27,7 +28,7 @@ import (
 func settings(t *testing.T) origin.Config {
 	t.Parallel()
 	c := origin.DefaultConfig()
-	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", unused(), []int{40}
+	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), []int{40}
 	return c
 }
 
@@ -158,7 +159,7 @@ func TestTrackers(t *testing.T) {
 	link := broadcast(t, cfg)
 	unlisted := replica.New(link, mesh.Mbps, quiet)
 	defer unlisted.Close()
-	link.Trackers = append(link.Trackers, "http://"+unused(), serve(t, http.NotFoundHandler()), serve(t, unlisted))
+	link.Trackers = append(link.Trackers, "http://"+ports.Loopback(), serve(t, http.NotFoundHandler()), serve(t, unlisted))
 	want(t, checkTracker(within(t, time.Minute), link, 0, nil), OK, "introduced")
 	want(t, checkTracker(t.Context(), link, 1, nil), Fail, "refused")
 	want(t, checkTracker(t.Context(), link, 2, nil), Fail, "passes WebSockets")
@@ -202,14 +203,14 @@ func TestRelays(t *testing.T) {
 		return r
 	}
 	cutOff := link
-	cutOff.Trackers = []string{"http://" + unused()}
+	cutOff.Trackers = []string{"http://" + ports.Loopback()}
 	good := start(link)
 	for ctx := within(t, time.Minute); !good.Health().OK && ctx.Err() == nil; {
 		time.Sleep(50 * time.Millisecond)
 	}
 	objectsOnly := http.NewServeMux()
 	objectsOnly.Handle("/objects/", good)
-	link.Relays = []string{serve(t, good), "http://" + unused(), serve(t, start(cutOff)), serve(t, objectsOnly)}
+	link.Relays = []string{serve(t, good), "http://" + ports.Loopback(), serve(t, start(cutOff)), serve(t, objectsOnly)}
 	found := answers(t, ForLink(link, nil), "relay")
 	want(t, found[0], OK, "has the stream")
 	want(t, found[1], Fail, "refused")
@@ -238,7 +239,7 @@ func TestAServersClock(t *testing.T) {
 	want(t, check(0), OK, "agrees")
 	want(t, check(time.Hour), Fail, "time server")
 	want(t, check(-time.Minute), Fail, "time server")
-	want(t, compareClock(t.Context(), "http://"+unused()), Warn, "did not tell")
+	want(t, compareClock(t.Context(), "http://"+ports.Loopback()), Warn, "did not tell")
 }
 
 func TestPage(t *testing.T) {

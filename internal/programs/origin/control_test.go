@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 )
@@ -63,15 +64,15 @@ func TestEveryMemberCanBeReplacedUnderTheSameLink(t *testing.T) {
 
 func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
 	cfg := testConfig(t)
-	cfg.Listen, cfg.Admin, cfg.UDP = freeAddress(t), freeAddress(t), "127.0.0.1:0"
+	cfg.Listen, cfg.Admin, cfg.UDP = ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	g := &team{T: t, cfgs: []Config{cfg}, members: []running{start(t, cfg, false)}}
 	link := g.members[0].Link()
 	handInRun(t, g.members[0], "a", 0, 3)
-	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: freeAddress(t)}, "set member")
+	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: ports.Loopback()}, "set member")
 	g.members[0].stop()
 	folder, backup := g.members[0].saved.path, filepath.Join(t.TempDir(), "backup")
 	must(0, os.CopyFS(backup, os.DirFS(folder)))
-	g.cfgs[0].Member = freeAddress(t)
+	g.cfgs[0].Member = ports.Loopback()
 	g.start(0)
 	for range 2 {
 		must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Add: g.cfgs[g.recruit()].Member}))
@@ -108,14 +109,14 @@ func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
 func TestAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
 	g := newTeam(t, 3)
 	stranger := g.cfgs[0]
-	stranger.Data, stranger.Members, stranger.Member, stranger.Listen, stranger.Admin = t.TempDir(), nil, freeAddress(t), "127.0.0.1:0", "127.0.0.1:0"
+	stranger.Data, stranger.Members, stranger.Member, stranger.Listen, stranger.Admin = t.TempDir(), nil, ports.Loopback(), "127.0.0.1:0", "127.0.0.1:0"
 	start(t, stranger, false)
 	g.crash(2)
 	await(t, "the loss is known", func() bool {
 		return slices.ContainsFunc(g.members[g.leader()].describe().Members, func(m Member) bool { return m.State == "unreachable" })
 	})
 	for want, change := range map[string]Change{
-		"cannot reach":           {Role: RoleMember, Retire: g.cfgs[2].Member, Add: freeAddress(t)},
+		"cannot reach":           {Role: RoleMember, Retire: g.cfgs[2].Member, Add: ports.Loopback()},
 		"broadcaster's key":      {Role: RoleMember, Add: stranger.Member},
 		"would be running":       {Role: RoleMember, Retire: g.cfgs[1].Member},
 		"not one of the members": {Role: RoleMember, Retire: "b.example.org:8084"},
@@ -140,7 +141,7 @@ func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *test
 		t.Cleanup(front.Close)
 		url[i] = front.URL
 	}
-	cfg.Admin, cfg.Relays = freeAddress(t), url[:2]
+	cfg.Admin, cfg.Relays = ports.Loopback(), url[:2]
 	s := start(t, cfg, false)
 	c := must(NewClient(cfg, ""))
 	if got := must(c.Change(t.Context(), Change{Role: RoleRelay, Retire: url[0] + "/", Add: url[2]})).Relays; !slices.Equal(got, url[1:3]) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -14,23 +13,6 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
 )
-
-var handedOut sync.Map
-
-// freeAddress returns one that an origin can keep through restarts. Its port is below those that the system gives to whoever asks for any.
-func freeAddress(t *testing.T) string {
-	for range 1000 {
-		address := fmt.Sprint("127.0.0.1:", 10000+rand.N(10000))
-		if _, taken := handedOut.LoadOrStore(address, true); taken {
-			continue
-		} else if l, err := net.Listen("tcp", address); err == nil {
-			l.Close()
-			return address
-		}
-	}
-	t.Fatal("no port is free")
-	return ""
-}
 
 // encoder is a live feed of noise, which runs until the test ends.
 type encoder struct {

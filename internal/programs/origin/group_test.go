@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/watch"
@@ -32,7 +33,7 @@ type team struct {
 func newTeam(t *testing.T, size int) *team {
 	g, base := &team{T: t}, testConfig(t)
 	for range size {
-		base.Members = append(base.Members, freeAddress(t))
+		base.Members = append(base.Members, ports.Loopback())
 	}
 	for _, address := range base.Members {
 		g.add(base, address)
@@ -48,7 +49,7 @@ func newTeam(t *testing.T, size int) *team {
 
 // add makes a machine ready, and returns its index.
 func (g *team) add(cfg Config, address string) int {
-	cfg.Data, cfg.Member, cfg.Listen, cfg.Admin, cfg.UDP = g.TempDir(), address, freeAddress(g.T), freeAddress(g.T), "127.0.0.1:0"
+	cfg.Data, cfg.Member, cfg.Listen, cfg.Admin, cfg.UDP = g.TempDir(), address, ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	if len(g.cfgs) == 0 {
 		must(NewGroup(cfg))
 	} else {
@@ -65,7 +66,7 @@ func (g *team) add(cfg Config, address string) int {
 
 // recruit starts a new machine that is not yet a member.
 func (g *team) recruit() int {
-	cfg, address := g.cfgs[0], freeAddress(g.T)
+	cfg, address := g.cfgs[0], ports.Loopback()
 	cfg.Members = append(addresses(g.members[g.leader()].keeper.Status()), address)
 	i := g.add(cfg, address)
 	g.start(i)
@@ -357,7 +358,7 @@ func TestWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 // An origin that nobody feeds has the same key and name, and reaches the same lone tracker. The real one restarts.
 func TestAnIdleSecondOriginTakesNoViewers(t *testing.T) {
 	cfg, begin := sharedTracker(t)
-	cfg.Listen, cfg.Admin, cfg.UDP = freeAddress(t), freeAddress(t), "127.0.0.1:0"
+	cfg.Listen, cfg.Admin, cfg.UDP = ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	first := start(t, cfg, true)
 	begin(first)
 	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)

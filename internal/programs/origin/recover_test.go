@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/watch"
@@ -87,7 +88,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 // With no group, what was acknowledged comes back from the encoder, and then the numbers jump.
 func TestALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 	cfg := testConfig(t)
-	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", freeAddress(t), 12_000
+	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", ports.Loopback(), 12_000
 	must(CreateKey(cfg.Key))
 	first := start(t, cfg, true)
 	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"io"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/clip"
@@ -18,10 +18,8 @@ import (
 
 // broadcastClip starts an origin that has real video.
 func broadcastClip(t *testing.T) streamlink.Link {
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
 	c := origin.DefaultConfig()
-	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", free.Addr().String(), clip.Ladder()
+	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), clip.Ladder()
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })
 	feed := ingest.NewFeed(must(ingest.NewClient("http://"+c.Admin, must(ingest.ReadToken(filepath.Join(c.Data, "ingest.token"))))), quiet)

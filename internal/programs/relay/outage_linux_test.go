@@ -4,7 +4,6 @@ package relay
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -15,19 +14,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/clip"
 )
 
 // The relay's seven places are taken, and 200 addresses keep its port full. Its viewers may lose only what it has lost itself.
 func TestRelayThatIsFullAndCrowdedCostsItsViewersNothingMoreInAnOutage(t *testing.T) {
-	free := func() string {
-		l := must(net.Listen("tcp", "127.0.0.1:0"))
-		defer l.Close()
-		return l.Addr().String()
-	}
 	c := origin.DefaultConfig()
-	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), free(), free(), []int{400, 600, 800}
+	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), ports.Loopback(), ports.Loopback(), []int{400, 600, 800}
 	run := func() (*origin.Server, func()) {
 		ctx, cancel := context.WithCancel(t.Context())
 		o := must(origin.Start(ctx, c, origin.Options{Log: quiet}))

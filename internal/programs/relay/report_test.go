@@ -11,6 +11,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
@@ -19,11 +20,10 @@ import (
 // The listed relay has one place, and no setting but the link. Of two that are not listed, the operator has named one's key.
 func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	t.Parallel()
-	port, admin := must(net.Listen("tcp", "127.0.0.1:0")), must(net.Listen("tcp", "127.0.0.1:0"))
-	admin.Close()
+	port := must(net.Listen("tcp", "127.0.0.1:0"))
 	public, key, _ := ed25519.GenerateKey(nil)
 	c := origin.DefaultConfig()
-	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", admin.Addr().String(), true, []int{100, 200}
+	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), true, []int{100, 200}
 	c.Relays, c.RelayKeys = []string{"http://" + port.Addr().String()}, []string{dashboard.KeyText(public)}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })

@@ -22,6 +22,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
@@ -99,9 +100,7 @@ func BenchmarkSiege(b *testing.B) {
 
 func newSiege(b *testing.B) *siege {
 	c := origin.DefaultConfig()
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
-	c.Data, c.Listen, c.Admin, c.LayersKbps = b.TempDir(), "127.0.0.1:0", free.Addr().String(), []int{200, 300, 500}
+	c.Data, c.Listen, c.Admin, c.LayersKbps = b.TempDir(), "127.0.0.1:0", ports.Loopback(), []int{200, 300, 500}
 	o := must(origin.Start(b.Context(), c, origin.Options{Log: quiet}))
 	b.Cleanup(func() { o.Wait() })
 	feed := ingest.NewFeed(must(ingest.NewClient("http://"+c.Admin, must(ingest.ReadToken(filepath.Join(c.Data, "ingest.token"))))), quiet)

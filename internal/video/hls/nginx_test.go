@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"layermesh/internal/network/ports"
 )
 
 // behindNginx returns a site that is the guide's nginx, some way from two servers.
@@ -29,9 +31,7 @@ func behindNginx(t *testing.T, a, b site) site {
 		t.Cleanup(web.Close)
 		addresses = append(addresses, web.Listener.Addr().String())
 	}
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	free.Close()
-	own, dir := free.Addr().String(), t.TempDir()
+	own, dir := ports.Loopback(), t.TempDir()
 	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../docs/relays.md"))), "```nginx")
 	config, _, _ = strings.Cut(config, "```")
 	config = strings.NewReplacer("/var/cache/nginx/hls", "cache", "relay1.example.org:443", addresses[0], "relay2.example.org:443", addresses[1],

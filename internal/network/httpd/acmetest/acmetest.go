@@ -9,12 +9,15 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"layermesh/internal/network/ports"
 
 	"github.com/letsencrypt/pebble/v2/ca"
 	"github.com/letsencrypt/pebble/v2/db"
@@ -57,16 +60,15 @@ func Start(t testing.TB) *Authority {
 	if err != nil {
 		t.Fatal(err)
 	}
-	free, err := net.Listen("tcp", net.JoinHostPort(ips[0], "0"))
+	free, err := ports.Reserve(ips[0])
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer free.Close()
 
-	a := &Authority{Address: free.Addr().String(), RootsFile: filepath.Join(t.TempDir(), "roots.pem"), store: db.NewMemoryStore()}
+	a := &Authority{Address: free, RootsFile: filepath.Join(t.TempDir(), "roots.pem"), store: db.NewMemoryStore()}
 	quiet := log.New(io.Discard, "", 0)
 	issuer := ca.New(quiet, a.store, "", "ecdsa", 0, 1, map[string]ca.Profile{"default": {}})
-	validator := va.New(quiet, 0, free.Addr().(*net.TCPAddr).Port, true, "", a.store)
+	validator := va.New(quiet, 0, int(netip.MustParseAddrPort(free).Port()), true, "", a.store)
 	front := wfe.New(quiet, a.store, validator, issuer, []string{"pebble.letsencrypt.org"}, true, false, 0, 0)
 	handler := front.Handler()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
