@@ -178,7 +178,7 @@ func sound(msg *pb.Message, from uint64) bool {
 		_, err := unpack(msg.GetSnapshot().GetData(), &s)
 		return err == nil && s.valid()
 	}
-	return !slices.ContainsFunc(msg.GetEntries(), func(raw *pb.Entry) bool {
+	return msg.GetType() != pb.MsgApp || !slices.ContainsFunc(msg.GetEntries(), func(raw *pb.Entry) bool {
 		p, _, err := readPage(raw)
 		return err != nil || !p.Entry.valid()
 	})
@@ -197,6 +197,9 @@ func (m *member) drain(now mesh.Time) bool {
 			c.stand = now + electionLeast
 		}
 		c.leader = soft.Lead
+	}
+	for _, answer := range ready.ReadStates {
+		m.learn(answer)
 	}
 	for _, msg := range ready.Messages {
 		switch msg.GetTo() {

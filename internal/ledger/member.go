@@ -36,6 +36,7 @@ type member struct {
 
 	catching catchUp
 	lag      lag
+	reads    reads
 	raft     *consensus // nil until it has caught up
 	resigned bool
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
@@ -222,6 +223,7 @@ func (m *member) settle(now mesh.Time) {
 		m.catchUp(now)
 	}
 	for again := true; again; {
+		m.inquire(now)
 		again = m.raft != nil && m.drain(now)
 		if m.clock.follow(m.book.now.Format.Clock, m.alone()) {
 			m.clock.fresh, m.dirty = m.rng.Uint32(), true

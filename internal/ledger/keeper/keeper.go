@@ -150,6 +150,14 @@ func (k *Keeper) Amend(a ledger.Amendment) error {
 	return err
 }
 
+// Confirm is [ledger.Ledger.Confirm], and waits for the answer. After nil, [Keeper.Status] has all that the group had committed before the call.
+func (k *Keeper) Confirm() error {
+	_, err := ask(k, func(now mesh.Time, answer func(ledger.Receipt, error)) {
+		k.ledger.Confirm(now, func(err error) { answer(ledger.Receipt{}, err) })
+	})
+	return err
+}
+
 func ask(k *Keeper, request func(mesh.Time, func(ledger.Receipt, error))) (ledger.Receipt, error) {
 	var receipt ledger.Receipt
 	answered := make(chan error, 1)

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"layermesh/internal/core/mesh"
+)
+
+// Having just heard from the others proves nothing: a member that wakes from a freeze reads what they said long ago.
+// Nor does a lease, since a frozen machine's clock may stop too. So a read uses raft's ReadIndex: the leader has a majority
+// confirm its lead, and says how far the log is committed. See journal/fresh-reads.md.
+
+const (
+	// LongestRead is how long a read may go unanswered. It allows for an election.
+	LongestRead = 2 * time.Second
+	// askAgain is how long an inquiry is given before another is made, since raft drops those that find no leader.
+	askAgain = 100 * time.Millisecond
+)
+
+var errUnconfirmed = fmt.Errorf("%w, who have not confirmed that it is up to date", ErrCatchingUp)
+
+// read is a call of [Ledger.Confirm] that has not been answered.
+type read struct {
+	inquiry uint64 // the first that was made after it began
+	index   uint64 // up to which the log must be applied, or 0 until that is known
+	until   mesh.Time
+	answer  func(error)
+}
+
+// reads share inquiries, so however many there are, they cost the group one at a time.
+type reads struct {
+	open            []read // oldest first
+	asked, answered uint64 // the last inquiries
+	askedAt         mesh.Time
+}
+
+// Confirm answers nil once this member has applied all that the group had committed before the call, so that its [Status]
+// is current. Otherwise it answers why it cannot tell. The answer comes once, within about [LongestRead].
+func (l *Ledger) Confirm(now mesh.Time, answer func(error)) {
+	rs := &l.member.reads
+	rs.open = append(rs.open, read{inquiry: rs.asked + 1, until: now + LongestRead, answer: answer})
+	l.settle(now)
+}
+
+// inquire asks how far the log is committed, if a read needs to know.
+func (m *member) inquire(now mesh.Time) {
+	rs := &m.reads
+	if m.raft == nil || m.alone() || len(rs.open) == 0 || rs.open[len(rs.open)-1].index != 0 || rs.answered < rs.asked && now < rs.askedAt+askAgain {
+		return
+	}
+	rs.asked, rs.askedAt = rs.asked+1, now
+	m.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.boot), rs.asked))
+}
+
+// learn takes raft's answer to an inquiry.
+func (m *member) learn(answer raft.ReadState) {
+	var asked struct{ Boot, Inquiry uint64 }
+	if _, err := binary.Decode(answer.RequestCtx, binary.BigEndian, &asked); err != nil || asked.Boot != m.boot {
+		return
+	}
+	rs := &m.reads
+	rs.answered = max(rs.answered, asked.Inquiry)
+	for i := range rs.open {
+		if r := &rs.open[i]; r.index == 0 && r.inquiry <= asked.Inquiry {
+			r.index = answer.Index
+		}
+	}
+}
+
+// serveReads answers those that can be answered.
+func (l *Ledger) serveReads(now mesh.Time) {
+	m := &l.member
+	m.reads.open = slices.DeleteFunc(m.reads.open, func(r read) bool {
+		switch {
+		case l.rival:
+			r.answer(ErrRival)
+		case m.raft != nil && (m.alone() || r.index != 0 && r.index <= m.book.at):
+			r.answer(nil)
+		case now >= r.until || l.obstacle(now) != nil || r.index != 0 && m.saveError != nil:
+			r.answer(cmp.Or(l.problem(now), errUnconfirmed))
+		default:
+			return false
+		}
+		return true
+	})
+}
