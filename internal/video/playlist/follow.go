@@ -10,8 +10,6 @@ import (
 	"math/big"
 	"net/http"
 	"net/url"
-	"path"
-	"strings"
 	"time"
 
 	"layermesh/internal/video/timed"
@@ -51,6 +49,8 @@ type Follower struct {
 	failing bool
 	small   map[sealed][]byte // the latest headers and keys
 	told    map[dateRange]bool
+	had     history
+	doubted list // the first of a run of lists that may be old copies
 }
 
 // Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.
@@ -95,37 +95,6 @@ func (f *Follower) warn(err error) {
 	}
 }
 
-// reload reads the list again, and finds the follower's place in it.
-func (f *Follower) reload(ctx context.Context) error {
-	l, err := f.Client.load(ctx, f.Address)
-	if err != nil {
-		return err
-	}
-	begun, join := f.last != entry{}, l.first
-	if !l.ended {
-		join = max(l.first, l.end()-fromEnd)
-	}
-	// A cache may have a list that is a little old. One that is far behind, or has another segment in the last one's place, is a new list.
-	replaced := f.next-l.end() > fromEnd || f.next > l.first && f.next <= l.end() && !l.entries[f.next-1-l.first].is(f.last)
-	if expired := f.next < l.first; expired || replaced || len(f.list.entries) == 0 {
-		if expired && begun {
-			f.warn(fmt.Errorf("%d segments expired before they could be fetched", join-f.next))
-		}
-		f.next, f.last, f.broken, f.small = join, entry{}, begun, nil
-		if join > l.first {
-			f.last = l.entries[join-1-l.first]
-		}
-	}
-	f.list = l
-	return nil
-}
-
-// is leaves out all of an address but its name, since the rest may have a token that is new each time.
-func (e entry) is(o entry) bool {
-	name := func(e entry) string { address, _, _ := strings.Cut(e.data.address, "?"); return path.Base(address) }
-	return name(e) == name(o) && e.length == o.length
-}
-
 func (f *Follower) fill(ctx context.Context, s *Segment, e entry) (err error) {
 	if e.gap {
 		return errors.New("the playlist marks it as a gap")
@@ -138,14 +107,20 @@ func (f *Follower) fill(ctx context.Context, s *Segment, e entry) (err error) {
 			return err
 		}
 	}
-	s.Data, err = f.unseal(ctx, e.data)
+	if s.Data, _, err = f.Client.fetch(ctx, e.data.piece); err == nil {
+		f.had.add(e.label(f.next), s.Data)
+		s.Data, err = f.unseal(ctx, e.data, s.Data)
+	}
 	return err
 }
 
 func (f *Follower) remembered(ctx context.Context, s sealed) (data []byte, err error) {
 	const most = 4
 	if data = f.small[s]; data == nil {
-		if data, err = f.unseal(ctx, s); err != nil {
+		if data, _, err = f.Client.fetch(ctx, s.piece); err == nil {
+			data, err = f.unseal(ctx, s, data)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if f.small == nil || len(f.small) >= most {
@@ -156,10 +131,9 @@ func (f *Follower) remembered(ctx context.Context, s sealed) (data []byte, err e
 	return data, nil
 }
 
-func (f *Follower) unseal(ctx context.Context, s sealed) ([]byte, error) {
-	data, _, err := f.Client.fetch(ctx, s.piece)
-	if err != nil || s.key == "" {
-		return data, err
+func (f *Follower) unseal(ctx context.Context, s sealed, data []byte) ([]byte, error) {
+	if s.key == "" {
+		return data, nil
 	}
 	key, err := f.remembered(ctx, sealed{piece: piece{address: s.key}})
 	if err != nil {

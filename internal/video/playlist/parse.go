@@ -72,6 +72,7 @@ func parse(text string, base *url.URL) (l list, err error) {
 		next    entry
 		variant *Variant
 		after   int64 // the last range
+		method  = "NONE"
 		sound   = map[string][]Rendition{}
 	)
 	ranged := func(text string, start int64) (int64, int64) {
@@ -128,10 +129,12 @@ func parse(text string, base *url.URL) (l list, err error) {
 			next.header = sealed{piece{address: beside(a["URI"]).String()}, next.data.key, next.data.iv}
 			next.header.start, next.header.length = ranged(a["BYTERANGE"], 0)
 		case "#EXT-X-KEY":
-			if next.data.key, next.data.iv = "", a["IV"]; a["METHOD"] == "AES-128" && cmp.Or(a["KEYFORMAT"], "identity") == "identity" {
-				next.data.key = beside(a["URI"]).String()
-			} else if a["METHOD"] != "NONE" {
-				return l, fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", a["METHOD"])
+			// A segment may have a key in each of several formats, and any one of them opens it.
+			isPlain := cmp.Or(a["KEYFORMAT"], "identity") == "identity"
+			if method = a["METHOD"]; isPlain && method == "AES-128" {
+				next.data.key, next.data.iv = beside(a["URI"]).String(), a["IV"]
+			} else if isPlain || method == "NONE" {
+				next.data.key, next.data.iv = "", ""
 			}
 		default:
 			if line == "" || line[0] == '#' {
@@ -140,6 +143,8 @@ func parse(text string, base *url.URL) (l list, err error) {
 				variant.Address = beside(line)
 				l.variants, variant = append(l.variants, *variant), nil
 				continue
+			} else if method != "NONE" && next.data.key == "" {
+				return l, fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", method)
 			}
 			next.data.address, after = beside(line).String(), next.data.start+next.data.length
 			l.entries = append(l.entries, next)

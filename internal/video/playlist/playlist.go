@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"os"
@@ -26,8 +25,7 @@ const (
 
 // Client makes the requests. The zero value works.
 type Client struct {
-	HTTP   *http.Client
-	Header http.Header // for every request
+	HTTP *http.Client
 }
 
 // StatusError is a server's refusal.
@@ -50,7 +48,7 @@ func Address(input string) (*url.URL, error) {
 // Get asks the web for something, or for a range of it such as "bytes=0-99".
 func (c Client) Get(ctx context.Context, address *url.URL, byteRange string) (*http.Response, error) {
 	request := (&http.Request{URL: address, Header: http.Header{}}).WithContext(ctx)
-	if maps.Copy(request.Header, c.Header); byteRange != "" {
+	if byteRange != "" {
 		request.Header.Set("Range", byteRange)
 	}
 	answer, err := cmp.Or(c.HTTP, http.DefaultClient).Do(request)

@@ -72,18 +72,26 @@ func TestEachSegmentComesOnceAndInOrder(t *testing.T) {
 		lists []string
 		want  string
 	}{
-		"finished":            {[]string{listOf(0, 5, ended)}, "0 1 2 3 4"},
-		"live":                {[]string{listOf(0, 5, ""), listOf(0, 5, ""), listOf(2, 7, ""), listOf(0, 8, ended)}, "2 3 4 5 6 7"},
-		"empty at first":      {[]string{listOf(0, 0, ""), listOf(0, 2, ended)}, "0 1"},
-		"an old copy":         {[]string{listOf(3, 6, ""), listOf(1, 4, ""), listOf(4, 7, ended)}, "3 4 5 6"},
-		"a page of error":     {[]string{listOf(0, 2, ""), "<html>", listOf(0, 3, ended)}, "0 1 2"},
-		"some expire":         {[]string{listOf(0, 2, ""), listOf(5, 10, ""), listOf(5, 10, ended)}, "0 1 | 7 8 9"},
-		"the packager begins": {[]string{listOf(50, 52, ""), listOf(0, 2, ended)}, "50 51 | 0 1"},
-		"with other names":    {[]string{listOf(0, 2, ""), "#EXTM3U\nx\ny\nz\n" + ended}, "0 1 | x y z"},
-		"a gap":               {[]string{"#EXTM3U\na\n#EXT-X-GAP\nb\nc\n" + ended}, "a | c"},
-		"as Windows saves it": {[]string{"\ufeff#EXTM3U\r\n#EXTINF:1\r\na\r\n\r\n#EXT-X-ENDLIST"}, "a"},
-		"a change of header":  {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"A\"\na\nb\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"B\"\nc\n" + ended}, "Aa Ab | Bc"},
-		"ranges, unheeded":    {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"abcdef\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2@1\nabcdef\n#EXT-X-BYTERANGE:3\nabcdef\n" + ended}, "abc adef"},
+		"finished":             {[]string{listOf(0, 5, ended)}, "0 1 2 3 4"},
+		"live":                 {[]string{listOf(0, 5, ""), listOf(0, 5, ""), listOf(2, 7, ""), listOf(0, 8, ended)}, "2 3 4 5 6 7"},
+		"empty at first":       {[]string{listOf(0, 0, ""), listOf(0, 2, ended)}, "0 1"},
+		"an old copy":          {[]string{listOf(3, 6, ""), listOf(1, 4, ""), listOf(4, 7, ended)}, "3 4 5 6"},
+		"a far older copy":     {[]string{listOf(0, 3, ""), listOf(3, 9, ""), listOf(0, 3, ""), listOf(4, 10, ended)}, "0 1 2 3 4 5 6 7 8 9"},
+		"one from before":      {[]string{listOf(20, 23, ""), listOf(10, 13, ""), listOf(10, 13, ""), listOf(21, 24, ended)}, "20 21 22 23"},
+		"a mirror that lags":   {[]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 2, ""), listOf(0, 3, ""), listOf(1, 4, ""), listOf(6, 9, ended)}, "0 1 2 3 4 5 6 7 8"},
+		"empty for a moment":   {[]string{listOf(5, 8, ""), listOf(0, 0, ""), listOf(5, 9, ended)}, "5 6 7 8"},
+		"half written":         {[]string{listOf(10, 13, ""), listOf(10, 12, "#EXTINF:1,\n1"), listOf(10, 14, ended)}, "10 11 12 13"},
+		"a length is revised":  {[]string{listOf(0, 2, ""), listOf(0, 1, "#EXTINF:1.1,\n1\n2\n"+ended)}, "0 1 2"},
+		"a new list grows":     {[]string{listOf(50, 52, ""), listOf(0, 3, ""), listOf(0, 5, ""), listOf(0, 5, ended)}, "50 51 | 0 1 2 3 4"},
+		"the last list's copy": {[]string{listOf(50, 52, ""), listOf(0, 1, ""), listOf(0, 2, ""), listOf(50, 52, ""), listOf(0, 3, ended)}, "50 51 | 0 1 2"},
+		"a page of error":      {[]string{listOf(0, 2, ""), "<html>", listOf(0, 3, ended)}, "0 1 2"},
+		"some expire":          {[]string{listOf(0, 2, ""), listOf(5, 10, ""), listOf(5, 10, ended)}, "0 1 | 7 8 9"},
+		"the packager begins":  {[]string{listOf(50, 52, ""), listOf(0, 2, ended)}, "50 51 | 0 1"},
+		"with other names":     {[]string{listOf(0, 2, ""), "#EXTM3U\nx\ny\nz\n" + ended}, "0 1 | x y z"},
+		"a gap":                {[]string{"#EXTM3U\na\n#EXT-X-GAP\nb\nc\n" + ended}, "a | c"},
+		"as Windows saves it":  {[]string{"\ufeff#EXTM3U\r\n#EXTINF:1\r\na\r\n\r\n#EXT-X-ENDLIST"}, "a"},
+		"a change of header":   {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"A\"\na\nb\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"B\"\nc\n" + ended}, "Aa Ab | Bc"},
+		"ranges, unheeded":     {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"abcdef\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2@1\nabcdef\n#EXT-X-BYTERANGE:3\nabcdef\n" + ended}, "abc adef"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +99,22 @@ func TestEachSegmentComesOnceAndInOrder(t *testing.T) {
 				t.Errorf("got %q, want %q", got, c.want)
 			}
 		})
+	}
+}
+
+func TestAPackagerThatBeginsAgainWithTheSameNamesIsKnownByItsBytes(t *testing.T) {
+	dir := t.TempDir()
+	address, _ := Address(filepath.Join(dir, "list"))
+	f, got := &Follower{Address: address}, ""
+	for _, run := range [][]string{{"a", "b", "c"}, {"x", "y"}} {
+		for n, data := range run {
+			os.WriteFile(filepath.Join(dir, fmt.Sprint(n)), []byte(data), 0o600)
+		}
+		os.WriteFile(filepath.Join(dir, "list"), []byte(listOf(0, len(run), ended)), 0o600)
+		got += rest(t, f)
+	}
+	if got != "a b c| x y" {
+		t.Errorf("got %q", got)
 	}
 }
 
@@ -120,6 +144,7 @@ func TestAListThatHasEndedIsNotRepeatedButMayGoOn(t *testing.T) {
 }
 
 func TestRangesAndKeysWorkOnDiskAndOnTheWeb(t *testing.T) {
+	const other = "#EXT-X-KEY:METHOD=AES-128,URI=\"x\",IV=0x5,KEYFORMAT=\"org.example\"\n"
 	dir, key := t.TempDir(), []byte("sixteen bytes...")
 	seal := func(text string, iv byte) []byte {
 		data := append([]byte(text), bytes.Repeat([]byte{byte(16 - len(text))}, 16-len(text))...)
@@ -128,7 +153,7 @@ func TestRangesAndKeysWorkOnDiskAndOnTheWeb(t *testing.T) {
 		return data
 	}
 	for name, data := range map[string][]byte{"k": key, "all of it": append(seal("one", 7), seal("two", 0x21)...), "list": []byte(
-		"#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXT-X-BYTERANGE:16@0\nall of it\n" +
+		"#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n" + other + "#EXT-X-BYTERANGE:16@0\nall of it\n" + other +
 			"#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0X00000000000000000000000000000021\n#EXT-X-BYTERANGE:16\nall of it\n#EXT-X-KEY:METHOD=NONE\nk\n" + ended)} {
 		os.WriteFile(filepath.Join(dir, name), data, 0o600)
 	}

@@ -12,7 +12,6 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/cookiejar"
 	"net/netip"
 	"net/url"
 	"regexp"
@@ -199,9 +198,7 @@ var (
 	// capturing options are for files and devices. Like the last, they are known not to make ffmpeg listen.
 	capturing = strings.Fields("-stream_loop -loop -input_format -standard -channel -channels -format_code -video_input -audio_input -raw_format -rtbufsize -draw_mouse -capture_cursor")
 
-	// ffmpeg takes a cookie on each line, with its attributes.
-	cookieEnds = regexp.MustCompile(`;.*\n?|\n`)
-	isOption   = regexp.MustCompile(`^-[a-zA-Z]\w*(:.*)?$`)
+	isOption = regexp.MustCompile(`^-[a-zA-Z]\w*(:.*)?$`)
 )
 
 // options are what followed -- on the command line, each as a name and perhaps a value.
@@ -282,17 +279,9 @@ func (s *Source) prepareClient() error {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.ResponseHeaderTimeout = secure.Clone(), 5*silenceLimit
-	jar, _ := cookiejar.New(nil)
-	s.secure, s.Web.HTTP, s.Web.Header = secure, &http.Client{Transport: transport, Jar: jar}, http.Header{}
-
-	lines := s.options.take("-headers") + "\nUser-Agent: " + s.options.take("-user_agent") + "\nReferer: " + s.options.take("-referer")
-	cookies := cookieEnds.ReplaceAllString(strings.TrimSpace(s.options.take("-cookies")), "; ")
-	for line := range strings.Lines(lines + "\nCookie: " + strings.TrimSuffix(cookies, "; ")) {
-		if name, value, _ := strings.Cut(line, ":"); strings.TrimSpace(value) != "" {
-			s.Web.Header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
-		}
-	}
-	return nil
+	jar, err := cookies(s.options.take("-cookies"), s.address.host)
+	s.secure, s.Web.HTTP = secure, &http.Client{Transport: s.withHeaders(transport), Jar: jar}
+	return err
 }
 
 // setting returns one from the address or, failing that, from the options. Like ffmpeg, it takes the address's first of that name.
