@@ -96,6 +96,8 @@ type Player interface {
 // Diary says how the viewer has fared, for the census. Like a [Player], it must not block or call back.
 type Diary interface {
 	Report(now mesh.Time, s Stats) wire.Experience
+	// Previous returns the last report that was answered.
+	Previous(now mesh.Time) wire.Experience
 	// Answered is told when a Hello was sent that a tracker has now answered.
 	Answered(now, sent mesh.Time)
 }

@@ -19,13 +19,24 @@ type Testimony struct {
 	ID uint64
 	// Guessed says that the report never came, and that this is what its viewer is credited with instead.
 	Guessed bool
+	// Repeated says that the report was answered before this census began, and so may have been counted.
+	Repeated bool
 }
 
 // hear takes a seated viewer's experience, and says whether that was new. No two of them may cover the same time.
 func (c *census) hear(now mesh.Time, m wire.Return) bool {
 	s, e := c.seats.find(m.Addr), m.Experience
-	if s == nil || e.Number == 0 || e.Number == s.told.Number || s.told.Number != 0 && now < s.toldAt+testifyEvery {
+	if s == nil {
 		return false
+	}
+	repeated := s.told.Number == 0 && c.predates(now, m.Previous)
+	if repeated {
+		s.told, s.toldAt = m.Previous, now
+		c.testify(now, s, Testimony{Until: now - s.told.Age, Viewers: 1, ID: s.id(s.told.Number), Repeated: true})
+		s.told.Age, s.toldAt = 0, now-s.told.Age // so that it does not hold up the next
+	}
+	if e.Number == 0 || e.Number == s.told.Number || s.told.Number != 0 && now < s.toldAt+testifyEvery {
+		return repeated
 	}
 	if s.told.Number != 0 {
 		e.Span = max(min(e.Span, now-e.Age-(s.toldAt-s.told.Age)+testifyEvery), 0)
@@ -33,6 +44,11 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 	s.told, s.toldAt = e, now
 	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number)})
 	return true
+}
+
+// predates reports whether an experience may have gone to this census's predecessor, which may have crashed before it was saved.
+func (c *census) predates(now mesh.Time, e wire.Experience) bool {
+	return e.Number != 0 && now-e.Age < c.began+testifyEvery
 }
 
 // lose accounts for a viewer who has gone. On average it watched for half a period after its last report, as it had been doing.

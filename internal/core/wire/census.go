@@ -58,7 +58,7 @@ type Return struct {
 	Unreached bool // it is kept waiting, and not for want of room
 	Drawn     Drawn
 
-	Experience Experience
+	Experience, Previous Experience
 }
 
 // Drawn is the bytes that a viewer has ever taken from the CDN.
@@ -78,9 +78,13 @@ func (m *Tally) Append(b []byte) []byte {
 	b = append(b, byte(KindTally), byte(m.Cutoff))
 	for _, v := range m.Returns {
 		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
-		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(v.Experience.Number != 0)<<1)
-		if b = v.Drawn.append(b); v.Experience.Number != 0 {
+		tells, repeats := v.Experience.Number != 0, v.Previous.Number != 0
+		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(tells)<<1|flagByte(repeats)<<2)
+		if b = v.Drawn.append(b); tells {
 			b = v.Experience.append(b)
+		}
+		if repeats {
+			b = v.Previous.append(b)
 		}
 	}
 	return b
@@ -95,10 +99,14 @@ func (m *Tally) Decode(f mesh.Frame) error {
 			Addr: mesh.Addr(r.u64()), Source: r.u32(), Floor: r.upto(Ranks),
 			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 		}
-		flags := r.upto(3)
+		flags := r.upto(7)
 		if v.Unreached, v.Drawn = flags&1 != 0, r.drawn(); flags&2 != 0 {
 			v.Experience = r.experience()
 			r.require(v.Experience.Number != 0)
+		}
+		if flags&4 != 0 {
+			v.Previous = r.experience()
+			r.require(v.Previous.Number != 0)
 		}
 		m.Returns = append(m.Returns, v)
 	}

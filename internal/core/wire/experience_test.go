@@ -12,6 +12,7 @@ func TestTheLargestExperienceFitsInAHello(t *testing.T) {
 	for _, d := range sent.Experience.times() {
 		*d = 2 * LongestExperience
 	}
+	sent.Previous = sent.Experience // for which there is then no room
 	var got Hello
 	if err := got.Decode(mesh.Frame{Head: sent.Append(nil)}); err != nil || got.Experience.Watched[7] != LongestExperience || got.Experience.Bytes[ByCDN] != 1000*mostKilobytes {
 		t.Errorf("got %+v (%v)", got.Experience, err)

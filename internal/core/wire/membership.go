@@ -124,6 +124,7 @@ type Hello struct {
 	Drawn    Drawn
 
 	Experience Experience
+	Previous   Experience // the last that was answered, in case a crash has lost it; it is left out if there is no room
 }
 
 // Append implements the encoding.
@@ -134,6 +135,9 @@ func (m *Hello) Append(b []byte) []byte {
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
 	b = m.Experience.append(b)
+	if both := m.Previous.append(b); len(both) <= end {
+		b = both
+	}
 	return append(b, make([]byte, end-len(b))...)
 }
 
@@ -145,7 +149,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
 		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
-		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Experience: r.experience(),
+		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Experience: r.experience(), Previous: r.experience(),
 	}
 	r.rest = nil // padding
 	return r.end()

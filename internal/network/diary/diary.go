@@ -36,6 +36,8 @@ type Diary struct {
 	served  int64
 
 	sent     wire.Experience // that is yet to be answered
+	previous wire.Experience // the last that was
+	ended    mesh.Time       // that one
 	number   byte
 	answered mesh.Time
 }
@@ -153,11 +155,22 @@ func (d *Diary) turnPage(now mesh.Time, s peer.Stats) {
 	d.sent, d.page, d.opened, d.counted, d.served = d.page, wire.Experience{}, now, received, s.ServedBytes
 }
 
+// Previous implements [peer.Diary].
+func (d *Diary) Previous(now mesh.Time) wire.Experience {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.previous.Age = now - d.ended; d.previous.Number == 0 || d.previous.Age > wire.LongestExperience {
+		return wire.Experience{}
+	}
+	return d.previous
+}
+
 // Answered implements [peer.Diary].
 func (d *Diary) Answered(now, sent mesh.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.sent.Number != 0 && sent >= d.opened {
+		d.previous, d.ended = d.sent, d.opened
 		d.sent, d.answered = wire.Experience{}, now
 	}
 }

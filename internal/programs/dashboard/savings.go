@@ -1,11 +1,15 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"layermesh/internal/ledger/store"
 )
 
 // shareWindow is how many points the share that is saved is averaged over. Segments are sent
@@ -63,6 +67,7 @@ func (d *Dashboard) Keep(path string) func(context.Context) {
 	d.savings = loadSavings(path)
 	d.stored = new(d.savings)
 	var warn sync.Once
+	dir := store.Peek(filepath.Dir(path))
 	store := func() {
 		d.mu.Lock()
 		s, same := d.savings, d.savings == *d.stored || d.savings.Covers == 0
@@ -70,7 +75,7 @@ func (d *Dashboard) Keep(path string) func(context.Context) {
 		if same {
 			return
 		}
-		if err := s.store(path); err != nil {
+		if err := s.store(dir, filepath.Base(path)); err != nil {
 			warn.Do(func() { d.Log.Warn("the total of bandwidth saved will not outlive a restart", "error", err) })
 		}
 		d.mu.Lock()
@@ -101,13 +106,17 @@ func loadSavings(path string) (s savings) {
 	return s
 }
 
-// store replaces the file. It does not sync, which would hold up the segments' own syncs.
-func (s savings) store(path string) error {
+// store replaces the file, so that a power cut leaves the old total or the new.
+func (s savings) store(dir store.FS, name string) error {
 	data, _ := json.Marshal(s) // fails only for numbers that are not finite
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
-		return err
+	finish, err := store.Draft(dir, name+".new", data)
+	if err == nil {
+		err = finish()
 	}
-	return os.Rename(path+".new", path)
+	if err == nil {
+		err = dir.Rename(name+".new", name)
+	}
+	return cmp.Or(err, dir.Sync())
 }
 
 // savedShare returns the share of what was lately watched that the operator's servers did not send, or nil if that is unknown.
