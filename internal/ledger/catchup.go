@@ -34,6 +34,7 @@ type catchUp struct {
 	term     uint64        // the highest that anyone had
 	saving   bool          // the log is in hand, and not yet on the disk
 	outside  bool          // the fullest log does not name this member
+	misfit   error         // its settings are not the group's
 }
 
 // enough reports whether the answers, which include this member's own, show all that it can have forgotten.
@@ -79,17 +80,25 @@ func (m *member) catchUp(now mesh.Time) {
 			return // its own answer would be enough
 		}
 	}
-	answers[m.self] = new(m.beacon())
+	answers[m.self] = new(m.beacon(now))
 	who, term := fullest(answers, m.self)
 	best := answers[who]
 	if best.Log.Last == 0 {
 		m.found(now, answers)
 		return
 	}
-	if c.outside = !slices.Contains(best.Members, m.self); c.outside || !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
+	if c.outside, c.misfit = !slices.Contains(best.Members, m.self), m.misfit(best.Members, best.Fixed); c.outside || c.misfit != nil {
 		return
 	}
-	if len(best.Members) == 1 && !enough(answers, m.listed(), term) {
+	if m.parted.vouched(answers, answers[m.self]) {
+		m.lag = lag{{best.Log.Applied, now - behindAfter - 1}} // raft brings it the rest, and until then it is behind
+		m.adopt(now, m.book.Term)
+		return
+	}
+	if !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
+		return
+	}
+	if len(best.Members) == 1 && (best.Log.Epoch < m.latestEpoch || !enough(answers, m.listed(), term)) {
 		return
 	}
 	if who == m.self {
@@ -122,8 +131,8 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 	}
 	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
 	m.book.restart(state{Members: m.seeds, Doubt: !isNew}, 1, 1)
-	m.dirty = true
-	m.adopt(now, 1)
+	m.book.Term, m.dirty = max(m.book.Term, 1), true
+	m.catchUp(now)
 }
 
 // adopt ends the catching up, once the book is on the disk.

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/bounds"
@@ -18,7 +20,12 @@ const (
 	noticeable = 100 * time.Millisecond
 	// encoderLag is allowed for the way from the origin to an encoder and back, by which that one's time is behind.
 	encoderLag = 50 * time.Millisecond
+	// Requests that were held up come out together, so two confirm each other only if they are claimsApart. The last mostClaims are kept.
+	claimsApart = 80 * time.Millisecond
+	mostClaims  = 8
 )
+
+var errTimeAgain = fmt.Errorf("%w: it may have been held up, which would make its time wrong; send it again", ErrBusy)
 
 // clock is the broadcast's: the steady count, plus an offset that is kept to what most sources agree on.
 // The sources are the other members, or failing them, encoders and lone trackers.
@@ -32,6 +39,7 @@ type clock struct {
 	rename   bool   // viewers' time may not be this one, so the next signature is to name another clock
 	fresh    uint32 // that name
 	readings map[string]reading
+	claims   []reading // by encoders, that are unconfirmed
 }
 
 type reading struct {
@@ -79,6 +87,19 @@ func (c *clock) hear(source string, r reading) time.Duration {
 		return 0
 	}
 	return c.offset - before
+}
+
+// credits reports whether an encoder's reading may be heard. Nothing in a request shows how long it was held up, as while the origin
+// was starting, and a clock that it set would be behind by as much. So it must agree with the wall clock, or with an earlier one, and none may be later.
+func (c *clock) credits(r reading) bool {
+	confirmed := slices.ContainsFunc(c.claims, func(old reading) bool { return r.at >= old.at+claimsApart && r.Least <= old.Most })
+	overtaken := slices.ContainsFunc(c.claims, func(old reading) bool { return old.Least > r.Most })
+	if c.set || !overtaken && (confirmed || r.Clamp(c.offset) == c.offset) {
+		c.claims = nil
+		return true
+	}
+	c.claims = append(c.claims[max(len(c.claims)+1-mostClaims, 0):], r)
+	return false
 }
 
 // agree sets the clock by the readings of one kind. Its own is among them if it is of that kind.

@@ -46,6 +46,7 @@ type consensus struct {
 	ledTerm    uint64 // the last that is known to have had a leader
 
 	tick, forget, stand mesh.Time
+	line
 }
 
 func (c *consensus) nextWake() mesh.Time {
@@ -66,7 +67,7 @@ func (m *member) run(now mesh.Time) {
 	if err != nil {
 		panic(err) // the settings are constants
 	}
-	m.catching, m.nextBeacon = catchUp{}, now
+	m.catching, m.parted, m.nextBeacon = catchUp{}, farewell{}, now
 	m.raft = &consensus{RawNode: node, id: id, ledTerm: m.book.Term, forget: mesh.Never, stand: now + m.stagger()}
 	if m.alone() {
 		m.raft.stand = now
@@ -93,9 +94,13 @@ func (m *member) keepTime(now mesh.Time) {
 	if c.leads {
 		if now >= c.tick {
 			c.tick = now + heartbeatEvery
-			c.Tick()
-			if m.resigned || m.diskLags(now) {
+			if c.watch(now, m); !c.standsAside(now) {
+				c.Tick()
+			}
+			if own, _ := m.pace(now); m.resigned || m.saveError != nil {
 				m.handOver(now)
+			} else if own > min(slowSave, m.wants.Segment) {
+				m.handOverWithin(now, own*2/3) // by a margin, or the lead would go round disks that are slow alike
 			}
 		}
 		return
@@ -104,18 +109,21 @@ func (m *member) keepTime(now mesh.Time) {
 		c.forget, _ = mesh.Never, c.ForgetLeader()
 	}
 	if now >= c.stand {
-		if m.putOffElection(now); !m.resigned && !m.diskLags(now) {
+		if m.putOffElection(now); !m.resigned && !m.hung(now) && !c.standsAside(now) {
 			_ = c.Campaign() // it is tried again
 		}
 	}
 }
 
-// handOver passes the lead to a member that has saved the whole log, if there is one.
-func (m *member) handOver(now mesh.Time) {
+// handOver passes the lead to the member with the quickest disk, of those that have saved the whole log.
+func (m *member) handOver(now mesh.Time) { m.handOverWithin(now, mesh.Never) }
+
+// handOverWithin does so only if that member's saves take less than a time.
+func (m *member) handOverWithin(now mesh.Time, pace time.Duration) {
 	var heir uint64
 	m.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if address, _ := m.address(id); p.Match == m.book.last() && m.peers.running(now, []string{address}) > 0 {
-			heir = id
+		if address, _ := m.address(id); p.Match == m.book.last() && m.peers.running(now, []string{address}) > 0 && m.peers[address].Pace <= pace {
+			heir, pace = id, m.peers[address].Pace
 		}
 	})
 	if heir != 0 && m.raft.BasicStatus().LeadTransferee == 0 {
@@ -134,8 +142,8 @@ func (m *member) propose(e *entry, layers ...[]byte) bool {
 // send puts before a message of raft's the epoch, the sender's token, and the receiver's as the sender knows it.
 func (m *member) send(msg *pb.Message) {
 	to, known := m.address(msg.GetTo())
-	if !known {
-		return // it has yet to send a beacon
+	if !known || m.parting.Number != 0 {
+		return // it has yet to send a beacon, or this member has said its last
 	}
 	be, lane := binary.BigEndian, Quick
 	data := be.AppendUint64(be.AppendUint64(be.AppendUint32([]byte{kindRaft}, m.book.now.Epoch), m.token), m.peers[to].token)
@@ -163,7 +171,7 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	}
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
-		m.raft.forget, m.raft.ledTerm = now+leaderSilence, msg.GetTerm()
+		m.raft.forget, m.raft.ledTerm, m.raft.asideUntil = now+leaderSilence, msg.GetTerm(), 0
 		m.raft.stand = now + electionLeast + m.stagger()
 	}
 }
@@ -199,7 +207,7 @@ func (m *member) drain(now mesh.Time) bool {
 		c.leader = soft.Lead
 	}
 	for _, answer := range ready.ReadStates {
-		m.learn(answer)
+		m.reads.learn(answer, m.boot)
 	}
 	for _, msg := range ready.Messages {
 		switch msg.GetTo() {
@@ -230,7 +238,14 @@ func (m *member) store(now mesh.Time, ready raft.Ready, responses []*pb.Message)
 		b.restart(s, snap.GetMetadata().GetIndex(), snap.GetMetadata().GetTerm())
 		m.dirty = true
 	}
-	b.write(ready.Entries)
+	if b.write(ready.Entries); len(ready.Entries) > 0 {
+		m.raft.appended = now
+	}
+	if !raft.IsEmptySnap(ready.Snapshot) || slices.ContainsFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
+		for _, p := range m.peers {
+			p.farewell = 0 // in another group, its witnesses may not meet every majority
+		}
+	}
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		voted := hard.GetTerm() != b.Term || hard.GetVote() != b.Vote
 		b.Term, b.Vote, b.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()

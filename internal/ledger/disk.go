@@ -44,6 +44,8 @@ type head struct {
 	Boot   string
 	Offset time.Duration
 
+	Farewell farewell `json:",omitzero"` // if the member was stopping
+
 	Book book
 }
 

@@ -22,12 +22,13 @@ type Ledger struct {
 	opened mesh.Time
 	damage error
 
-	requests []*request // oldest first
-	feeds    []Feed     // that have lately called on this leader
-	turnSeen mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
-	called   mesh.Time  // last
-	wary     mesh.Time  // until when it decides nothing, since it may have missed something
-	nextLook mesh.Time  // when the leader may have something to decide
+	requests  []*request // oldest first
+	feeds     []Feed     // that have lately called on this leader
+	turnSeen  mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
+	called    mesh.Time  // last
+	wary      mesh.Time  // until when it decides nothing, since it may have missed something
+	nextHaste mesh.Time  // see [hasteEvery]
+	nextLook  mesh.Time  // when the leader may have something to decide
 
 	shown       evidence  // the furthest that the log could not account for, when it was shown
 	nextShowing mesh.Time // of that to the leader
@@ -46,21 +47,23 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	if err != nil {
 		return nil, err
 	}
-	if err := sameSettings(c.Book.tip(), cfg.Format); err != nil {
+	if err := sameSettings(c.Book.tip(), cfg.Format); err != nil && (len(c.Book.now.Members) == 1 || cfg.Alone) { // a member's disk may be out of date, so its group judges
 		return nil, err
 	}
 	l := &Ledger{cfg: cfg, opened: now, called: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
 	m := &l.member
 	*m = member{
 		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, host: host, rng: rng, book: &c.Book, peers: peers{},
-		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied, feeds: func() []Feed { return l.feeds },
+		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied,
+		business: func() ([]Feed, []uint64) { return l.feeds, l.held() }, parted: c.Farewell,
+		wants: timingOf(cfg.Format), segmentBytes: int(WithLadder(cfg.Format).Rate(stream.MaxLayers) * cfg.Format.Segment.Seconds()),
 	}
 	if len(m.seeds) == 0 {
 		m.seeds = []string{cfg.Self}
 	}
 	name := streamName(cfg)
 	m.job = func() func(store.FS) error {
-		h := head{Stream: name, Book: *m.book}
+		h := head{Stream: name, Book: *m.book, Farewell: m.parting}
 		if m.clock.sure() {
 			h.Clock, h.Boot, h.Offset = m.clock.of, cfg.Boot, m.clock.offset
 		}

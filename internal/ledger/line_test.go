@@ -3,7 +3,9 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,5 +119,92 @@ func TestAMemberOnALineSlowerThanTheStreamWithdrawsUntilItHasCaughtUp(t *testing
 		if s := slow.status(); s.Problem != nil || !s.Serving || s.Last.Seq != w.audit.last {
 			t.Errorf("with its line of %v Mbps mended, it is at %d of %d, and says: %v", mbps, s.Last.Seq, w.audit.last, s.Problem)
 		}
+	}
+}
+
+// throttle gives each of some members one uplink, on which a copy of a segment takes so long. Heartbeats and beacons are not held up.
+func (w *world) throttle(each time.Duration, slow ...*node) {
+	free := map[string]time.Duration{}
+	w.tap = func(from, to string, message []byte) bool {
+		if bytes.Contains(message, video("", 0)[1]) && slices.ContainsFunc(slow, func(n *node) bool { return n.cfg.Self == from }) {
+			free[from] = max(free[from], w.now) + each
+			w.arrival[link{from, to, ledger.Bulk}] = free[from]
+		}
+		return false
+	}
+}
+
+func TestAMemberWhoseUplinkIsSlowerThanTheStreamHoldsNoSegmentForTwoSeconds(t *testing.T) {
+	t.Parallel()
+	for name, choose := range map[string]func(*world) *node{"leader": (*world).leader, "follower": (*world).follower} {
+		for _, each := range []time.Duration{1200 * ms, time.Minute} {
+			longest := time.Duration(0)
+			for seed := range 10 {
+				w := onAir(uint64(seed), 3+2*(seed%2))
+				w.audit.quorum, w.encoders[0].target = 0, seed/2
+				w.throttle(each, choose(w))
+				w.run(10 * sec)
+				longest = max(longest, format.Delay-w.leastLead(2))
+				if err := w.audit.finish(false); err != nil || int(w.audit.last) < w.encoders[0].made-1 || longest > 2*sec {
+					t.Errorf("seed %d: with a %s that takes %v, %d of %d went out, and one waited %v (%v)", seed, name, each, w.audit.last, w.encoders[0].made, longest, err)
+					break
+				}
+			}
+			t.Logf("a %s that takes %v: the longest wait was %v", name, each, longest)
+		}
+	}
+}
+
+// No other leader would do better, or none can be elected. The line carries four fifths of the stream.
+func TestAGroupWithOnlySlowLinesSendsWhatTheyCarry(t *testing.T) {
+	t.Parallel()
+	for dead := range 2 {
+		w := newWorld(1, 3, ledger.WithLadder(stream.Format{Segment: sec, Delay: 8 * sec}))
+		w.startAll()
+		w.run(sec)
+		if w.feedInFull(4); dead > 0 {
+			w.follower().kill()
+		}
+		before := w.audit.last
+		w.limitLines(0.8 * 8 * (w.format.Rate(stream.MaxLayers) - w.format.Rate(1)))
+		w.feedInFull(60)
+		if t.Log(dead, w.audit.last-before); w.audit.last-before < 40 || w.audit.broken != nil {
+			t.Errorf("with %d dead, %d of 60 went out (%v)", dead, w.audit.last-before, w.audit.broken)
+		}
+	}
+}
+
+// The line is faster than the stream, but not fast enough for a segment to be forwarded and then saved before the next is ready.
+func TestAnEncoderIsSentOnFromAMemberThatTakesMostOfASegmentToForwardIt(t *testing.T) {
+	t.Parallel()
+	w := onAir(1, 3)
+	slow := w.follower()
+	w.audit.quorum, w.encoders[0].target = 0, slices.Index(w.nodes, slow)
+	w.syncing = func() time.Duration { return 350 * ms }
+	w.throttle(750*ms, slow)
+	w.run(30 * sec)
+	if w.wantKept(t, false); w.leastLead(2) < format.Delay-2*sec {
+		t.Errorf("a segment had only %v to spread", w.leastLead(2))
+	}
+}
+
+// Its heartbeats wait behind the video, so the others go on hearing from it long after it has stopped sending them.
+func TestASlowLeaderIsReplacedThoughItsHeartbeatsAreQueued(t *testing.T) {
+	t.Parallel()
+	w := onAir(1, 3)
+	slow, queued := w.leader(), time.Duration(0)
+	w.audit.quorum, w.encoders[0].target = 0, slices.Index(w.nodes, slow)
+	w.throttle(time.Minute, slow)
+	throttled := w.tap
+	w.tap = func(from, to string, message []byte) bool {
+		if from == slow.cfg.Self {
+			queued = min(queued+20*ms, 1400*ms)
+			w.arrival[link{from, to, ledger.Quick}] = w.now + queued
+		}
+		return queued == 1400*ms && throttled(from, to, message)
+	}
+	w.run(8 * sec)
+	if w.wantKept(t, false); w.leastLead(2) < format.Delay-2700*ms {
+		t.Errorf("a segment had only %v to spread", w.leastLead(2))
 	}
 }

@@ -3,20 +3,9 @@ package ledger
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"layermesh/internal/core/bounds"
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/ledger/store"
-)
-
-const (
-	// saveAgain is how soon a save that failed is tried again.
-	saveAgain = 250 * time.Millisecond
-	// A leader waits for its own disk for slowSave, or slowerBy times as long as
-	// the last save took, before it hands over to a member whose disk has answered.
-	slowSave = 400 * time.Millisecond
-	slowerBy = 3
 )
 
 // member keeps one copy of the log the same as the others', and on its disk. It knows nothing of what the entries mean.
@@ -29,27 +18,25 @@ type member struct {
 	book  *book
 	clock clock
 
+	wants        timing
+	segmentBytes int // about
+
 	boot, token uint64
 	peers       peers
+	latestEpoch uint32 // that any of them has had
 	nextBeacon  mesh.Time
-	feeds       func() []Feed // for a leader's beacons
+	business    func() ([]Feed, []uint64) // the Feeds and Holds of a leader's beacons
 
 	catching catchUp
 	lag      lag
 	reads    reads
 	raft     *consensus // nil until it has caught up
 	resigned bool
+	parted   farewell                // that the disk had at the start, until raft has run
+	parting  farewell                // once it is stopping
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
 
-	job       func() func(store.FS) error
-	dirty     bool              // the book has something that no job has been given
-	waiting   []func(mesh.Time) // for that to be saved
-	inJob     []func(mesh.Time) // and for the job that is running
-	saving    bool
-	saveBegan mesh.Time // or that of the first of a run that have failed
-	saveTook  time.Duration
-	saveError error
-	nextSave  mesh.Time
+	saver
 }
 
 // begin sets the member to catch up.
@@ -121,16 +108,18 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 	return true
 }
 
-func (m *member) beacon() beacon {
+func (m *member) beacon(now mesh.Time) beacon {
 	b := beacon{
-		Boot: m.boot, Token: m.token, Running: m.raft != nil, Leads: m.leads(), New: m.isNew,
+		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew,
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
+		Failing: m.diskFault(now) != nil, Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number,
 	}
+	_, b.Pace = m.pace(now)
 	if next := m.book.tip().Members; !slices.Equal(next, b.Members) {
 		b.Next = next
 	}
 	if b.Leads {
-		b.Feeds = m.feeds()
+		b.Feeds, b.Holds = m.business()
 	}
 	return b
 }
@@ -138,7 +127,7 @@ func (m *member) beacon() beacon {
 func (m *member) sendBeacon(now mesh.Time, to string, b beacon) {
 	b.Sent, b.Time = now, m.clock.time(now)
 	if p := m.peers[to]; p != nil && p.Boot != 0 {
-		b.Echo, b.Held = echo{p.Boot, p.Sent}, now-p.came
+		b.Echo, b.Held, b.Vouch = echo{p.Boot, p.Sent}, now-p.came, p.farewell
 	}
 	m.host.Send(to, Quick, pack([]byte{kindBeacon}, b))
 }
@@ -146,7 +135,8 @@ func (m *member) sendBeacon(now mesh.Time, to string, b beacon) {
 func (m *member) hear(now mesh.Time, from string, b beacon) {
 	p, own := m.peers[from], m.book.position()
 	restarted := b.Boot != p.Boot
-	p.beacon, p.came, p.token = b, now, b.Token
+	p.hear(now, b)
+	m.latestEpoch = max(m.latestEpoch, b.Log.Epoch)
 	if b.Echo.Boot == m.boot {
 		p.roundTrip = max(now-b.Echo.Sent-b.Held, 0)
 	}
@@ -162,12 +152,12 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
-	if m.raft != nil && (m.outgrownBy(b) || removed || b.Log.Epoch > own.Epoch) {
+	if m.raft != nil && (m.outgrownBy(b) || removed || b.Log.Epoch > own.Epoch || m.misfit(m.book.now.Members, timingOf(m.book.now.Format)) != nil) {
 		m.begin(now)
 	}
 	if restarted {
 		m.token++
-		m.sendBeacon(now, from, m.beacon())
+		m.sendBeacon(now, from, m.beacon(now))
 	}
 }
 
@@ -179,7 +169,7 @@ func (m *member) outgrownBy(b beacon) bool {
 // others returns those who are sent beacons, in order.
 func (m *member) others() []string {
 	all := slices.Concat(m.book.now.Members, m.peers.addresses())
-	if m.raft == nil {
+	if m.raft == nil || m.alone() { // a disk that says so may be from before the others came back
 		all = append(all, m.seeds...)
 		for _, p := range m.peers {
 			all = slices.Concat(all, p.Members, p.Next)
@@ -203,7 +193,7 @@ func (m *member) wake(now mesh.Time) {
 		}
 	}
 	m.nextBeacon = now + beaconEvery
-	b := m.beacon()
+	b := m.beacon(now)
 	for _, address := range m.others() {
 		m.sendBeacon(now, address, b)
 	}
@@ -223,54 +213,19 @@ func (m *member) settle(now mesh.Time) {
 		m.catchUp(now)
 	}
 	for again := true; again; {
-		m.inquire(now)
+		if m.raft != nil && !m.alone() {
+			m.reads.inquire(now, m.raft, m.boot)
+		}
 		again = m.raft != nil && m.drain(now)
 		if m.clock.follow(m.book.now.Format.Clock, m.alone()) {
 			m.clock.fresh, m.dirty = m.rng.Uint32(), true
 		}
 		if !m.dirty && !m.saving && len(m.waiting) > 0 {
 			again = true
-			m.release(now, &m.waiting)
+			release(now, &m.waiting)
 		}
 	}
-	if m.dirty && !m.saving && now >= m.nextSave {
-		if m.saveError == nil {
-			m.saveBegan = now
-		}
-		m.dirty, m.saving, m.inJob, m.waiting = false, true, m.waiting, nil
-		m.host.Save(m.job())
+	if m.save(now, m.host); m.catching.outside {
+		m.try(now, m.host, m.segmentBytes)
 	}
-}
-
-// afterSaving puts off a step until all that the book has now is on the disk.
-func (m *member) afterSaving(step func(mesh.Time)) { m.waiting = append(m.waiting, step) }
-
-func (m *member) release(now mesh.Time, steps *[]func(mesh.Time)) {
-	taken := *steps
-	*steps = nil
-	for _, step := range taken {
-		step(now)
-	}
-}
-
-// saved takes the result of a job. One that failed is made again from the start, so nothing rests on a sync that has failed once.
-func (m *member) saved(now mesh.Time, err error) {
-	if m.saving, m.saveError = false, err; err != nil {
-		m.dirty, m.waiting, m.inJob, m.nextSave = true, append(m.inJob, m.waiting...), nil, now+saveAgain
-		return
-	}
-	m.saveTook = now - m.saveBegan
-	m.release(now, &m.inJob)
-}
-
-func (m *member) diskLags(now mesh.Time) bool {
-	return m.saveError != nil || m.stalled(now) > max(slowSave, slowerBy*m.saveTook)
-}
-
-// stalled returns for how long the disk has been asked to save something, and has not.
-func (m *member) stalled(now mesh.Time) time.Duration {
-	if !m.saving && m.saveError == nil {
-		return 0
-	}
-	return now - m.saveBegan
 }

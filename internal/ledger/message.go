@@ -39,6 +39,15 @@ type beacon struct {
 	Members []string `json:",omitzero"` // as far as it has applied the log
 	Next    []string `json:",omitzero"` // and at the log's end, if that differs
 	Feeds   []Feed   `json:",omitzero"` // from a leader
+	Holds   []uint64 `json:",omitzero"` // likewise: the forwarded requests that it has yet to answer
+
+	Failing bool          `json:",omitzero"` // its disk is
+	Pace    time.Duration `json:",omitzero"` // the most that a save is likely to take
+	Wants   timing        // by its settings
+	Fixed   timing        `json:",omitzero"` // by its log
+
+	Parting uint64 `json:",omitzero"` // the number of its [farewell], once it is stopping
+	Vouch   uint64 `json:",omitzero"` // that of the receiver's
 }
 
 // echo is the Boot and Sent of the last beacon that the sender had from the receiver.

@@ -27,6 +27,16 @@ type peer struct {
 	token     uint64        // its latest
 	roundTrip time.Duration // or 0
 	id        uint64        // raft's name for it
+	farewell  uint64        // the number of the one that this member can vouch for, or 0
+}
+
+func (p *peer) hear(now mesh.Time, b beacon) {
+	if b.Parting != 0 && b.Parting != p.Parting {
+		p.farewell = b.Parting
+	} else if b.Boot != p.Boot && p.Parting == 0 {
+		p.farewell = 0 // this is not its first start since
+	}
+	p.beacon, p.came, p.token = b, now, b.Token
 }
 
 // peers are the others, by address.
@@ -39,10 +49,10 @@ func (ps peers) inTouch(now mesh.Time, address string) bool {
 	return p != nil && now < p.heard+outOfTouch
 }
 
-// running returns how many of the given members, other than this one, are in touch and have caught up.
+// running returns how many of the given members, other than this one, are in touch, have caught up, and can save.
 func (ps peers) running(now mesh.Time, members []string) (n int) {
 	for _, m := range members {
-		if ps.inTouch(now, m) && ps[m].Running {
+		if ps.inTouch(now, m) && ps[m].Running && !ps[m].Failing {
 			n++
 		}
 	}

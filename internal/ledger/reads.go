@@ -49,22 +49,20 @@ func (l *Ledger) Confirm(now mesh.Time, answer func(error)) {
 }
 
 // inquire asks how far the log is committed, if a read needs to know.
-func (m *member) inquire(now mesh.Time) {
-	rs := &m.reads
-	if m.raft == nil || m.alone() || len(rs.open) == 0 || rs.open[len(rs.open)-1].index != 0 || rs.answered < rs.asked && now < rs.askedAt+askAgain {
+func (rs *reads) inquire(now mesh.Time, c *consensus, boot uint64) {
+	if len(rs.open) == 0 || rs.open[len(rs.open)-1].index != 0 || rs.answered < rs.asked && now < rs.askedAt+askAgain {
 		return
 	}
 	rs.asked, rs.askedAt = rs.asked+1, now
-	m.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, m.boot), rs.asked))
+	c.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, boot), rs.asked))
 }
 
 // learn takes raft's answer to an inquiry.
-func (m *member) learn(answer raft.ReadState) {
+func (rs *reads) learn(answer raft.ReadState, boot uint64) {
 	var asked struct{ Boot, Inquiry uint64 }
-	if _, err := binary.Decode(answer.RequestCtx, binary.BigEndian, &asked); err != nil || asked.Boot != m.boot {
+	if _, err := binary.Decode(answer.RequestCtx, binary.BigEndian, &asked); err != nil || asked.Boot != boot {
 		return
 	}
-	rs := &m.reads
 	rs.answered = max(rs.answered, asked.Inquiry)
 	for i := range rs.open {
 		if r := &rs.open[i]; r.index == 0 && r.inquiry <= asked.Inquiry {

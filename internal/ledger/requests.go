@@ -27,6 +27,7 @@ type request struct {
 	until   mesh.Time
 	local   bool      // it was made here, and not forwarded
 	sentIn  uint64    // the term in whose leader's hands it is
+	traced  mesh.Time // when it was sent to that leader, or was last said to be there
 	decided *answered // by that leader
 	answer  func(Receipt, error)
 }
@@ -34,17 +35,22 @@ type request struct {
 // Submit hands over a segment, at any member. The answer comes once, within about [LongestHold].
 // A receipt means that a majority has saved the segment. A repeat gets the same one.
 func (l *Ledger) Submit(now mesh.Time, h Handover, answer func(Receipt, error)) {
-	l.hearEncoder(now, &h)
 	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Handover: &h}, ready: now - h.Age, local: true, answer: answer})
 	l.settle(now)
 }
 
 // hearEncoder takes an encoder's time, which is the broadcast's only if it came from the clock that has the name now.
-func (l *Ledger) hearEncoder(now mesh.Time, h *Handover) {
+// It reports false if the encoder must give it again.
+func (l *Ledger) hearEncoder(now mesh.Time, h *Handover) bool {
 	s := &l.member.book.now
 	if name := h.Receipt.Format.Clock; h.Clock != 0 && h.Receipt.Seq > 0 && (name == s.Format.Clock || name == 0 || h.Receipt.Seq > s.Last.Seq) {
-		l.Hear(now, "encoder", bounds.Interval{Least: h.Clock - now, Most: h.Clock - now + encoderLag})
+		said := reading{bounds.Interval{Least: h.Clock - now, Most: h.Clock - now + encoderLag}, now, true}
+		if !l.member.clock.credits(said) {
+			return false
+		}
+		l.Hear(now, "encoder", said.Interval)
 	}
+	return true
 }
 
 // Amend changes the group or a bulletin, at any member. The answer comes as it does to Submit, and a repeat is harmless.
@@ -61,6 +67,9 @@ func (l *Ledger) open(now mesh.Time, r *request) {
 	if h := r.Handover; h != nil {
 		if shown := h.Receipt; shown.Seq >= stream.MaxSeq || shown.Seq > 0 && shown.Format.Validate() != nil {
 			r.answer(Receipt{}, fmt.Errorf("%w: its receipt is not one that an origin gave", ErrInvalid))
+			return
+		} else if !l.hearEncoder(now, h) {
+			r.answer(Receipt{}, errTimeAgain)
 			return
 		}
 		r.record = describe(SegmentID(h.Feed, h.Index), h.Layers, h.Extras)
@@ -87,7 +96,6 @@ func (l *Ledger) receiveRequest(now mesh.Time, from string, kind byte, data []by
 		return
 	}
 	if h := r.Handover; h != nil {
-		l.hearEncoder(now, h)
 		if h.Layers, r.ready = layers, now-h.Age; r.Handed != 0 && m.clock.sure() {
 			r.ready = min(r.Handed-m.clock.offset, now) // which is right however long the message was held up
 		}
@@ -132,6 +140,8 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		case r.Amendment != nil && r.Amendment.Remove != "" && r.Amendment.Remove == m.self && m.catching.outside:
 			err = nil
 		case err != errWait:
+		case l.stuck(now, r):
+			err = errSlowLine
 		case canDecide():
 			var e *entry
 			if got, e, err = l.decide(now, r); e != nil && e.Segment != nil {
@@ -185,7 +195,7 @@ func (l *Ledger) forward(now mesh.Time, r *request) {
 	if !known || r.sentIn == m.book.Term {
 		return
 	}
-	r.sentIn = m.book.Term
+	r.sentIn, r.traced = m.book.Term, now
 	var layers [][]byte
 	if h := r.Handover; h != nil {
 		if h.Clock != 0 {

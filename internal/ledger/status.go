@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -10,13 +9,10 @@ import (
 	"layermesh/internal/network/programme"
 )
 
-// stuckAfter is how long a save may take before the disk counts as failing.
-const stuckAfter = 2 * time.Second
-
 // Status is how a member is faring. Its times are on the broadcast's clock, and its slices must not be changed.
 type Status struct {
 	// Problem is why this member is not signing, or nil. It is or wraps one of [ErrRival],
-	// [ErrDisk], [ErrOutside], [ErrCatchingUp], [ErrNoMajority], [ErrLost] and [ErrDoubt].
+	// [ErrDisk], [ErrFormat], [ErrOutside], [ErrCatchingUp], [ErrNoMajority], [ErrLost] and [ErrDoubt].
 	Problem error
 	// Serving says that the member has caught up, and has no reason to think that the broadcast is elsewhere.
 	// One that is not serving must take no viewers from one that is.
@@ -61,7 +57,8 @@ type Feed struct {
 type Member struct {
 	Address   string
 	InTouch   bool
-	Running   bool // it has caught up, and votes
+	Running   bool  // it has caught up, and votes
+	Unfit     error // why it is of no use to the group although it is in touch, or nil
 	Leads     bool
 	Behind    uint64        // entries that this member has, and that one has not applied
 	RoundTrip time.Duration // or 0
@@ -88,9 +85,10 @@ func (l *Ledger) Status(now mesh.Time) Status {
 		members = m.listed()
 	}
 	for _, address := range members {
-		one := Member{Address: address, InTouch: true, Running: m.raft != nil, Leads: led && address == leader}
+		one := Member{Address: address, InTouch: true, Running: m.raft != nil, Unfit: m.unfit(now, address), Leads: led && address == leader}
 		if address != m.self {
-			one.InTouch, one.Running = m.peers.inTouch(now, address), m.peers.running(now, []string{address}) > 0
+			one.InTouch = m.peers.inTouch(now, address)
+			one.Running = one.InTouch && m.peers[address].Running
 		}
 		if p := m.peers[address]; p != nil {
 			one.Behind, one.RoundTrip = m.book.at-min(p.Log.Applied, m.book.at), p.roundTrip
@@ -106,15 +104,15 @@ func (l *Ledger) problem(now mesh.Time) error {
 	switch {
 	case l.rival:
 		return ErrRival
-	case m.saveError != nil:
-		return fmt.Errorf("%w: %w", ErrDisk, m.saveError)
-	case m.stalled(now) > stuckAfter:
-		return fmt.Errorf("%w: a write has taken over %v", ErrDisk, stuckAfter)
+	case m.diskFault(now) != nil:
+		return m.diskFault(now)
+	case m.catching.misfit != nil:
+		return m.catching.misfit
 	case m.raft == nil && m.catching.outside:
 		return ErrOutside
 	case m.raft == nil:
 		return ErrCatchingUp
-	case 1+m.peers.running(now, s.Members) < majority(s.Members):
+	case m.able(now, s.Members) < majority(s.Members):
 		return ErrNoMajority
 	case m.behind(now):
 		return errBehind

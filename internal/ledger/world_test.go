@@ -156,6 +156,7 @@ type node struct {
 
 	steady time.Duration // its steady count, less the world's
 	wall   time.Duration // how wrong its wall clock is
+	drag   time.Duration // that its disk adds to each job
 	boots  int
 	thaws  time.Duration // when a freeze ends
 	wakeAt time.Duration
@@ -271,7 +272,7 @@ func (n *node) Save(job func(store.FS) error) {
 	}
 	l := n.ledger
 	n.job = job
-	n.w.after(n.w.syncing(), func() {
+	n.w.after(n.w.syncing()+n.drag, func() {
 		if n.ledger == l {
 			n.call(func(now mesh.Time) {
 				n.job = nil

@@ -194,5 +194,12 @@ func (k *Keeper) Hear(source string, ahead bounds.Interval) {
 // DoubtClock is [ledger.Ledger.DoubtClock].
 func (k *Keeper) DoubtClock() { k.loop.Do(func(mesh.Time) { k.ledger.DoubtClock() }) }
 
+// Leave is [ledger.Ledger.Leave].
+func (k *Keeper) Leave() bool {
+	done := true
+	k.loop.Do(func(now mesh.Time) { done = k.ledger.Leave(now) })
+	return done
+}
+
 // Resign is [ledger.Ledger.Resign].
 func (k *Keeper) Resign() { k.loop.Do(k.ledger.Resign) }

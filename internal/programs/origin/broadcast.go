@@ -54,7 +54,7 @@ func (s *Server) openFolder(o Options) error {
 		return err
 	}
 	format, last, err := upgrade.Peek(s.saved, *b)
-	if errors.Is(err, ledger.ErrFormat) {
+	if errors.Is(err, ledger.ErrFormat) && s.cfg.Member == "" { // a member's disk may be out of date, so the ledger judges
 		return s.unusable(err)
 	} else if o.New && (last.Seq > 0 || used && len(b.Members) > 1) {
 		return s.alreadyBegun(false)
@@ -189,8 +189,13 @@ func leader(st ledger.Status) string {
 	return ""
 }
 
-// handOver passes the lead to another member, so that a clean stop costs no election.
+// handOver passes the lead to another member, so that a clean stop costs no election, and then takes leave of the group.
 func (s *Server) handOver() {
+	defer func() {
+		for limit := time.Now().Add(handOverWithin); !s.keeper.Leave() && time.Now().Before(limit); {
+			time.Sleep(glanceEvery)
+		}
+	}()
 	st := s.keeper.Status()
 	if s.keeper.Resign(); !st.Leads || s.isAlone(st) {
 		return

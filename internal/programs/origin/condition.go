@@ -39,6 +39,8 @@ func (s *Server) condition() condition {
 		c.status, c.cause = dashboard.Failing, "rival"
 	case is(ledger.ErrDisk):
 		c.status, c.cause, c.problem = dashboard.Failing, "disk", c.problem+"; check the disk"
+	case is(ledger.ErrFormat):
+		c.status, c.cause = dashboard.Failing, "settings"
 	case is(ledger.ErrNoMajority):
 		c.status, c.cause, c.problem = dashboard.Failing, "no_majority", c.problem+s.missing(st)
 	case is(ledger.ErrOutside):
@@ -74,18 +76,21 @@ func (s *Server) condition() condition {
 	return c
 }
 
-// missing ends a sentence with the members that cannot be reached, and why.
+// missing ends a sentence with the members that cannot help, and why.
 func (s *Server) missing(st ledger.Status) string {
 	var all []string
+	unfit := ""
 	for _, m := range st.Members {
 		if !m.InTouch {
 			all = append(all, fmt.Sprintf("%s (%s)", m.Address, s.whyUnreachable(m.Address)))
+		} else if m.Unfit != nil {
+			unfit += "; " + m.Unfit.Error()
 		}
 	}
 	if len(all) == 0 {
-		return ""
+		return unfit
 	}
-	return "; no word from " + strings.Join(all, ", ")
+	return unfit + "; no word from " + strings.Join(all, ", ")
 }
 
 func (s *Server) whyUnreachable(member string) string {
