@@ -76,7 +76,7 @@ func (m *member) catchUp(now mesh.Time) {
 	}
 	answers := m.peers.answers(now, m.boot)
 	for address, p := range m.peers {
-		if answers[address] == nil && m.alone() && m.outgrownBy(p.beacon) {
+		if answers[address] == nil && m.alone() && m.book.outgrownBy(p.beacon, m.self) {
 			return // its own answer would be enough
 		}
 	}
@@ -87,7 +87,7 @@ func (m *member) catchUp(now mesh.Time) {
 		m.found(now, answers)
 		return
 	}
-	if c.outside, c.misfit = !slices.Contains(best.Members, m.self), m.misfit(best.Members, best.Fixed); c.outside || c.misfit != nil {
+	if c.outside, c.misfit = !slices.Contains(best.Members, m.self), m.wants.misfit(best.Fixed, best.Members, m.peers, false); c.outside || c.misfit != nil {
 		return
 	}
 	if m.parted.vouched(answers, answers[m.self]) {
@@ -143,18 +143,19 @@ func (m *member) adopt(now mesh.Time, term uint64) {
 	m.afterSaving(func(now mesh.Time) { m.run(now) })
 }
 
-func (m *member) sendCopy(to string, wanted fetch) {
-	c, room := copied{For: wanted.Boot, Book: *m.book}, mostCopied
-	c.Book.Commit = m.book.at
+// copyFor returns the answer to a fetch.
+func (b *book) copyFor(wanted fetch) []byte {
+	c, room := copied{For: wanted.Boot, Book: *b}, mostCopied
+	c.Book.Commit = b.at
 	var videos [][]byte
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(m.book.videos))) {
-		video := m.book.videos[name]
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(b.videos))) {
+		video := b.videos[name]
 		if len(video) <= room && !slices.Contains(wanted.Has, name) {
 			room -= len(video)
 			videos, c.Files, c.Sizes = append(videos, video), append(c.Files, name), append(c.Sizes, len(video))
 		}
 	}
-	m.host.Send(to, Bulk, pack([]byte{kindCopy}, c, videos...))
+	return pack([]byte{kindCopy}, c, videos...)
 }
 
 func (m *member) receiveCopy(now mesh.Time, data []byte) {

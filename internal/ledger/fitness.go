@@ -25,29 +25,29 @@ func (t timing) differs(from timing) error {
 	if t.Segment != from.Segment {
 		name, is, want = "segment_ms", t.Segment, from.Segment
 	}
-	return fmt.Errorf("%w: %s is %d, and the group's is %d; correct it, and restart that member", ErrFormat, name, is.Milliseconds(), want.Milliseconds())
+	return fmt.Errorf("%w: %s is %d, and must be %d as in the rest of the group; correct it, and restart that member", ErrFormat, name, is.Milliseconds(), want.Milliseconds())
 }
 
-// misfit returns why this member's settings keep it from running, or nil. The first segment fixes them, and until then a majority's hold.
+// misfit returns why a member's settings keep it from running, or nil. The first segment fixes them, and until then a majority's hold.
 // A misfit still answers the others, who could not otherwise start without it.
-func (m *member) misfit(members []string, fixed timing) error {
+func (t timing) misfit(fixed timing, members []string, others peers, running bool) error {
 	if fixed != (timing{}) {
-		return m.wants.differs(fixed)
+		return t.differs(fixed)
 	}
-	with, against, other := 1, 0, m.wants
+	with, against, other := 1, 0, t
 	for _, address := range members {
-		if p := m.peers[address]; p == nil || p.Boot == 0 {
+		if p := others[address]; p == nil || p.Boot == 0 {
 			continue
-		} else if p.Wants == m.wants {
+		} else if p.Wants == t {
 			with++
 		} else {
 			against, other = against+1, p.Wants
 		}
 	}
-	if with >= majority(members) || m.raft != nil && against < majority(members) {
+	if with >= majority(members) || running && against < majority(members) {
 		return nil
 	}
-	return m.wants.differs(other)
+	return t.differs(other)
 }
 
 // unfit returns why a member, or one that would be, is of no use to the group although it is in touch, or nil.

@@ -149,7 +149,7 @@ func TestAMemberWithAnotherDelayIsRefusedByNameAndStopsNobody(t *testing.T) {
 		w.run(2 * sec)
 		if w.wantKept(t, false); w.audit.manifests[1].Format.Delay != format.Delay {
 			t.Errorf("the broadcast took the delay of %s", odd.cfg.Self)
-		} else if err := odd.status().Problem; !errors.Is(err, ledger.ErrFormat) || !strings.Contains(err.Error(), "delay_ms is 4000, and the group's is 8000") {
+		} else if err := odd.status().Problem; !errors.Is(err, ledger.ErrFormat) || !strings.Contains(err.Error(), "delay_ms is 4000, and must be 8000") {
 			t.Errorf("it says: %v", err)
 		}
 	}

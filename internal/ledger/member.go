@@ -70,17 +70,6 @@ func (m *member) address(id uint64) (string, bool) {
 	return m.self, id == m.raft.id
 }
 
-// hasMajority reports whether enough members are in touch, with this one, to commit anything.
-func (m *member) hasMajority(now mesh.Time) bool {
-	members, n := m.book.now.Members, 1
-	for _, address := range members {
-		if m.peers.inTouch(now, address) {
-			n++
-		}
-	}
-	return n >= majority(members)
-}
-
 // receive takes a message, and reports whether it was of a kind that concerns only the log.
 func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) bool {
 	if m.peers[from] == nil {
@@ -98,7 +87,7 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 	case kindFetch:
 		var wanted fetch
 		if _, err := unpack(data, &wanted); err == nil {
-			m.sendCopy(from, wanted)
+			m.host.Send(from, Bulk, m.book.copyFor(wanted))
 		}
 	case kindCopy:
 		m.receiveCopy(now, data)
@@ -152,7 +141,7 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
-	if m.raft != nil && (m.outgrownBy(b) || removed || b.Log.Epoch > own.Epoch || m.misfit(m.book.now.Members, timingOf(m.book.now.Format)) != nil) {
+	if m.raft != nil && (m.book.outgrownBy(b, m.self) || removed || b.Log.Epoch > own.Epoch || m.wants.misfit(timingOf(m.book.now.Format), m.book.now.Members, m.peers, true) != nil) {
 		m.begin(now)
 	}
 	if restarted {
@@ -162,8 +151,8 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 }
 
 // outgrownBy reports whether a beacon shows that an origin whose disk says that it is alone has since become one of a group.
-func (m *member) outgrownBy(b beacon) bool {
-	return len(m.book.now.Members) <= 1 && len(b.Members) > 1 && slices.Contains(b.Members, m.self) && b.Log.compare(m.book.position()) > 0
+func (b *book) outgrownBy(other beacon, self string) bool {
+	return len(b.now.Members) <= 1 && len(other.Members) > 1 && slices.Contains(other.Members, self) && other.Log.compare(b.position()) > 0
 }
 
 // others returns those who are sent beacons, in order.

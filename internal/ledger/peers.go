@@ -49,6 +49,17 @@ func (ps peers) inTouch(now mesh.Time, address string) bool {
 	return p != nil && now < p.heard+outOfTouch
 }
 
+// makeMajority reports whether enough of the members are in touch, with this one, to commit anything.
+func (ps peers) makeMajority(now mesh.Time, members []string) bool {
+	n := 1
+	for _, address := range members {
+		if ps.inTouch(now, address) {
+			n++
+		}
+	}
+	return n >= majority(members)
+}
+
 // running returns how many of the given members, other than this one, are in touch, have caught up, and can save.
 func (ps peers) running(now mesh.Time, members []string) (n int) {
 	for _, m := range members {

@@ -180,7 +180,7 @@ func (l *Ledger) obstacle(now mesh.Time) error {
 		return ErrOutside
 	case m.raft == nil && (!m.alone() || len(m.listed()) > 1):
 		return ErrCatchingUp
-	case !m.hasMajority(now):
+	case !m.peers.makeMajority(now, m.book.now.Members):
 		return ErrNoMajority
 	case m.behind(now):
 		return errBehind

@@ -100,6 +100,9 @@ func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
 	await(t, "it names the setting", func() bool {
 		return strings.Contains(g.members[2].condition().problem, "delay_ms is 6000, and must be 4000")
 	})
+	g.members[2].stop()
+	g.cfgs[2].DelayMs = 4000
+	g.start(2)
 	await(t, "it has noted its settings", func() bool { return g.members[2].saved.has(listedFile) })
 	if relays := g.members[g.leader()].describe().Relays; len(relays) > 0 {
 		t.Errorf("its old settings have brought back %v", relays)
