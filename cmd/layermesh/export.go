@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
-	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/export"
 	"layermesh/internal/programs/origin"
 )
@@ -41,77 +40,89 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	part, err := c.choose(ctx, kept)
-	if err != nil {
-		return err
-	}
-	if c.Layer < 0 || c.Layer > part.Layers() {
-		return fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, part.Layers())
-	}
-	c.Layer = cmp.Or(c.Layer, stream.MaxLayers)
-	if err := c.checkRoom(part.Size(c.Layer), cfg); err != nil {
-		return err
-	}
-	result, err := c.write(ctx, part)
-	if err != nil {
+	result, settled, err := c.export(ctx, cfg, kept)
+	if err != nil && kept.Partial != nil {
+		return fmt.Errorf("%w; other members may have more: %w", err, kept.Partial)
+	} else if err != nil {
 		return err
 	}
 	fmt.Fprintf(stdout, "%s: %s of video, %.1f MB, segments %d to %d\n", c.Out, export.Clock(result.Length), float64(result.Bytes)/1e6, result.Span.First, result.Span.Last)
 	for _, hole := range result.Holes {
 		fmt.Fprintln(stdout, "hole:", hole)
 	}
-	if len(result.Holes) == 0 {
+	if kept.Partial != nil && (result.Lacks() || !settled) {
+		fmt.Fprintln(stdout, "other members may have more:", kept.Partial)
+	} else if len(result.Holes) == 0 {
 		fmt.Fprintln(stdout, "no holes")
 	}
-	if kept.Alone != nil {
-		fmt.Fprintf(stdout, "other members may have more, but this origin could not be asked: %v\n", kept.Alone)
+	if kept.At == 0 && !c.All {
+		fmt.Fprintln(stdout, "the list of this broadcast's matches has been lost, so this is all of its video")
 	}
 	return nil
 }
 
-func (c *exportCmd) choose(ctx context.Context, kept origin.Kept) (*export.Selection, error) {
-	var span archive.Span
+// export writes the file, and reports whether the span that it is of is beyond doubt.
+func (c *exportCmd) export(ctx context.Context, cfg origin.Config, kept origin.Kept) (result export.Result, settled bool, err error) {
+	var m programme.Match
 	if !c.All {
-		m, err := kept.Match(c.Match)
-		if err != nil {
-			return nil, err
+		if m, err = kept.Match(c.Match); err != nil {
+			return result, false, err
 		}
-		span = archive.Span{First: m.First, Last: m.Last}
 	}
-	part, err := export.Select(ctx, kept.Source, span)
-	if errors.Is(err, export.ErrEmpty) && span.First == 0 {
+	part, err := c.choose(ctx, kept, archive.Span{First: m.First, Last: m.Last})
+	if err != nil {
+		return result, false, err
+	}
+	layer := cmp.Or(max(c.Layer, 0), stream.MaxLayers)
+	if layers, size := part.Measure(ctx, layer); c.Layer < 0 || c.Layer > layers {
+		return result, false, fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, layers)
+	} else if err := c.checkRoom(size, cfg); err != nil {
+		return result, false, err
+	}
+	result, err = c.write(ctx, part, layer, cfg)
+	return result, kept.Fresh || c.Match != 0 && m.State == programme.Ended, err
+}
+
+func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, span archive.Span) (*export.Selection, error) {
+	part, err := export.Select(ctx, kept.Stock, kept.Read, span)
+	if err != nil && kept.Last.Seq == 0 {
 		return nil, errors.New("the archive has no video of this broadcast yet")
-	} else if errors.Is(err, export.ErrEmpty) {
+	} else if err != nil {
 		return nil, fmt.Errorf("%w; it keeps only the newest that fits in archive_gb", err)
-	} else if err == nil && part.Trim(ctx, c.From, c.To) != nil {
+	} else if err = part.Trim(ctx, c.From, c.To); errors.Is(err, export.ErrEmpty) {
 		return nil, errors.New("the archive has none of that match between --from and --to; check those, or give --match or --all")
 	}
 	return part, err
 }
 
-// checkRoom refuses a file that would not fit, or that would push the oldest video out of an archive on the same disk.
+// checkRoom refuses so many more bytes if they would not fit, or would leave the origin too little of the same disk to record on.
 func (c *exportCmd) checkRoom(size float64, cfg origin.Config) error {
-	const sameDisk = 100e6 // two disks seldom have so nearly the same space
-	free, err := store.Free(filepath.Dir(c.Out))
+	free, err := origin.RoomIn(filepath.Dir(c.Out), cfg)
 	if err != nil {
 		return fmt.Errorf("cannot write in %s: %w", filepath.Dir(c.Out), err)
-	}
-	if origins, _ := store.Free(cfg.Data); math.Abs(free-origins) < sameDisk {
-		free -= cfg.Reserve()
-	}
-	if size > free {
+	} else if size > free && size == 0 {
+		return errors.New("that disk has no more to spare; write the file to another, or export a part")
+	} else if size > free {
 		return fmt.Errorf("the file needs about %.0f MB, and that disk can spare %.0f; write it to another, or export a part", size/1e6, max(free, 0)/1e6)
 	}
 	return nil
 }
 
+// watchedFile checks at each sync that there is still room, since something else may be taking it too.
+type watchedFile struct {
+	*os.File
+	check func() error
+}
+
+func (f watchedFile) Sync() error { return cmp.Or(f.File.Sync(), f.check()) }
+
 // write leaves no file unless it is whole.
-func (c *exportCmd) write(ctx context.Context, part *export.Selection) (export.Result, error) {
+func (c *exportCmd) write(ctx context.Context, part *export.Selection, layer int, cfg origin.Config) (export.Result, error) {
 	file, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return export.Result{}, err
 	}
-	result, err := part.Write(ctx, c.Layer, file)
+	result, err := part.Write(ctx, layer, watchedFile{file, func() error { return c.checkRoom(0, cfg) }})
 	if err = cmp.Or(err, file.Close()); err != nil {
 		os.Remove(c.Out)
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,8 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/video/clip"
 )
@@ -27,25 +30,27 @@ func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 	}
 	check(err)
 	for name, layers := range map[string][][]byte{"final": clip.Segment(0, clip.Ladder()), "noise": {{1}, {2}, {3}}} {
-		a, err := archive.Open(archive.Config{Root: filepath.Join(data, "archive"), Stream: stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name}, Limit: 1e9})
-		check(err)
+		a := archive.New(archive.Config{Root: filepath.Join(data, "archive"), Limit: 1e9})
 		seg, err := stream.Sign(key, name, stream.Format{Segment: time.Second, Delay: time.Second, Ladder: clip.Ladder()}, 1, time.Hour, layers)
 		check(err)
-		check(a.Put(seg))
+		check(a.Put(archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name}), seg))
 	}
 	check(os.WriteFile(filepath.Join(out, "own.mp4"), []byte("the only copy"), 0o600))
-	check(os.WriteFile(filepath.Join(data, "long.toml"), []byte("history_s = 2000000000"), 0o600))
+	free, err := store.Free(out)
+	check(err)
+	if err := (&exportCmd{Out: filepath.Join(out, "new.mp4")}).checkRoom(max(free-1e6, 1), origin.Config{Data: data}); err == nil || !strings.Contains(err.Error(), "can spare") {
+		t.Errorf("a file that would leave the origin no room is answered with %v", err)
+	}
 
 	for args, want := range map[string]string{
-		"good.mp4 --broadcast final":                          "segments 1 to 1\nno holes\n",
-		"own.mp4 --broadcast final":                           "already exists",
-		"new.mp4 --broadcast noise":                           "does not carry H.264",
-		"new.mp4 --broadcast semi":                            "one of final, noise",
-		"new.mp4 --broadcast final --layer 4":                 "use 1 to 3",
-		"new.mp4 --broadcast final --match 2":                 "there is no match 2",
-		"new.mp4 --broadcast final --from 45":                 "is not a time",
-		"new.mp4 --broadcast final --from 45:00":              "between --from and --to",
-		"new.mp4 --broadcast final -c " + data + "/long.toml": "can spare 0",
+		"good.mp4 --broadcast final":             "segments 1 to 1\nno holes\n",
+		"own.mp4 --broadcast final":              "already exists",
+		"new.mp4 --broadcast noise":              "does not carry H.264",
+		"new.mp4 --broadcast semi":               "one of final, noise",
+		"new.mp4 --broadcast final --layer 4":    "use 1 to 3",
+		"new.mp4 --broadcast final --match 2":    "there is no match 2",
+		"new.mp4 --broadcast final --from 45":    "is not a time",
+		"new.mp4 --broadcast final --from 45:00": "between --from and --to",
 	} {
 		var said bytes.Buffer
 		file, rest, _ := strings.Cut(args, " ")
@@ -57,5 +62,30 @@ func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 	own, _ := os.ReadFile(filepath.Join(out, "own.mp4"))
 	if files, _ := os.ReadDir(out); len(files) != 2 || string(own) != "the only copy" {
 		t.Errorf("it left %v", files)
+	}
+}
+
+func TestAStoppedMembersExportIsCalledWholeOnlyIfItsMatchHadEnded(t *testing.T) {
+	t.Parallel()
+	data, f := t.TempDir(), stream.Format{Segment: time.Second, Delay: time.Second, Ladder: clip.Ladder()}
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	label := archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"})
+	c := archive.NewCatalogue(f, stream.Mark{Seq: 2}, time.Hour, programme.Programme{Count: 2, Matches: []programme.Match{
+		{ID: 1, State: programme.Ended, First: 1, Last: 1}, {ID: 2, State: programme.Live, First: 2},
+	}})
+	c.Shared = true
+	a := archive.New(archive.Config{Root: filepath.Join(data, "archive"), Limit: 1e9})
+	for n := range 2 {
+		seg, err := stream.Sign(key, "final", f, uint32(n+1), time.Hour+time.Duration(n)*f.Segment, clip.Segment(n, f.Ladder))
+		if err := errors.Join(err, a.Learn(archive.Inventory{label: {Catalogue: c}}), a.Put(label, seg)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for what, whole := range map[string]bool{"--match=1": true, "--match=2": false, "--match=3": false, "--all": false} {
+		var said bytes.Buffer
+		run(t.Context(), []string{"export", "--data", data, "--broadcast", "final", "-o", filepath.Join(t.TempDir(), "new.mp4"), what}, &said, &said)
+		if strings.Contains(said.String(), "no holes") != whole || strings.Contains(said.String(), "other members may have more") == whole {
+			t.Errorf("%s says %s", what, &said)
+		}
 	}
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Format stream.Format // with no ladder, if the first segment is to bring it
 	// Keep is how many segments stay on disk, and so how long a repeat is recognised. [LeastKept] always do.
 	Keep int
+	// Owes, if set, reports whether the archive has yet to copy a segment. Its video then stays on disk beyond Keep, while there is room. Jobs call it.
+	Owes func(seq uint32) bool
 	// New is the caller's word that disks with no segments mean a name that has never
 	// been used. Without it, they are taken for lost ones.
 	New bool

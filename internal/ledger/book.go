@@ -197,6 +197,14 @@ func (b *book) wanted() []record {
 	return records
 }
 
+// vouches reports whether a leader that has applied its whole log knows a majority to have saved a segment's video.
+// An entry of an earlier term may have been passed on without that, by a member whose disk had damaged it.
+func (b *book) vouches(r record) bool {
+	return len(b.now.Members) == 1 || slices.ContainsFunc(b.Pages, func(p page) bool {
+		return p.Term == b.Term && p.Entry != nil && p.Entry.Segment != nil && p.Entry.Segment.Mark == r.Mark
+	})
+}
+
 // storage gives raft its view of a book.
 type storage struct{ *book }
 

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
 )
 
@@ -32,7 +32,18 @@ const (
 	markerPrefix = "saves-"
 )
 
-// head is written as a line of JSON, and then a line with the digest of that.
+// seal returns a line of JSON, and then a line with the digest of that.
+func seal(v any) []byte {
+	line := pack(nil, v)
+	return append(line, digest(line)+"\n"...)
+}
+
+func unseal(data []byte, v any) (intact bool, err error) {
+	sum, err := unpack(data, v)
+	return string(sum) == digest(data[:len(data)-len(sum)])+"\n", err
+}
+
+// head is what the [HeadFile] holds, sealed.
 type head struct {
 	Version int
 	Stream  string // the broadcast's tag
@@ -51,9 +62,14 @@ type head struct {
 
 // disk is what is known of the folder. Once the ledger is open, only the job that is running may touch it.
 type disk struct {
-	saves  uint64
-	marker string
-	files  map[string]bool // videos and spare markers, and whether each is whole
+	saves   uint64
+	marker  string
+	headLen int64
+	files   map[string]bool // videos and spare markers, and whether each is whole
+
+	owes    func(seq uint32) bool // as [Config.Owes]
+	slips   map[string]slip       // of the committed segments among the files
+	backlog map[uint32]string     // the videos that have a slip on the disk
 }
 
 // contents is what a folder held.
@@ -75,7 +91,7 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &contents{disk: disk{files: map[string]bool{}}}
+	c := &contents{disk: disk{files: map[string]bool{}, owes: cfg.Owes}}
 	if slices.Contains(names, HeadFile) {
 		if err := c.readHead(fs, cfg); err != nil {
 			return nil, err
@@ -96,6 +112,7 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	delete(c.files, c.marker)
 	c.original = c.marker != "" && c.saves == c.Saves
 	c.readVideos(fs, cfg)
+	c.findBacklog(names)
 	return c, nil
 }
 
@@ -105,8 +122,7 @@ func (c *contents) readHead(fs store.FS, cfg Config) error {
 		return err
 	}
 	var h head
-	sum, err := unpack(data, &h)
-	switch intact := string(sum) == digest(data[:len(data)-len(sum)])+"\n"; {
+	switch intact, err := unseal(data, &h); {
 	case intact && h.Version > headVersion:
 		return errors.New("the folder was written by a later release; upgrade this one")
 	case !intact || err != nil || !h.Book.valid():
@@ -142,34 +158,56 @@ func (c *contents) readVideos(fs store.FS, cfg Config) {
 	b.open(cfg.Keep, videos)
 }
 
-func streamName(cfg Config) string { return fmt.Sprintf("%016x", cfg.Identity().Tag()) }
+func streamName(cfg Config) string      { return tagText(cfg.Identity()) }
+func tagText(id stream.Identity) string { return fmt.Sprintf("%016x", id.Tag()) }
+
+// named returns the videos that a book's head names.
+func (b *book) named() map[string]bool {
+	named := map[string]bool{}
+	for _, r := range slices.Concat(b.now.Recent, b.wanted()) {
+		named[r.file()] = true
+	}
+	return named
+}
+
+func sizeOf(videos map[string][]byte) (size int64) {
+	for _, video := range videos {
+		size += int64(len(video))
+	}
+	return size
+}
 
 // job returns one that brings the folder up to a head. The book may be changed while it runs.
 func (d *disk) job(h head) func(store.FS) error {
 	videos := maps.Clone(h.Book.videos)
 	return func(fs store.FS) error {
-		named := map[string]bool{}
-		for _, r := range slices.Concat(h.Book.now.Recent, h.Book.wanted()) {
-			named[r.file()] = true
-		}
+		named := h.Book.named()
 		maps.DeleteFunc(videos, func(name string, _ []byte) bool { return d.files[name] || !named[name] })
-		if err := d.commit(fs, h, videos); err != nil {
+		if d.owes != nil {
+			maps.Copy(d.slips, h.Book.committed())
+			d.settle(fs) // first, since the disk may be full
+		}
+		if err := d.commit(fs, h, videos, d.leaving(named)); err != nil {
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.files)) {
-			if named[name] {
-				continue
-			}
-			if err := fs.Remove(name); err == nil || errors.Is(err, os.ErrNotExist) { // otherwise the next job tries again
+			if !named[name] && (d.backlog[numberOf(name)] == name || remove(fs, name)) { // otherwise the next job tries again
 				delete(d.files, name)
 			}
 		}
+		maps.DeleteFunc(d.slips, func(name string, _ slip) bool { return !named[name] })
 		return nil
 	}
 }
 
 // commit waits for the disk twice: for all the new bytes, and then for the head's name.
-func (d *disk) commit(fs store.FS, h head, videos map[string][]byte) (err error) {
+func (d *disk) commit(fs store.FS, h head, videos map[string][]byte, leaving []string) (err error) {
+	left, err := fs.MakeRoom(sizeOf(videos) + d.headLen + jobSlack)
+	if err != nil {
+		return err
+	} else if left < lastRoom+sizeOf(videos) {
+		leaving = nil
+	}
 	d.saves++
 	marker := fmt.Sprint(markerPrefix, d.saves)
 	if d.marker == "" {
@@ -179,7 +217,8 @@ func (d *disk) commit(fs store.FS, h head, videos map[string][]byte) (err error)
 		d.marker = marker
 	}
 	h.Version, h.Saves, h.Birth = headVersion, d.saves, fs.Birth(d.marker)
-	line := pack(nil, h)
+	sealed := seal(h)
+	d.headLen = int64(len(sealed))
 
 	syncs := []func() error{fs.Sync}
 	draft := func(name string, chunks ...[]byte) {
@@ -194,7 +233,10 @@ func (d *disk) commit(fs store.FS, h head, videos map[string][]byte) (err error)
 		d.files[name] = false
 		draft(name, videos[name])
 	}
-	draft(draftFile, line, []byte(digest(line)+"\n"))
+	for _, video := range leaving {
+		draft(slipFile(numberOf(video)), seal(d.slips[video]))
+	}
+	draft(draftFile, sealed)
 	if err = cmp.Or(err, fs.Together(syncs...)); err != nil { // even after an error, since that closes the files
 		return err
 	}
@@ -206,6 +248,9 @@ func (d *disk) commit(fs store.FS, h head, videos map[string][]byte) (err error)
 	}
 	if err := fs.Sync(); err != nil {
 		return err
+	}
+	for _, video := range leaving {
+		d.backlog[numberOf(video)] = video
 	}
 	if d.marker != marker && fs.Rename(d.marker, marker) == nil { // a marker that lags is harmless
 		d.marker = marker

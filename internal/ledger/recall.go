@@ -1,44 +1,97 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"fmt"
+	"math"
 	"os"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
-// History is the committed segments that a ledger still had at one moment. It never changes, so any goroutine may use it.
+// History is what a ledger had committed at one moment. It never changes, so any goroutine may use it.
 type History struct {
-	cfg   Config
-	state state
+	Format    stream.Format
+	Last      stream.Mark
+	At        mesh.Time // of the last entry
+	Programme programme.Programme
+	Doubt     bool   // numbers after Last may have been used
+	Jumped    uint32 // the first number after the last jump, or 0
+	Shared    bool   // the broadcast has had more than one member
+
+	cfg Config
+	// A segment that has just left the recent ones has no slip until the next save, but the book's base still tells of it.
+	now, base state
 }
 
-// History returns the last [Config.Keep] segments. A member that has yet to catch up has none.
-func (l *Ledger) History() History {
-	if l.member.raft == nil {
-		return History{}
-	}
-	return History{l.cfg, l.member.book.now}
+// History returns it as it is now.
+func (l *Ledger) History() History { return historyOf(l.cfg, l.member.book.now, l.member.book.Base) }
+
+func historyOf(cfg Config, s, base state) History {
+	return History{s.Format, s.Last, s.At, s.Programme, s.Doubt, s.Jumped, len(s.Members) > 1 || len(s.Former) > 0, cfg, s, base}
 }
 
-// Numbers yields the segments' numbers in order.
-func (h History) Numbers(yield func(uint32) bool) {
-	for _, r := range h.state.Recent {
-		if !yield(r.Seq) {
-			return
+func (h History) find(seq uint32) (_ slip, recent bool) {
+	for _, s := range []*state{&h.now, &h.base} {
+		if i, held := s.find(seq); held {
+			return slip{s.Recent[i], s.Format}, true
 		}
 	}
+	return slip{}, false
+}
+
+// PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, its segments cannot be read.
+func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (History, error) {
+	var h head
+	data, err := fs.Read(HeadFile)
+	if err != nil {
+		return History{}, err
+	} else if intact, err := unseal(data, &h); !intact || err != nil || h.Version > headVersion || !h.Book.valid() {
+		return History{}, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
+	} else if h.Stream != tagText(id) {
+		return History{}, os.ErrNotExist
+	}
+	h.Book.open(math.MaxInt, nil)
+	s := h.Book.now
+	if tip := h.Book.tip(); len(s.Members) == 1 && len(tip.Members) == 1 {
+		s = tip // whatever is on the only disk is committed
+	}
+	if key != nil && !id.Key.Equal(key.Public()) {
+		key = nil
+	}
+	return historyOf(Config{Key: key, Name: id.Name}, s, h.Book.Base), nil
+}
+
+// Held returns, in order, the segments whose video is in the ledger's folder. A member that was away lacks some.
+func (h History) Held(fs store.FS) (numbers []uint32, _ error) {
+	if h.cfg.Key == nil {
+		return nil, nil
+	}
+	names, err := fs.List()
+	for _, name := range names {
+		if s, recent := h.find(numberOf(name)); recent && s.Record.file() == name || hasSlip(names, name) {
+			numbers = append(numbers, numberOf(name))
+		}
+	}
+	return numbers, err
 }
 
 // Read signs a segment again, from the ledger's folder, with the same bytes as before. The error is
 // [os.ErrNotExist] if its video has gone since, or if this member was away and never had it.
-func (h History) Read(fs store.FS, seq uint32) (stream.Segment, error) {
-	i, held := h.state.find(seq)
-	if !held {
+func (h History) Read(fs store.FS, seq uint32) (_ stream.Segment, err error) {
+	if h.cfg.Key == nil {
 		return stream.Segment{}, os.ErrNotExist
 	}
-	r := h.state.Recent[i]
+	s, recent := h.find(seq)
+	if !recent {
+		if s, err = readSlip(fs, seq); err != nil {
+			return stream.Segment{}, err
+		}
+	}
+	r := s.Record
 	video, err := fs.Read(r.file())
 	if err != nil {
 		return stream.Segment{}, err
@@ -47,7 +100,7 @@ func (h History) Read(fs store.FS, seq uint32) (stream.Segment, error) {
 	if !whole || r.sum(video) != r.Sum {
 		return stream.Segment{}, fmt.Errorf("segment %d is damaged, or is still being saved", seq)
 	}
-	heading := r.receipt(h.state.Format).heading()
+	heading := r.receipt(s.Format).heading()
 	heading.Extras = r.Extras
 	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -14,198 +14,263 @@ import (
 	"layermesh/internal/ledger/store"
 )
 
-const (
-	// A file takes a whole number of blocks, of usually this size.
-	blockLen = 4096
-	// draftFile is the name that a segment has until it is whole.
-	draftFile = "unfinished"
-)
+// saveEvery is how often a catalogue is saved while only the broadcast's place in it changes.
+const saveEvery = time.Minute
 
-// ErrNoRoom says that a segment was not kept, since that would have left the live broadcast too little space.
+// ErrNoRoom says that a segment was not kept, since that would have left the disk too little space.
 var ErrNoRoom = errors.New("there is no room for the archive")
 
 // Config says where an archive is, and how large it may be. Sizes are in bytes.
 type Config struct {
 	Root    string
-	Stream  stream.Identity
-	Limit   int64 // for this broadcast and all earlier ones together
-	Reserve int64 // is kept free on the disk, whatever else fills it
+	Current Label
+	Limit   int64 // for all broadcasts together; nothing else deletes video, and with 0 none is added or deleted
+	Spare   int64 // nothing is added that would leave less of the disk free
 
 	Free func(dir string) (float64, error) // [store.Free], if nil
 }
 
-// Archive is a [Folder] that is being added to. Only one goroutine may change it, and any may read it.
+// Archive is the recordings of all the broadcasts in one folder. It is a [Source], and is safe for concurrent use.
 type Archive struct {
-	Folder
-	cfg Config
+	cfg     Config
+	writing sync.Mutex // is held while the disk is changed
 
-	mu      sync.Mutex
-	shelves []*shelf // oldest first, so this broadcast's is the last
-	own     *shelf
+	mu      sync.Mutex // is never held while the disk is waited for
+	shelves map[Label]*shelf
 	used    int64
-	dropped uint32 // the last of its own that was deleted for want of room
+	scanned bool // the shelves are as the disk is
+	trimmed bool // the limit has taken something since
 }
 
+// shelf is what is known of one broadcast's folder.
 type shelf struct {
 	Folder
-	held    Spans
-	written time.Time
+	catalogue, saved Catalogue
+	savedAt          time.Time
+
+	files   Spans
+	sound   Spans // of those, the ones that have been found to be as they were signed
+	damaged Spans // and the ones that have been found not to be
+	dropped Spans // segments that the limit leaves no room for
 }
 
-// Open finds what an archive holds. That takes a moment for each segment.
-func Open(cfg Config) (*Archive, error) {
+// New returns an archive that has yet to look at its disk.
+func New(cfg Config) *Archive {
 	if cfg.Free == nil {
 		cfg.Free = store.Free
 	}
-	a := &Archive{Folder: FolderOf(cfg.Root, cfg.Stream), cfg: cfg}
-	if err := store.MakeDir(a.Path); err != nil {
-		return nil, err
+	return &Archive{cfg: cfg, shelves: map[Label]*shelf{}}
+}
+
+func (a *Archive) locked(f func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f()
+}
+
+// shelf returns a broadcast's, which it makes if need be. It needs the lock.
+func (a *Archive) shelf(label Label) *shelf {
+	if a.shelves[label] == nil {
+		a.shelves[label] = &shelf{Folder: FolderOf(a.cfg.Root, label)}
 	}
-	folders, err := Folders(cfg.Root)
-	for _, f := range folders {
-		s := &shelf{Folder: f}
-		err = cmp.Or(err, f.walk(All, func(seq uint32, file os.DirEntry) {
+	return a.shelves[label]
+}
+
+// scan finds what the disk holds, unless that is known. It takes a moment for each segment.
+func (a *Archive) scan() error {
+	scanned := false
+	if a.locked(func() { scanned = a.scanned }); scanned {
+		return nil
+	}
+	labels, err := Labels(a.cfg.Root)
+	shelves, used := map[Label]*shelf{}, int64(0)
+	for _, label := range labels {
+		s := &shelf{Folder: FolderOf(a.cfg.Root, label)}
+		err = cmp.Or(err, s.walk(func(seq uint32, file os.DirEntry) {
 			if info, err := file.Info(); err == nil {
-				s.held.Add(seq)
-				s.written, a.used = info.ModTime(), a.used+blocks(info.Size())
+				s.files.Add(seq)
+				used += blocks(info.Size())
 			}
 		}))
-		if f.Path == a.Path {
-			a.own = s
-		} else {
-			a.shelves = append(a.shelves, s)
+		s.catalogue = s.readCatalogue(s.files)
+		shelves[label] = s
+	}
+	if err != nil {
+		return err
+	}
+	a.locked(func() {
+		before := a.shelves
+		a.shelves, a.used, a.scanned, a.trimmed = shelves, used, true, false
+		if own := before[a.cfg.Current]; own != nil {
+			a.shelf(a.cfg.Current).catalogue = a.shelf(a.cfg.Current).catalogue.Merge(own.catalogue)
+		}
+	})
+	return nil
+}
+
+// Learn takes in a source's catalogues, and keeps to the limit.
+// It must be called before any segment that they tell of is put, so that the disk never has one of an unknown match.
+func (a *Archive) Learn(known Inventory) error { return a.learn(known, saveEvery) }
+
+func (a *Archive) learn(known Inventory, saveAfter time.Duration) error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	if labels, err := Labels(a.cfg.Root); err == nil {
+		a.locked(func() {
+			for label, s := range a.shelves {
+				a.scanned = a.scanned && (len(s.files) == 0 && s.savedAt.IsZero() || slices.Contains(labels, label)) // or the operator has deleted it
+			}
+		})
+	}
+	if err := a.scan(); err != nil {
+		return err
+	}
+	var errs error
+	for label, stock := range known {
+		if stock.At == 0 {
+			continue
+		}
+		var s *shelf
+		a.locked(func() {
+			s = a.shelf(label)
+			s.catalogue = s.catalogue.Merge(stock.Catalogue)
+		})
+		c := s.catalogue
+		if c.Last.Seq == 0 || c.sameMatches(s.saved) && (c.Last == s.saved.Last || time.Since(s.savedAt) < saveAfter) {
+			continue
+		} else if err := s.writeCatalogue(c); err != nil {
+			errs = cmp.Or(errs, err)
+			continue
+		}
+		s.saved, s.savedAt = c, time.Now()
+	}
+	return cmp.Or(errs, a.trim())
+}
+
+// List implements [Source]. Once the archive knows its disk, that is not read again.
+func (a *Archive) List(ctx context.Context) (Inventory, error) {
+	if all, scanned := a.known(); scanned {
+		return all, nil
+	}
+	return Disk(a.cfg.Root).List(ctx)
+}
+
+func (a *Archive) known() (all Inventory, scanned bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	all = Inventory{}
+	for label, s := range a.shelves {
+		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped}
+	}
+	return all, a.scanned
+}
+
+// Read implements [Source].
+func (a *Archive) Read(_ context.Context, label Label, seq uint32) (stream.Segment, error) {
+	listed := a.lists(label, seq)
+	seg, err := FolderOf(a.cfg.Root, label).Read(seq)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch s := a.shelves[label]; {
+	case !listed || s == nil || !s.files.Has(seq):
+	case errors.Is(err, os.ErrNotExist):
+		a.scanned = false // somebody else has deleted it
+	default:
+		s.judge(seq, err == nil)
+	}
+	return seg, err
+}
+
+func (a *Archive) lists(label Label, seq uint32) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.shelves[label] != nil && a.shelves[label].files.Has(seq)
+}
+
+func (s *shelf) judge(seq uint32, sound bool) {
+	if sound {
+		s.sound.Add(seq)
+		s.damaged.Remove(seq)
+	} else {
+		s.sound.Remove(seq)
+		s.damaged.Add(seq)
+	}
+}
+
+// Owed reports whether the ledger must keep a segment of the current broadcast, since the archive wants it and has no copy that is known to be sound.
+func (a *Archive) Owed(seq uint32) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := a.shelves[a.cfg.Current]
+	return !a.scanned || s == nil || !s.sound.Has(seq) && !s.dropped.Has(seq)
+}
+
+// lot is some of one broadcast's segments.
+type lot struct {
+	label Label
+	Spans
+}
+
+// wants returns those of a source's segments that are worth copying, the most valuable first. A file that has not been checked counts as a copy only on trust.
+func (a *Archive) wants(offered Inventory, onTrust bool) (lots []lot) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.cfg.Limit == 0 {
+		return nil
+	}
+	for label := range offered {
+		a.shelf(label)
+	}
+	for _, rank := range slices.Backward(a.ranks()) {
+		s := a.shelves[rank.label]
+		have := s.sound
+		if onTrust {
+			have = s.files.Without(s.damaged)
+		}
+		if wanted := offered[rank.label].Held.Among(rank.Spans).Without(have).Without(s.dropped); len(wanted) > 0 {
+			lots = append(lots, lot{rank.label, wanted})
 		}
 	}
-	slices.SortFunc(a.shelves, func(s, t *shelf) int { return s.written.Compare(t.written) })
-	a.own = cmp.Or(a.own, &shelf{Folder: a.Folder})
-	a.shelves = append(a.shelves, a.own)
-	return a, err
+	return lots
 }
 
-func blocks(size int64) int64 { return (size + blockLen - 1) / blockLen * blockLen }
-
-// Held implements [Source], without reading the disk.
-func (a *Archive) Held(_ context.Context, within Span) (Spans, error) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.own.held.Within(within), nil
-}
-
-// Status is how an archive is faring.
-type Status struct {
-	Segments int   // of this broadcast
-	Bytes    int64 // of all broadcasts
-	Problem  error // why new segments are not being kept
-}
-
-// Status never waits for the disk.
-func (a *Archive) Status() Status {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return Status{Segments: a.own.held.Len(), Bytes: a.used}
-}
-
-// lacks returns those of some segments that are worth copying.
-func (a *Archive) lacks(offered Spans) Spans {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return offered.Within(Span{a.dropped + 1, All.Last}).Without(a.own.held)
-}
-
-// Put keeps a segment that has been checked, and deletes the oldest if that is needed to make room. After a crash or a power cut it is whole or absent.
-func (a *Archive) Put(seg stream.Segment) error {
-	if len(a.lacks(Spans{{seg.Seq, seg.Seq}})) == 0 {
+// Put keeps segments that have been checked, in place of any copies, and then keeps to the limit. Once it returns nil, they outlast a power cut.
+func (a *Archive) Put(label Label, segments ...stream.Segment) error {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	if err := a.scan(); err != nil {
+		return err
+	} else if len(segments) == 0 {
 		return nil
 	}
-	data := encode(seg)
-	size := blocks(int64(len(data)))
-	err := a.makeRoom(size, seg.Seq)
-	if errors.Is(err, errOldest) {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.dropped = seg.Seq
-		return nil
-	} else if err == nil {
-		err = a.write(seg.Seq, data)
+	var s *shelf
+	a.locked(func() { s = a.shelf(label) })
+	f, records, growth := s.Folder, map[uint32][]byte{}, int64(0)
+	for _, seg := range segments {
+		records[seg.Seq] = encode(seg)
+		if growth += blocks(int64(len(records[seg.Seq]))); s.files.Has(seg.Seq) {
+			growth -= f.size(seg.Seq)
+		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if err == nil {
-		a.own.held.Add(seg.Seq)
-		a.used += size
+	if err := cmp.Or(store.MakeDir(f.Path), a.roomFor(growth)); err != nil {
+		return err
+	} else if err := f.write(records); err != nil {
+		return err
+	}
+	a.locked(func() {
+		for seq := range records {
+			s.files.Add(seq)
+			s.judge(seq, true)
+		}
+		a.used += growth
+	})
+	return a.trim()
+}
+
+func (a *Archive) roomFor(growth int64) error {
+	free, err := a.cfg.Free(a.cfg.Root)
+	if err == nil && growth > 0 && int64(free)-growth < a.cfg.Spare {
+		return fmt.Errorf("%w: its disk has %.0f MB free, and must be left %d", ErrNoRoom, free/1e6, a.cfg.Spare/1e6)
 	}
 	return err
-}
-
-// write does not sync the name. If a power cut takes that, the ledger still has the segment.
-func (a *Archive) write(seq uint32, data []byte) error {
-	if err := os.MkdirAll(filepath.Dir(a.file(seq)), 0o700); err != nil {
-		return err
-	}
-	draft := filepath.Join(a.Path, draftFile)
-	finish, err := store.Draft(store.Peek(a.Path), draftFile, data)
-	if err == nil {
-		err = finish()
-	}
-	if err != nil {
-		os.Remove(draft) // or else the next write replaces it
-		return err
-	}
-	return os.Rename(draft, a.file(seq))
-}
-
-// makeRoom deletes the oldest segments until so many more bytes would be within the limit, and leave the reserve.
-// It deletes none that is newer than the segment that they are for.
-func (a *Archive) makeRoom(size int64, seq uint32) error {
-	free, err := a.cfg.Free(a.cfg.Root)
-	if errors.Is(err, os.ErrNotExist) { // the operator has deleted it
-		if err = store.MakeDir(a.Path); err == nil {
-			free, err = a.cfg.Free(a.cfg.Root)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	most := min(a.cfg.Limit, a.used+int64(free)-a.cfg.Reserve) - size
-	for _, s := range a.shelves {
-		for a.used > most && len(s.held) > 0 {
-			if s == a.own && s.held[0].First > seq {
-				return errOldest
-			} else if err := a.dropOldest(s); err != nil {
-				return err
-			}
-		}
-	}
-	if a.used > most {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.dropped = 0 // so that whatever can still be had is copied again, once there is room
-		return ErrNoRoom
-	}
-	return nil
-}
-
-var (
-	errOldest  = errors.New("the archive is full of newer segments")
-	errChanged = errors.New("somebody else has deleted from the archive, so its size is unknown")
-)
-
-func (a *Archive) dropOldest(s *shelf) error {
-	seq := s.held[0].First
-	info, err := os.Stat(s.file(seq))
-	if errors.Is(err, os.ErrNotExist) {
-		return errChanged
-	} else if err = cmp.Or(err, os.Remove(s.file(seq))); err != nil {
-		return err
-	}
-	os.Remove(filepath.Dir(s.file(seq))) // which fails until it is empty
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if s.held[0].First++; seq == s.held[0].Last {
-		s.held = s.held[1:]
-	}
-	if a.used -= blocks(info.Size()); s == a.own {
-		a.dropped = seq
-	}
-	return nil
 }

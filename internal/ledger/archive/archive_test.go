@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -12,15 +13,22 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
 )
 
-var key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+var (
+	key         = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	format      = stream.Format{Segment: 100 * time.Millisecond, Delay: time.Second, Ladder: []int{80, 160}}
+	semi, final = LabelOf(identity("semi")), LabelOf(identity("final"))
+)
 
 func identity(name string) stream.Identity {
 	return stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name}
@@ -35,36 +43,47 @@ func must[T any](v T, err error) T {
 
 // segment returns one that takes a single block of the disk.
 func segment(name string, seq uint32) stream.Segment {
-	f := stream.Format{Segment: 100 * time.Millisecond, Delay: time.Second, Ladder: []int{80, 160}}
-	return must(stream.Sign(key, name, f, seq, time.Duration(seq)*f.Segment, [][]byte{bytes.Repeat([]byte{byte(seq)}, 1000), bytes.Repeat([]byte{2}, 2000)}))
+	return must(stream.Sign(key, name, format, seq, time.Duration(seq)*format.Segment, [][]byte{bytes.Repeat([]byte{byte(seq)}, 1000), bytes.Repeat([]byte{2}, 2000)}))
 }
 
 func config(root, name string, segments int64) Config {
-	return Config{Root: root, Stream: identity(name), Limit: segments * blockLen}
+	return Config{Root: root, Current: LabelOf(identity(name)), Limit: segments * blockLen}
 }
 
 func fill(t *testing.T, cfg Config, spans ...Span) *Archive {
+	return record(t, cfg, Catalogue{}, spans...)
+}
+
+func record(t *testing.T, cfg Config, c Catalogue, spans ...Span) *Archive {
 	t.Helper()
-	a := must(Open(cfg))
+	a := New(cfg)
+	var all []stream.Segment
 	for seq := range Spans(spans).Numbers {
-		if err := a.Put(segment(cfg.Stream.Name, seq)); err != nil {
-			t.Fatal(err)
-		}
+		all = append(all, segment(cfg.Current.Identity().Name, seq))
+	}
+	if err := errors.Join(a.Learn(Inventory{cfg.Current: {Catalogue: c}}), a.Put(cfg.Current, all...)); err != nil {
+		t.Fatal(err)
 	}
 	return a
 }
 
-func holds(source Source, want ...Span) bool {
-	return slices.Equal(must(source.Held(context.Background(), All)), want)
+func (a *Archive) file(seq uint32) string { return FolderOf(a.cfg.Root, a.cfg.Current).file(seq) }
+func (a *Archive) disk() Disk             { return Disk(a.cfg.Root) }
+
+func heldBy(source Source, label Label) Spans {
+	all, _ := source.List(context.Background())
+	return all[label].Held
 }
 
-func wantHeld(t *testing.T, source Source, want ...Span) {
+func holds(source Source, want ...Span) bool { return slices.Equal(heldBy(source, final), want) }
+
+func wantHeld(t *testing.T, source Source, label Label, want ...Span) {
 	t.Helper()
-	if !holds(source, want...) {
-		t.Fatalf("it holds %v, want %v", must(source.Held(t.Context(), All)), want)
+	if got := heldBy(source, label); !slices.Equal(got, want) {
+		t.Fatalf("of %s it holds %v, want %v", label.Identity().Name, got, want)
 	}
 	for seq := range Spans(want).Numbers {
-		if _, err := source.Read(t.Context(), seq); err != nil {
+		if _, err := source.Read(t.Context(), label, seq); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -79,18 +98,26 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
-// run starts an archivist, and wakes it often.
-func run(t *testing.T, cfg Config, ledger, members Source) *Archivist {
-	k := NewArchivist(cfg, ledger, members)
+// run starts an archivist.
+func run(t *testing.T, cfg Config, ledger Source, others ...Source) *Archivist {
+	members := &Members{Now: func() (all []Member) {
+		for i, source := range others {
+			all = append(all, Member{fmt.Sprint("member", i), true, source})
+		}
+		return all
+	}}
+	k := NewArchivist(New(cfg), Sources{ledger, members, 1e9})
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(t.Context()) })
-	running.Go(func() {
-		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-			k.Wake()
-		}
-	})
+	running.Go(func() { members.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 	return k
+}
+
+// simulated runs a test on a clock that passes only while everything waits.
+func simulated(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
 }
 
 func sizeOf(root string) (size int64) {
@@ -117,7 +144,8 @@ func TestSpansAgreeWithAPlainSet(t *testing.T) {
 		bounds := Span{rng.Uint32N(42), rng.Uint32N(42)}
 		both, rest, part := unite(slices.Concat(a, b)), a.Without(b), a.Within(bounds)
 		for seq := range uint32(42) {
-			if a.Has(seq) != inA[seq] || both.Has(seq) != (inA[seq] || inB[seq]) || rest.Has(seq) != (inA[seq] && !inB[seq]) || part.Has(seq) != (inA[seq] && bounds.First <= seq && seq <= bounds.Last) {
+			if a.Has(seq) != inA[seq] || both.Has(seq) != (inA[seq] || inB[seq]) || a.Among(b).Has(seq) != (inA[seq] && inB[seq]) ||
+				rest.Has(seq) != (inA[seq] && !inB[seq]) || part.Has(seq) != (inA[seq] && bounds.First <= seq && seq <= bounds.Last) {
 				t.Fatalf("%d is wrong, in %v and %v", seq, a, b)
 			}
 		}
@@ -132,72 +160,179 @@ func TestSpansAgreeWithAPlainSet(t *testing.T) {
 func TestTheLimitTakesTheOldestOfAnyBroadcastAndNobodyElsesFiles(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
-	semi := fill(t, config(root, "semi", 10), Span{997, 1002})
-	notes := filepath.Join(filepath.Dir(semi.file(997)), "997.segment")
+	notes := filepath.Join(filepath.Dir(fill(t, config(root, "semi", 10), Span{997, 1002}).file(997)), "997.segment")
 	must(0, os.WriteFile(notes, nil, 0o600))
-	final := fill(t, config(root, "final", 10), Span{1, 8})
-	wantHeld(t, semi.Folder, Span{1001, 1002})
-	wantHeld(t, final, Span{1, 8})
+	a := fill(t, config(root, "final", 10), Span{1, 8})
+	wantHeld(t, a.disk(), semi, Span{1001, 1002})
+	wantHeld(t, a, final, Span{1, 8})
 
-	final = fill(t, config(root, "final", 10), Span{9, 15}, Span{2, 2})
-	wantHeld(t, semi.Folder)
-	wantHeld(t, final, Span{6, 15})
-	wantHeld(t, final.Folder, Span{6, 15})
-	if _, err := os.Stat(notes); err != nil || final.Status().Bytes != 10*blockLen {
-		t.Errorf("it counts %d bytes (%v)", final.Status().Bytes, err)
+	a = fill(t, config(root, "final", 10), Span{9, 15}, Span{2, 2})
+	wantHeld(t, a.disk(), semi)
+	wantHeld(t, a, final, Span{6, 15})
+	wantHeld(t, a.disk(), final, Span{6, 15})
+	if _, err := os.Stat(notes); err != nil || a.used != 10*blockLen {
+		t.Errorf("it counts %d bytes (%v)", a.used, err)
 	}
 }
 
-func TestItGivesWayAsTheDiskFillsAndResumesAfter(t *testing.T) {
+func TestTheLimitGoesByWhenVideoWasBroadcastAndNotByItsFiles(t *testing.T) {
 	t.Parallel()
-	var disk atomic.Int64 // what others have left of it
-	disk.Store(100 * blockLen)
-	cfg, ledger := config(t.TempDir(), "final", 1000), fill(t, config(t.TempDir(), "final", 8), Span{1, 8})
-	cfg.Reserve, cfg.Free = 20*blockLen, func(string) (float64, error) { return float64(disk.Load() - sizeOf(cfg.Root)), nil }
-	k := run(t, cfg, ledger, Union{})
-	await(t, "all is kept", func() bool { return holds(k, Span{1, 8}) })
-	disk.Store(23 * blockLen)
-	await(t, "the reserve is free again, though no segment has come", func() bool { return holds(k, Span{6, 8}) })
-	disk.Store(19 * blockLen)
-	must(0, ledger.Put(segment("final", 9)))
-	await(t, "it has no room", func() bool { return errors.Is(k.Status().Problem, ErrNoRoom) && sizeOf(cfg.Root) == 0 })
-	disk.Store(100 * blockLen)
-	await(t, "it has all that the ledger still has", func() bool { return holds(k, Span{2, 9}) && k.Status().Problem == nil })
+	root := t.TempDir()
+	later := fill(t, config(root, "final", 10), Span{101, 104})
+	must(0, os.Chtimes(later.file(104), time.Unix(1, 0), time.Unix(1, 0)))
+	fill(t, config(root, "semi", 10), Span{1, 4})
+	fill(t, config(root, "next", 10), Span{1, 4})
+	wantHeld(t, Disk(root), semi, Span{3, 4})
+	wantHeld(t, Disk(root), final, Span{101, 104})
 }
 
-// A write makes a folder, fills a draft, and renames that. A power cut may also undo the rename.
+func TestTheLimitWarnsAndThenTakesUntitledVideoBeforeAnyMatch(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		root := t.TempDir()
+		record(t, config(root, "semi", 10), told(4, ended(1, "Semi", 1, 4)), Span{1, 4})
+		ledger := record(t, config(t.TempDir(), "final", 100), told(4), Span{1, 4})
+		k := run(t, config(root, "final", 10), ledger)
+		goOn := func(seq uint32, matches ...programme.Match) string {
+			must(0, errors.Join(ledger.Learn(Inventory{final: {Catalogue: told(seq, matches...)}}), ledger.Put(final, segment("final", seq))))
+			await(t, "it is dealt with", func() bool { return !k.Owed(seq) })
+			synctest.Wait()
+			return k.Status().NextToGo
+		}
+		if early, next := goOn(4), goOn(5); early != "" || !strings.Contains(next, "untitled") || !holds(k, Span{1, 5}) {
+			t.Fatalf("it warns of %q and then of %q", early, next)
+		}
+		for seq := uint32(6); seq <= 12; seq++ {
+			wantHeld(t, k.disk(), semi, Span{1, 4})
+			if next := goOn(seq, ended(1, "", 1, 5), live(2, "Final", 6)); strings.Contains(next, "Semi") != (seq >= 11) {
+				t.Errorf("after %d, it warns of %q", seq, next)
+			}
+		}
+		time.Sleep(time.Minute) // in which it must not copy again what it has deleted
+		wantHeld(t, k.disk(), semi, Span{2, 4})
+		wantHeld(t, k.disk(), final, Span{6, 12})
+	})
+}
+
+func TestAFullDiskCostsNoRecording(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		var disk atomic.Int64 // what others have left of it
+		disk.Store(100 * blockLen)
+		cfg, ledger := config(t.TempDir(), "final", 1000), fill(t, config(t.TempDir(), "final", 8), Span{1, 8})
+		cfg.Spare, cfg.Free = 20*blockLen, func(string) (float64, error) { return float64(disk.Load() - sizeOf(cfg.Root)), nil }
+		k := run(t, cfg, ledger)
+		await(t, "all is kept", func() bool { return holds(k, Span{1, 8}) })
+		disk.Store(8 * blockLen)
+		must(0, ledger.Put(final, segment("final", 9)))
+		time.Sleep(time.Minute)
+		if st := k.Status(); !errors.Is(st.Problem, ErrNoRoom) || st.Backlog == 0 || !k.Owed(9) || k.Owed(8) {
+			t.Errorf("with no room, it says %+v", st)
+		}
+		wantHeld(t, k.disk(), final, Span{1, 8})
+		disk.Store(100 * blockLen)
+		await(t, "it has caught up", func() bool { return holds(k, Span{1, 9}) && k.Status() == Status{Segments: 9, Bytes: 9 * blockLen} })
+	})
+}
+
+// A write fills a draft, makes a folder, and renames the draft. A power cut may also undo the rename.
 func TestACrashAtAnyPointIsMadeUpFromTheLedger(t *testing.T) {
-	t.Parallel()
-	ledger, data := fill(t, config(t.TempDir(), "final", 10), Span{999, 1001}), encode(segment("final", 1000))
-	for _, written := range []int{-1, 0, 1, 500, len(data)} {
-		cfg := config(t.TempDir(), "final", 10)
-		before := fill(t, cfg, Span{998, 999}, Span{1001, 1001})
-		if written >= 0 {
-			must(0, os.WriteFile(filepath.Join(before.Path, draftFile), data[:written], 0o600))
+	simulated(t, func(t *testing.T) {
+		ledger, data := fill(t, config(t.TempDir(), "final", 10), Span{999, 1001}), encode(segment("final", 1000))
+		for _, written := range []int{-1, 0, 1, 500, len(data)} {
+			cfg := config(t.TempDir(), "final", 10)
+			before := fill(t, cfg, Span{998, 999}, Span{1001, 1001})
+			if written >= 0 {
+				must(0, os.WriteFile(filepath.Join(cfg.Root, string(final), draftFile+"0"), data[:written], 0o600))
+			}
+			wantHeld(t, before.disk(), final, Span{998, 999}, Span{1001, 1001})
+			k := run(t, cfg, ledger)
+			await(t, "the hole is filled", func() bool { return holds(k, Span{998, 1001}) })
+			if wantHeld(t, k.disk(), final, Span{998, 1001}); sizeOf(cfg.Root) != 4*blockLen {
+				t.Errorf("after %d bytes, something is left over", written)
+			}
 		}
-		wantHeld(t, before.Folder, Span{998, 999}, Span{1001, 1001})
-		k := run(t, cfg, ledger, Union{})
-		await(t, "the hole is filled", func() bool { return holds(k, Span{998, 1001}) })
-		if wantHeld(t, k.Folder, Span{998, 1001}); sizeOf(cfg.Root) != 4*blockLen {
-			t.Errorf("after %d bytes, something is left over", written)
-		}
-	}
+	})
 }
 
 func TestItCarriesOnIfTheOperatorDeletesIt(t *testing.T) {
-	t.Parallel()
-	cfg, ledger := config(filepath.Join(t.TempDir(), "archive"), "final", 4), fill(t, config(t.TempDir(), "final", 4), Span{1, 4})
-	k := run(t, cfg, ledger, Union{})
-	await(t, "all is kept", func() bool { return holds(k, Span{1, 4}) })
-	must(0, os.Rename(cfg.Root, cfg.Root+".gone"))
-	must(0, ledger.Put(segment("final", 5)))
-	await(t, "it has what the ledger has", func() bool { return holds(k.Folder, Span{2, 5}) })
+	simulated(t, func(t *testing.T) {
+		cfg, ledger := config(filepath.Join(t.TempDir(), "archive"), "final", 4), fill(t, config(t.TempDir(), "final", 4), Span{1, 4})
+		k := run(t, cfg, ledger)
+		await(t, "all is kept", func() bool { return holds(k, Span{1, 4}) })
+		must(0, os.Rename(cfg.Root, cfg.Root+".gone"))
+		must(0, ledger.Put(final, segment("final", 5)))
+		await(t, "it has what the ledger has", func() bool { return holds(k.disk(), Span{2, 5}) })
+	})
+}
+
+func TestADamagedFileIsFoundUnaskedAndReplaced(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		cfg := config(t.TempDir(), "final", 100)
+		before := fill(t, cfg, Span{1, 9})
+		for _, seq := range []uint32{2, 5, 8} {
+			must(0, os.Truncate(before.file(seq), 3000))
+		}
+		ledger, other := fill(t, config(t.TempDir(), "final", 100), Span{7, 9}), fill(t, config(t.TempDir(), "final", 100), Span{4, 6})
+		k := run(t, cfg, ledger, other)
+		time.Sleep(time.Minute)
+		if wantHeld(t, k, final, Span{1, 1}, Span{3, 9}); k.Status() != (Status{Segments: 8, Bytes: 9 * blockLen, Damaged: 1}) || !k.Owed(2) {
+			t.Errorf("it says %+v", k.Status())
+		}
+	})
+}
+
+// fickle is a member that can be made to answer nothing, or only to list what it has.
+type fickle struct {
+	Source
+	silent, stingy atomic.Bool
+}
+
+func (f *fickle) List(ctx context.Context) (Inventory, error) {
+	if f.silent.Load() {
+		return nil, ErrAway
+	}
+	return f.Source.List(ctx)
+}
+
+func (f *fickle) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
+	if f.silent.Load() || f.stingy.Load() {
+		return stream.Segment{}, ErrAway
+	}
+	return f.Source.Read(ctx, label, seq)
+}
+
+func TestABlankMemberSaysWhatItLacksUntilItHasEveryBroadcast(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		root, matches := t.TempDir(), told(4, ended(1, "Semi", 1, 4))
+		record(t, config(root, "semi", 100), matches, Span{1, 4})
+		other := &fickle{Source: record(t, config(root, "final", 100), told(30), Span{1, 30})}
+		other.silent.Store(true)
+		other.stingy.Store(true)
+		k := run(t, config(t.TempDir(), "final", 100), Union{}, other)
+		time.Sleep(5 * time.Second)
+		_, unknown := k.Known()
+		_, partial := k.from.Members.List(t.Context())
+		if _, err := k.from.Members.Read(t.Context(), final, 1); k.Lacks() == nil || unknown == nil || partial == nil || !errors.Is(err, ErrAway) {
+			t.Fatalf("it takes silence for none: %v, %v, %v, %v", k.Lacks(), unknown, partial, err)
+		}
+		other.silent.Store(false)
+		time.Sleep(time.Minute)
+		if known, err := k.Known(); k.Lacks() == nil || k.OnlyAt("member0") == nil || k.OnlyAt("") != nil || err != nil || known.Held.Len() != 30 {
+			t.Fatalf("with nothing copied, it knows of %v (%v), and says %v and %v", known.Held, err, k.Lacks(), k.OnlyAt("member0"))
+		}
+		other.stingy.Store(false)
+		await(t, "it lacks nothing", func() bool { return k.Lacks() == nil })
+		wantHeld(t, k.disk(), semi, Span{1, 4})
+		wantHeld(t, k.disk(), final, Span{1, 30})
+		if got := listed(must(k.disk().List(t.Context()))[semi].Catalogue); got != listed(matches) || k.OnlyAt("member0") != nil {
+			t.Errorf("it lists %q (%v)", got, k.OnlyAt("member0"))
+		}
+	})
 }
 
 func served(t *testing.T, h http.Handler) Remote {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
-	return Remote{server.Client(), server.URL, identity("final")}
+	return Remote{server.Client(), server.URL}
 }
 
 func TestAMemberGetsWhatItMissedPastOnesThatAreFrozenOrDamaged(t *testing.T) {
@@ -206,20 +341,18 @@ func TestAMemberGetsWhatItMissedPastOnesThatAreFrozenOrDamaged(t *testing.T) {
 	must(0, os.Truncate(damaged.file(7), 3000))
 	must(0, os.Truncate(damaged.file(4), 3000))
 	frozen := served(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
-	others := Union{frozen, served(t, Handler(damaged)), served(t, Handler(sound))}
-	members := &Members{List: func() Union { return others }}
-	members.Survey(t.Context())
 
-	k := run(t, config(t.TempDir(), "final", 10), Union{}, members)
-	await(t, "it has the newest that fit", func() bool { return holds(k, Span{2, 3}, Span{5, 12}) })
+	k := run(t, config(t.TempDir(), "final", 10), Union{}, frozen, served(t, Handler(damaged)), served(t, Handler(sound)))
+	await(t, "it has the newest that fit", func() bool { return holds(k, Span{2, 3}, Span{5, 12}) && !k.Owed(1) })
 	time.Sleep(200 * time.Millisecond) // in which it must not swap those for older ones
-	wantHeld(t, k.Folder, Span{2, 3}, Span{5, 12})
+	wantHeld(t, k.disk(), final, Span{2, 3}, Span{5, 12})
 }
 
 func TestMalformedRequestsAreRefused(t *testing.T) {
-	h := Handler(fill(t, config(t.TempDir(), "final", 10), Span{1, 1}))
+	h, of := Handler(fill(t, config(t.TempDir(), "final", 10), Span{1, 1})), string(final)+"/"
 	for request, want := range map[[2]string]int{
-		{"GET", "1"}: 200, {"GET", "2"}: 404, {"GET", "-1"}: 400, {"GET", "99999999999"}: 400, {"GET", "..%2f..%2forigin.key"}: 400, {"DELETE", "1"}: 405,
+		{"GET", of + "1"}: 200, {"GET", of + "2"}: 404, {"GET", of + "-1"}: 400, {"GET", of + "99999999999"}: 400, {"GET", of + "..%2f..%2forigin.key"}: 400,
+		{"GET", "..%2f" + of + "1"}: 400, {"GET", "final~00/1"}: 400, {"GET", string(semi) + "/1"}: 404, {"DELETE", of + "1"}: 405,
 	} {
 		w := httptest.NewRecorder()
 		if h.ServeHTTP(w, httptest.NewRequest(request[0], Path+request[1], nil)); w.Code != want {

@@ -1,144 +1,251 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"layermesh/internal/core/stream"
 )
 
 const (
-	// lookEvery is how often the sources and the free space are looked at, if no segment comes.
-	lookEvery = time.Second
+	// lookEvery is how often the sources are looked at, if no segment comes.
+	lookEvery = 250 * time.Millisecond
 	// A new segment is left alone for lull, in which it is acknowledged and its first copies leave. On one core, copying it at once delayed those by 2.5 ms.
 	lull = 50 * time.Millisecond
-	// After each write the disk is left alone for restRatio times as long as that took, so the ledger has three quarters of a slow one.
-	restRatio = 3
-	// Other members are asked for up to catchUpRate times the stream's rate, since that crosses the same line as the live video.
+	// Up to batchLen segments are synced together, so a disk that is slow to answer delays the archive, but does not leave it ever further behind.
+	batchLen = 32
+	// After each batch, the disk is left to the ledger for easyRatio times as long as that took, up to longestRest. A disk whose flush
+	// takes 150 ms has no more to spare. With a backlog, and between checks, the rest is busyRatio times as long.
+	easyRatio   = 15
+	busyRatio   = 3
+	longestRest = 15 * time.Second
+	// What has been fetched from other members is saved within saveWithin.
+	saveWithin = 2 * time.Second
+	// Other members may always be asked for catchUpRate times the stream's rate.
 	catchUpRate = 3
+	// Every file is checked after a start, and again each checkEvery.
+	checkEvery = 24 * time.Hour
+	// What has failed is tried again after retryEvery.
+	retryEvery = time.Second
 )
 
-// Archivist keeps an archive up with a ledger, and with the other members' archives. It is a [Source] of what has been kept.
+// Sources are where an [Archivist] copies from.
+type Sources struct {
+	Ledgers Source
+	Members *Members
+	Rate    float64 // the bytes a second that the members may be asked for, which cross the same lines as the live video
+}
+
+// Archivist keeps an archive up with the ledgers and with the other members, and checks what it holds.
 type Archivist struct {
-	Folder
-	cfg     Config
-	ledger  Source
-	members Source
-	wake    chan struct{}
-	archive atomic.Pointer[Archive] // once it is open
-	problem atomic.Pointer[error]
+	*Archive
+	from         Sources
+	began        time.Time
+	wake, listed chan struct{}
+
+	// These are under the archive's lock.
+	inLedgers Inventory       // when they were last asked, or nil before that
+	spoilt    map[Label]Spans // what they have failed to read
+	problems  struct{ following, catchingUp error }
 }
 
 // NewArchivist returns one that does nothing until it is run.
-func NewArchivist(cfg Config, ledger, members Source) *Archivist {
-	return &Archivist{Folder: FolderOf(cfg.Root, cfg.Stream), cfg: cfg, ledger: ledger, members: members, wake: make(chan struct{}, 1)}
+func NewArchivist(a *Archive, from Sources) *Archivist {
+	return &Archivist{Archive: a, from: from, began: time.Now(), wake: make(chan struct{}, 1), listed: make(chan struct{}, 1), spoilt: map[Label]Spans{}}
 }
 
 // Wake says that the ledger has just saved a segment, which is when its disk is least needed. It never waits.
-func (k *Archivist) Wake() {
+func (k *Archivist) Wake() { signal(k.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case k.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
 
-// Held implements [Source].
-func (k *Archivist) Held(ctx context.Context, within Span) (Spans, error) {
-	if a := k.archive.Load(); a != nil {
-		return a.Held(ctx, within)
+// pause waits for a time, or for a signal, and reports whether that came.
+func pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
+	select {
+	case <-early:
+		return true
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
-	return k.Folder.Held(ctx, within)
+	return false
 }
 
-// Status returns how the archive is faring.
-func (k *Archivist) Status() (st Status) {
-	if a := k.archive.Load(); a != nil {
-		st = a.Status()
-	}
-	if problem := k.problem.Load(); problem != nil {
-		st.Problem = *problem
-	}
-	return st
+func rest(ctx context.Context, began time.Time, ratio time.Duration) {
+	pause(ctx, min(ratio*time.Since(began), longestRest), nil)
 }
 
-// Run goes on until the context ends.
+// Own returns all that this member has on its disks.
+// The archive comes twice, since the ledger lets go of a segment as soon as that has it.
+func (k *Archivist) Own() Source { return Union{k.Archive, ledgers{k}, k.Archive} }
+
+// ledgers is [Sources.Ledgers], less what they have failed to read.
+type ledgers struct{ k *Archivist }
+
+func (l ledgers) List(ctx context.Context) (Inventory, error) {
+	all, err := l.k.from.Ledgers.List(ctx)
+	return l.k.readable(all), err
+}
+
+func (l ledgers) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
+	k := l.k
+	seg, err := k.from.Ledgers.Read(ctx, label, seq)
+	k.locked(func() {
+		spoilt := k.spoilt[label]
+		if spoilt.Remove(seq); err != nil && k.inLedgers[label].Held.Has(seq) {
+			spoilt.Add(seq)
+		}
+		k.spoilt[label] = spoilt
+	})
+	return seg, err
+}
+
+// Run goes on until the context ends, and then takes the ledger's last segments. Each job has a goroutine, so that a hung disk or member holds up no other.
 func (k *Archivist) Run(ctx context.Context) {
-	var asked time.Time // when the other members next may be
-	for ctx.Err() == nil {
-		wait := lookEvery
-		a, err := k.open()
-		if err == nil {
-			err = k.follow(ctx, a)
-		}
-		if err == nil && time.Now().After(asked) {
-			var length time.Duration
-			length, err = k.catchUp(ctx, a)
-			asked = time.Now().Add(length / catchUpRate)
-		}
-		if errors.Is(err, errChanged) {
-			k.archive.Store(nil)
-		} else {
-			k.problem.Store(&err)
-		}
-		if rest := time.Until(asked); rest > 0 {
-			wait = min(wait, rest)
-		}
-		select {
-		case <-k.wake:
-			time.Sleep(lull)
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+	var jobs sync.WaitGroup
+	for _, job := range []func(context.Context){k.watch, k.follow, k.catchUp, k.check} {
+		jobs.Go(func() {
+			for ctx.Err() == nil {
+				job(ctx)
+			}
+		})
+	}
+	jobs.Wait()
+	if last, _ := k.from.Ledgers.List(ctx); k.learn(last, 0) == nil {
+		k.copyBatch(ctx, last) // the rest waits in the ledger's folder
 	}
 }
 
-func (k *Archivist) open() (*Archive, error) {
-	if a := k.archive.Load(); a != nil {
-		return a, nil
+// watch notes what the ledgers hold.
+func (k *Archivist) watch(ctx context.Context) {
+	all, _ := k.from.Ledgers.List(ctx) // a ledger reports its own troubles
+	k.locked(func() { k.inLedgers = Inventory{}.With(all) })
+	if signal(k.listed); pause(ctx, lookEvery, k.wake) {
+		pause(ctx, lull, nil)
 	}
-	a, err := Open(k.cfg)
-	if err == nil {
-		k.archive.Store(a)
-	}
-	return a, err
 }
 
-// follow copies from the ledger, oldest first, since that will be the first to go.
-func (k *Archivist) follow(ctx context.Context, a *Archive) error {
-	held, _ := k.ledger.Held(ctx, All) // one that cannot say has nothing
-	for seq := range a.lacks(held).Numbers {
-		if ctx.Err() != nil {
-			return nil
+// follow copies a batch from the ledgers.
+func (k *Archivist) follow(ctx context.Context) {
+	var all Inventory
+	k.locked(func() { all = k.inLedgers })
+	began, copied := time.Now(), 0
+	var err error
+	if all != nil { // or else a match might be taken for untitled video
+		if err = k.Learn(all); err == nil {
+			copied, err = k.copyBatch(ctx, all)
 		}
-		if seg, err := k.ledger.Read(ctx, seq); err == nil {
-			if err := gently(ctx, a, seg); err != nil {
-				return err
+		k.locked(func() { k.problems.following = err })
+	}
+	if err != nil {
+		pause(ctx, retryEvery, nil)
+	} else if copied < batchLen {
+		rest(ctx, began, easyRatio)
+		pause(ctx, lookEvery, k.listed)
+	} else {
+		rest(ctx, began, busyRatio)
+	}
+}
+
+func (k *Archivist) copyBatch(ctx context.Context, all Inventory) (copied int, _ error) {
+	for _, l := range k.wants(all, false) {
+		var batch []stream.Segment
+		for seq := range l.Numbers {
+			if _, err := k.Read(ctx, l.label, seq); err == nil && k.lists(l.label, seq) {
+				continue // it had only to be checked
+			}
+			if seg, err := (ledgers{k}).Read(ctx, l.label, seq); err == nil {
+				batch = append(batch, seg)
+			}
+			if len(batch) == batchLen {
+				break
 			}
 		}
-	}
-	return a.makeRoom(0, All.Last)
-}
-
-// catchUp copies one segment from the other members, and returns its length. It takes the newest, since viewers rewind to those first.
-func (k *Archivist) catchUp(ctx context.Context, a *Archive) (time.Duration, error) {
-	held, _ := k.members.Held(ctx, All) // those who are away are asked again
-	lacking := a.lacks(held)
-	for i, began := lacking.Len()-1, time.Now(); i >= 0 && time.Since(began) < lookEvery && ctx.Err() == nil; i-- {
-		if seg, err := k.members.Read(ctx, lacking.At(i)); err == nil {
-			return seg.Format.Segment, gently(ctx, a, seg)
+		if len(batch) > 0 {
+			return len(batch), k.Put(l.label, batch...)
 		}
 	}
 	return 0, nil
 }
 
-func gently(ctx context.Context, a *Archive, seg stream.Segment) error {
-	began := time.Now()
-	err := a.Put(seg)
-	select {
-	case <-time.After(restRatio * min(time.Since(began), seg.Format.Segment)):
-	case <-ctx.Done():
+// readable returns what the ledgers hold, less what they have failed to read.
+func (k *Archivist) readable(all Inventory) Inventory {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return all.without(func(label Label) Spans { return k.spoilt[label] })
+}
+
+// catchUp copies a batch from the other members. It takes the newest, since viewers rewind to those first, and the limit takes them last.
+func (k *Archivist) catchUp(ctx context.Context) {
+	offered, _ := k.from.Members.List(ctx) // those who are away are asked again
+	var own Inventory
+	if k.locked(func() { own = k.inLedgers }); own == nil || len(offered) == 0 {
+		k.locked(func() { k.problems.catchingUp = nil })
+		pause(ctx, lookEvery, nil)
+		return
 	}
-	return err
+	own = k.readable(own)
+	began, cost := time.Now(), time.Duration(0)
+	err := k.Learn(offered.With(own))
+	if lots := k.wants(offered.without(func(label Label) Spans { return own[label].Held }), true); err == nil && len(lots) > 0 {
+		cost, err = k.fetchBatch(ctx, lots[0])
+	}
+	if k.locked(func() { k.problems.catchingUp = err }); err != nil {
+		cost = retryEvery + busyRatio*cost
+	}
+	pause(ctx, cmp.Or(cost, lookEvery)-time.Since(began), nil)
+}
+
+func (k *Archivist) fetchBatch(ctx context.Context, l lot) (cost time.Duration, _ error) {
+	if err := k.roomFor(blockLen); err != nil {
+		return 0, err
+	}
+	var batch []stream.Segment
+	for i, began := l.Len()-1, time.Now(); i >= 0 && len(batch) < batchLen && time.Since(began) < saveWithin && ctx.Err() == nil; i-- {
+		pause(ctx, cost-time.Since(began), nil)
+		if seg, err := k.from.Members.Read(ctx, l.label, l.At(i)); err == nil {
+			batch, cost = append(batch, seg), cost+k.cost(seg)
+		}
+	}
+	defer rest(ctx, time.Now(), busyRatio)
+	return cost, k.Put(l.label, batch...)
+}
+
+// cost returns the time that must pass for each segment that is taken from another member.
+func (k *Archivist) cost(seg stream.Segment) time.Duration {
+	size := len(seg.Raw)
+	for _, n := range seg.Sizes {
+		size += n
+	}
+	return min(seg.Format.Segment/catchUpRate, time.Duration(float64(size)/max(k.from.Rate, 1)*float64(time.Second)))
+}
+
+// check reads every file that has not been read since the start, or for a day, the most valuable first.
+func (k *Archivist) check(ctx context.Context) {
+	for round := time.Now(); time.Since(round) < checkEvery && ctx.Err() == nil; pause(ctx, lookEvery, nil) {
+		k.checkAll(ctx, func(s *shelf) Spans { return s.files.Without(s.sound).Without(s.damaged) })
+	}
+	k.checkAll(ctx, func(s *shelf) Spans { return s.files })
+}
+
+func (k *Archivist) checkAll(ctx context.Context, which func(*shelf) Spans) {
+	var lots []lot
+	k.locked(func() {
+		for _, rank := range k.ranks() {
+			lots = append([]lot{{rank.label, which(k.shelves[rank.label]).Among(rank.Spans)}}, lots...)
+		}
+	})
+	for _, l := range lots {
+		for i := l.Len() - 1; i >= 0 && ctx.Err() == nil; i-- {
+			began := time.Now()
+			k.Read(ctx, l.label, l.At(i)) // which notes what it finds
+			rest(ctx, began, busyRatio)
+		}
+	}
 }

@@ -1,62 +1,100 @@
-// Package archive keeps every segment of a broadcast, at every layer, for exports and for viewers who rewind.
+// Package archive keeps every segment of every broadcast, at every layer, for exports and for viewers who rewind.
 //
-// Nothing waits for an archive. It copies what it lacks from a [Source]: from the ledger's short history, and in a group from
+// Nothing waits for an archive. It copies what it lacks from a [Source]: from the ledger, which keeps it until then, and in a group from
 // the other members. So a crash, a slow disk and a member's absence are all made up for in the same way. See journal/the-archive.md.
 package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
-	"slices"
-	"sync"
 
 	"layermesh/internal/core/stream"
 )
 
-// A Source has some of a broadcast's segments.
+// A Source has some of the segments of some broadcasts.
 type Source interface {
-	Held(ctx context.Context, within Span) (Spans, error)
-	// Read returns a segment, whole and checked. The error is [os.ErrNotExist] if the source does not have it.
-	Read(ctx context.Context, seq uint32) (stream.Segment, error)
+	// List says what it has. With an error, that is as much as could be found, and there may be more.
+	List(ctx context.Context) (Inventory, error)
+	// Read returns a segment, whole and checked. Otherwise the error is [os.ErrNotExist], [ErrDamaged] or [ErrAway].
+	Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error)
+}
+
+// Reasons that a segment cannot be read, other than that there is none.
+var (
+	ErrDamaged = errors.New("it is damaged")
+	ErrAway    = errors.New("a member that may have it does not answer")
+)
+
+// worse returns the one of two sources' errors that says less surely that a segment is gone.
+func worse(a, b error) error {
+	if errors.Is(a, ErrAway) || errors.Is(b, os.ErrNotExist) {
+		return a
+	}
+	return b
+}
+
+// Stock is what a source has of one broadcast.
+type Stock struct {
+	Catalogue
+	Held    Spans
+	Dropped Spans `json:",omitzero"` // what an archive's limit leaves no room for
+	Fresh   bool  `json:",omitzero"` // the group has just confirmed that the catalogue is up to date
+}
+
+// With returns what two sources have together.
+func (s Stock) With(t Stock) Stock {
+	return Stock{s.Merge(t.Catalogue), s.Held.With(t.Held), s.Dropped.With(t.Dropped), s.Fresh || t.Fresh}
+}
+
+// Inventory is what a source has. It is never changed once it has been returned.
+type Inventory map[Label]Stock
+
+// With returns what two sources have together.
+func (v Inventory) With(w Inventory) Inventory {
+	both := Inventory{}
+	maps.Copy(both, v)
+	for label, stock := range w {
+		both[label] = both[label].With(stock)
+	}
+	return both
+}
+
+func (v Inventory) without(segments func(Label) Spans) Inventory {
+	rest := Inventory{}
+	for label, stock := range v {
+		stock.Held = stock.Held.Without(segments(label))
+		rest[label] = stock
+	}
+	return rest
 }
 
 // Union has whatever any of its sources has. They are asked in order.
 type Union []Source
 
-// Held implements [Source]. It fails only if no source answers.
-func (u Union) Held(ctx context.Context, within Span) (Spans, error) {
-	held, errs := u.survey(ctx, within)
-	if len(u) > 0 && !slices.Contains(errs, nil) {
-		return nil, errors.Join(errs...)
+// List implements [Source].
+func (u Union) List(ctx context.Context) (all Inventory, first error) {
+	for _, source := range u {
+		holds, err := source.List(ctx)
+		all, first = all.With(holds), cmp.Or(first, err)
 	}
-	return unite(slices.Concat(held...)), nil
-}
-
-// survey asks all at once, so that those who are away cost only one wait.
-func (u Union) survey(ctx context.Context, within Span) ([]Spans, []error) {
-	var all sync.WaitGroup
-	held, errs := make([]Spans, len(u)), make([]error, len(u))
-	for i, source := range u {
-		all.Go(func() { held[i], errs[i] = source.Held(ctx, within) })
-	}
-	all.Wait()
-	return held, errs
+	return all, first
 }
 
 // Read implements [Source].
-func (u Union) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
+func (u Union) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
 	worst := os.ErrNotExist
 	for _, source := range u {
-		seg, err := source.Read(ctx, seq)
+		seg, err := source.Read(ctx, label, seq)
 		if err == nil {
 			return seg, nil
-		} else if !errors.Is(err, os.ErrNotExist) {
-			worst = err
 		}
+		worst = worse(worst, err)
 	}
 	return stream.Segment{}, worst
 }
@@ -66,9 +104,6 @@ const (
 	prefixLen     = 2
 	longestRecord = prefixLen + stream.MaxManifestLen + stream.MaxSegmentBytes
 )
-
-// ErrDamaged says that a segment is not as the broadcaster signed it.
-var ErrDamaged = errors.New("it is damaged")
 
 func encode(seg stream.Segment) []byte {
 	return bytes.Join(append([][]byte{binary.BigEndian.AppendUint16(nil, uint16(len(seg.Raw)))}, seg.Pieces...), nil)

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sort"
 
@@ -68,6 +69,32 @@ func (s *Spans) Add(seq uint32) {
 	*s = slices.Replace(*s, from, to, joined)
 }
 
+// Remove takes a number out of the set.
+func (s *Spans) Remove(seq uint32) {
+	if s.Has(seq) {
+		*s = s.Without(Spans{{seq, seq}})
+	}
+}
+
+// Last returns the highest number, or 0.
+func (s Spans) Last() uint32 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].Last
+}
+
+// With returns the numbers that are in either set.
+func (s Spans) With(other Spans) Spans { return unite(slices.Concat(s, other)) }
+
+// Among returns the numbers that are in both sets.
+func (s Spans) Among(other Spans) (both Spans) {
+	for _, span := range other {
+		both = append(both, s.Within(span)...)
+	}
+	return both
+}
+
 // Within returns a copy of the part that lies in a span.
 func (s Spans) Within(bounds Span) (part Spans) {
 	for _, span := range s[s.find(bounds.First):] {
@@ -86,6 +113,26 @@ func (s Spans) Without(other Spans) (rest Spans) {
 		rest, from = append(rest, s.Within(Span{from, span.First - 1})...), span.Last+1
 	}
 	return append(rest, s.Within(Span{from, All.Last})...)
+}
+
+// Search returns the manifest of the first segment that can be read and is late enough, or nil. All that follow one that is late enough must be too.
+// The index is where those that cannot be read just before it begin.
+func (s Spans) Search(ctx context.Context, read func(context.Context, uint32) (stream.Segment, error), late func(*stream.Manifest) bool) (index int, first *stream.Manifest) {
+	// The first is tried before any other, since it often is the one.
+	for end, probe := s.Len(), 0; index < end && ctx.Err() == nil; probe = (index + end) / 2 {
+		var m *stream.Manifest
+		next := probe
+		for ; m == nil && next < end && ctx.Err() == nil; next++ {
+			seg, _ := read(ctx, s.At(next)) // one that fails has no manifest
+			m = seg.Manifest
+		}
+		if m == nil || late(m) {
+			end, first = probe, cmp.Or(m, first)
+		} else {
+			index = next
+		}
+	}
+	return index, first
 }
 
 // unite returns the set that some spans cover. They may be in any order, overlap, or be nonsense.

@@ -26,6 +26,8 @@ type FS interface {
 	Sync() error
 	// Together runs syncs, in any order or all at once, and waits for every one.
 	Together(syncs ...func() error) error
+	// MakeRoom says that so many bytes are about to be written, and returns how many more would then fit.
+	MakeRoom(size int64) (left int64, err error)
 	// Birth returns something of a file that lasts as long as it does, and that a copy of it lacks.
 	Birth(name string) string
 }
@@ -80,6 +82,8 @@ var ErrLocked = errors.New("another origin is using this folder; stop it, or giv
 type Dir struct {
 	path string
 	lock *flock.Flock
+
+	reserve reserve
 }
 
 // OpenDir makes the folder if need be, and locks it. The operating system
@@ -131,8 +135,13 @@ func SyncDir(path string) error {
 
 func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }
 
-// Close lifts the lock.
-func (d *Dir) Close() error { return d.lock.Close() }
+// Close lifts the lock, and gives up any reserve.
+func (d *Dir) Close() error {
+	if d.reserve.file != nil {
+		d.reserve.file.Close() // nothing was written to it
+	}
+	return d.lock.Close()
+}
 
 // List implements [FS].
 func (d *Dir) List() ([]string, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -178,18 +179,27 @@ func (m *Mem) Together(syncs ...func() error) (err error) {
 	return err
 }
 
+// MakeRoom implements [FS].
+func (m *Mem) MakeRoom(size int64) (int64, error) { return m.free() - size, nil }
+
+func (m *Mem) free() int64 {
+	if m.Capacity <= 0 {
+		return math.MaxInt64
+	}
+	room := m.Capacity
+	for _, f := range m.files {
+		room -= len(f.data)
+	}
+	return int64(room)
+}
+
 func (f *memFile) Write(p []byte) (int, error) {
 	n, err := len(p), f.disk.operate()
 	if err != nil {
 		n /= 2
 	}
-	if room := f.disk.Capacity; room > 0 {
-		for _, other := range f.disk.files {
-			room -= len(other.data)
-		}
-		if room < n {
-			n, err = max(room, 0), ErrNoSpace
-		}
+	if room := f.disk.free(); room < int64(n) {
+		n, err = int(max(room, 0)), ErrNoSpace
 	}
 	f.data = append(f.data, p[:n]...)
 	return n, err

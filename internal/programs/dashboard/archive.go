@@ -1,12 +1,35 @@
 package dashboard
 
-func judgeArchive(f facts) []Finding {
-	if f.Archive.Problem == nil {
-		return nil
+import (
+	"fmt"
+	"time"
+)
+
+// ArchiveFull is the cause of a warning that archive_gb is about to delete video.
+const ArchiveFull Cause = "archive_full"
+
+// longestBacklog is more than the archive is ever behind on a disk that keeps up.
+const longestBacklog = 30 * time.Second
+
+func judgeArchive(f facts) (found []Finding) {
+	const meanwhile = " The ledger keeps the video meanwhile, until its own disk is full."
+	warn := func(cause Cause, title, text, remedy string) {
+		found = append(found, Finding{Cause: cause, Level: Warn, Title: title, Text: text, Remedy: remedy})
 	}
-	return []Finding{{
-		Cause: ArchiveFailing, Level: Warn, Title: "The match is not being kept",
-		Text:   "This origin cannot add to its archive: " + f.Archive.Problem.Error() + ". Live viewers are not affected.",
-		Remedy: "Free some space on its disk, or check the disk. What is older than history_s by then will be missing from exports.",
-	}}
+	switch a := f.Archive; {
+	case a.Problem != nil:
+		warn(ArchiveFailing, "The match is not being kept", "This origin cannot add to its archive: "+a.Problem.Error()+". Live viewers are not affected.",
+			"Free some space on its disk, or check the disk."+meanwhile)
+	case a.Backlog > longestBacklog:
+		warn(ArchiveFailing, "The archive is behind", fmt.Sprintf("This origin has yet to archive %v of video. Live viewers are not affected.", a.Backlog.Round(time.Second)),
+			"If that grows, check the archive's disk."+meanwhile)
+	case a.Damaged > 0:
+		warn(ArchiveFailing, "The archive is damaged", fmt.Sprintf("The disk has damaged %d of this origin's archived segments, and no other member has replaced them.", a.Damaged),
+			"Check the disk. An export names the segments; restore their files from a backup, or delete them, and restart the origin.")
+	}
+	if next := f.Archive.NextToGo; next != "" {
+		warn(ArchiveFull, "The archive is nearly full", "To keep within archive_gb, this origin deletes its oldest video. The next to go is "+next+".",
+			"Export what you want to keep, or raise archive_gb.")
+	}
+	return found
 }

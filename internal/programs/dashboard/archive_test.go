@@ -3,17 +3,22 @@ package dashboard
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"layermesh/internal/ledger/archive"
 )
 
 func TestAnArchiveThatFailsIsAWarning(t *testing.T) {
-	for _, problem := range []error{nil, archive.ErrNoRoom} {
+	for status, want := range map[archive.Status]Cause{
+		{}: "", {Backlog: 3 * time.Second}: "", {Problem: archive.ErrNoRoom}: ArchiveFailing, {Backlog: time.Minute}: ArchiveFailing, {Damaged: 1}: ArchiveFailing, {NextToGo: "match 1"}: ArchiveFull,
+	} {
 		d := New()
-		d.Record(Snapshot{Status: OnAir, Archive: archive.Status{Problem: problem}})
+		d.Record(Snapshot{Status: OnAir, Archive: status})
 		_, verdict := d.current()
-		if warns := slices.ContainsFunc(verdict.Findings, func(f Finding) bool { return f.Cause == ArchiveFailing && f.Level == Warn }); warns != (problem != nil) {
-			t.Errorf("with the problem %v, the verdict is %+v", problem, verdict)
+		for _, cause := range []Cause{ArchiveFailing, ArchiveFull} {
+			if warns := slices.ContainsFunc(verdict.Findings, func(f Finding) bool { return f.Cause == cause && f.Level == Warn }); warns != (cause == want) {
+				t.Errorf("with %+v, the verdict is %+v", status, verdict)
+			}
 		}
 	}
 }

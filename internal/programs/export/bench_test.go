@@ -26,7 +26,7 @@ func BenchmarkExport(b *testing.B) {
 			var got Result
 			var path string
 			for b.Loop() {
-				got, path = write(b, must(Select(b.Context(), a.Folder, archive.Span{})), 3)
+				got, path = write(b, a.choose(b, archive.Span{}), 3)
 			}
 			b.SetBytes(got.Bytes)
 			b.ReportMetric(b.Elapsed().Seconds()/float64(b.N*hours), "s/hour")

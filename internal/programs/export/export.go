@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"sort"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/video/media"
 )
 
@@ -23,6 +23,9 @@ const syncEvery = 8 << 20
 // ErrEmpty says that there is nothing to write.
 var ErrEmpty = errors.New("the archive has none of that video")
 
+// ErrNoStart says that a time into the match cannot be placed.
+var ErrNoStart = errors.New("the archive no longer has the start of that match, and the feed may have paused there; give --from and --to as dates and times")
+
 // Cause says why there is a hole.
 type Cause string
 
@@ -31,6 +34,8 @@ const (
 	NotKept  Cause = "not in the archive"
 	NotMade  Cause = "never broadcast"
 	Damaged  Cause = "damaged in the archive"
+	Skipped  Cause = "skipped after a lost disk"
+	Away     Cause = "on a member that does not answer"
 	NotVideo Cause = "not video"
 	Pause    Cause = "the feed paused"
 )
@@ -68,6 +73,11 @@ type Result struct {
 	Holes    []Hole
 }
 
+// Lacks reports whether any hole is of video that was broadcast, and so may exist elsewhere.
+func (r Result) Lacks() bool {
+	return slices.ContainsFunc(r.Holes, func(h Hole) bool { return h.Cause == NotKept || h.Cause == Damaged || h.Cause == Away })
+}
+
 // File is where an export is written.
 type File interface {
 	io.WriteSeeker
@@ -76,46 +86,41 @@ type File interface {
 
 // Selection is the segments to be written.
 type Selection struct {
-	source archive.Source
+	read   func(context.Context, uint32) (stream.Segment, error)
+	known  archive.Catalogue
 	want   archive.Span
 	held   archive.Spans
 	sample *stream.Manifest // of the first that can be read
-	began  mesh.Time
 }
 
-// Select returns the segments of a span. An end that is 0 stands for as far as the source goes.
-func Select(ctx context.Context, source archive.Source, want archive.Span) (*Selection, error) {
-	held, err := source.Held(ctx, archive.Span{First: want.First, Last: cmp.Or(want.Last, archive.All.Last)})
-	if err != nil {
-		return nil, err
-	}
-	s := &Selection{source: source, held: held}
-	if s.sample = s.readFrom(ctx, 0); s.sample == nil {
+// Select returns the segments of a span. An end that is 0 stands for as far as the broadcast is known to go.
+func Select(ctx context.Context, stock archive.Stock, read func(context.Context, uint32) (stream.Segment, error), want archive.Span) (*Selection, error) {
+	want = archive.Span{First: max(want.First, 1), Last: cmp.Or(want.Last, stock.Last.Seq)}
+	s := &Selection{read: read, known: stock.Catalogue, want: want, held: stock.Held.Within(want)}
+	if s.sample = s.firstOf(ctx, s.held); s.sample == nil {
 		return nil, ErrEmpty
 	}
-	s.want = archive.Span{First: cmp.Or(want.First, held[0].First), Last: cmp.Or(want.Last, held[len(held)-1].Last)}
-	s.began = s.sample.Due - time.Duration(s.sample.Seq-s.want.First)*s.sample.Length()
 	return s, nil
 }
 
-// readFrom returns the first manifest that can be read, from the i'th that is held, or nil.
-func (s *Selection) readFrom(ctx context.Context, i int) *stream.Manifest {
-	for n := s.held.Len(); i < n && ctx.Err() == nil; i++ {
-		if seg, err := s.source.Read(ctx, s.held.At(i)); err == nil {
-			return seg.Manifest
-		}
-	}
-	return nil
+// firstOf returns the first manifest that can be read, or nil.
+func (s *Selection) firstOf(ctx context.Context, held archive.Spans) *stream.Manifest {
+	_, m := held.Search(ctx, s.read, func(*stream.Manifest) bool { return true })
+	return m
 }
 
 // Trim keeps the segments that lie between two moments. Either may be the zero one.
 func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 	want := s.want
+	began, known := s.began()
+	if !known && (from.isOffset() || to.isOffset()) {
+		return ErrNoStart
+	}
 	if from != (Moment{}) {
-		want.First = max(want.First, s.firstAfter(ctx, from))
+		want.First = max(want.First, s.firstAfter(ctx, from.due(began, s.sample.Format)))
 	}
 	if to != (Moment{}) {
-		want.Last = min(want.Last, s.firstAfter(ctx, to)-1)
+		want.Last = min(want.Last, s.firstAfter(ctx, to.due(began, s.sample.Format))-1)
 	}
 	if s.want, s.held = want, s.held.Within(want); len(s.held) == 0 {
 		return ErrEmpty
@@ -123,47 +128,66 @@ func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 	return nil
 }
 
-// firstAfter returns the number of the first segment that lies mostly after a moment. In a hole, it counts back from the next that is held.
-func (s *Selection) firstAfter(ctx context.Context, at Moment) uint32 {
-	due := at.due(s.began, s.sample.Format) - s.sample.Length()/2
-	i := sort.Search(s.held.Len(), func(i int) bool {
-		m := s.readFrom(ctx, i)
-		return m == nil || m.Due >= due
-	})
-	next, least := s.readFrom(ctx, i), s.want.First
-	if next == nil {
-		return s.want.Last + 1
-	} else if i > 0 {
-		least = s.held.At(i-1) + 1
+// began returns when the first segment that is wanted was due. If that has gone, a later one can tell only if there was no break between them.
+func (s *Selection) began() (_ mesh.Time, known bool) {
+	m := s.sample
+	if gone := m.Seq - s.want.First; gone == 0 {
+		return m.Due, true
+	} else if gone < m.Run.Count {
+		return m.Due - (m.Due-m.Run.Due)/time.Duration(m.Run.Count-1)*time.Duration(gone), true
 	}
-	return next.Seq - uint32(min(int64((next.Due-due)/next.Length()), int64(next.Seq-least)))
+	return m.Format.Began, s.want.First == 1
 }
 
-// Layers returns how many the first segment has.
-func (s *Selection) Layers() int { return len(s.sample.Sizes) }
+// firstAfter returns the number of the first segment that lies mostly after a due time. In a hole, it counts back from the next that is known.
+func (s *Selection) firstAfter(ctx context.Context, due mesh.Time) uint32 {
+	length := s.sample.Length()
+	due -= length / 2
+	i, m := s.held.Search(ctx, s.read, func(m *stream.Manifest) bool { return m.Due >= due })
+	next, least := s.known.Last, s.want.First
+	if i > 0 {
+		least = s.held.At(i-1) + 1
+	}
+	if m != nil {
+		next = m.Mark()
+	} else if next.Due < due || next.Seq < least {
+		return s.want.Last + 1
+	}
+	return next.Seq - uint32(min(int64((next.Due-due)/length), int64(next.Seq-least)))
+}
 
-// Size returns about how many bytes the file will have, at most.
-func (s *Selection) Size(layer int) float64 {
-	f := s.sample.Format
-	layer = min(layer, s.Layers())
-	return float64(s.held.Len()) * f.Segment.Seconds() * (f.Rate(layer) - f.Rate(max(layer-1, 1)) + f.Rate(1))
+// Measure returns the most layers that any segment has, and about how many bytes a file of one layer will have, at most. Each match may have a ladder of its own.
+func (s *Selection) Measure(ctx context.Context, layer int) (layers int, size float64) {
+	rest := s.held
+	for _, match := range slices.Backward(append([]programme.Match{{First: 1}}, s.known.Programme().Matches...)) {
+		part := rest.Within(archive.Span{First: match.First, Last: archive.All.Last})
+		if m := s.firstOf(ctx, part); m != nil {
+			f, top := m.Format, min(layer, len(m.Sizes))
+			layers, size = max(layers, len(m.Sizes)), size+float64(part.Len())*f.Segment.Seconds()*(f.Rate(top)-f.Rate(max(top-1, 1))+f.Rate(1))
+		}
+		rest = rest.Without(part)
+	}
+	return layers, size
 }
 
 // Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
-	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length()}
+	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed}
 	synced := int64(0)
 	for seq := range s.held.Numbers {
-		seg, err := s.source.Read(ctx, seq)
+		seg, err := s.read(ctx, seq)
 		switch {
 		case ctx.Err() != nil:
 			err = context.Cause(ctx)
-		case errors.Is(err, os.ErrNotExist):
-			continue
 		case errors.Is(err, archive.ErrDamaged):
 			w.leaveOut(seq, Damaged)
 			continue
-		case err == nil:
+		case errors.Is(err, archive.ErrAway):
+			w.leaveOut(seq, Away)
+			continue
+		case err != nil:
+			continue
+		default:
 			err = w.add(seg, layer)
 		}
 		if err == nil && w.movie.Size() > synced+syncEvery {
@@ -186,7 +210,9 @@ type writer struct {
 	movie  *media.Movie
 	length time.Duration    // of a segment
 	next   uint32           // the first number that is not accounted for
-	last   *stream.Manifest // that was written
+	last   *stream.Manifest // that was read
+
+	witnessed archive.Spans // as in [archive.Catalogue]
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
@@ -194,23 +220,45 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	for layer > 1 && seg.Sizes[layer-1] == 0 { // an encoder may leave a layer empty
 		layer--
 	}
+	if w.last != nil {
+		w.explainGap(w.last, seg.Manifest)
+	}
+	w.skipTo(seg.Seq, NotKept)
+	w.last = seg.Manifest
 	if err := w.movie.Add(media.Layers(seg, layer)); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if last := w.last; last == nil {
-		w.Span.First = seg.Seq
-	} else if gap := seg.Due - last.Due - last.Length(); last.Seq+1 == seg.Seq && gap > w.length {
-		w.Holes = append(w.Holes, Hole{At: w.Length, Length: gap, Cause: Pause})
-	} else if last.Seq+1 == w.next && seg.Seq > w.next && seg.Run.Vacant-last.Run.Vacant == seg.Seq-w.next {
-		w.Holes, w.next = append(w.Holes, Hole{w.Length, max(gap, 0), archive.Span{First: w.next, Last: seg.Seq - 1}, NotMade}), seg.Seq
-	}
-	w.skipTo(seg.Seq, NotKept)
-	w.last, w.next, w.Span.Last, w.Length = seg.Manifest, seg.Seq+1, seg.Seq, w.movie.Length()
+	w.next, w.Span, w.Length = seg.Seq+1, archive.Span{First: cmp.Or(w.Span.First, seg.Seq), Last: seg.Seq}, w.movie.Length()
 	w.Segments++
 	return nil
+}
+
+// explainGap accounts for the numbers and the time between two segments that could be read.
+func (w *writer) explainGap(last, next *stream.Manifest) {
+	between := next.Seq - last.Seq - 1
+	rest := func() time.Duration {
+		return next.Due - last.Due - last.Length() - time.Duration(w.next-last.Seq-1)*w.length
+	}
+	allBut := func(why Cause) {
+		w.Holes, w.next = append(w.Holes, Hole{w.Length, max(rest(), 0), archive.Span{First: w.next, Last: next.Seq - 1}, why}), next.Seq
+	}
+	// A ledger that has lost count takes every number before its next for a break.
+	if jumped := next.Breaks == next.Seq; jumped {
+		if w.skipTo(w.witnessed.Within(archive.Span{First: w.next, Last: next.Seq - 1}).Last()+1, NotKept); w.next < next.Seq {
+			allBut(Skipped)
+			return
+		}
+	} else if between > 0 && w.next == last.Seq+1 && next.Run.Vacant-last.Run.Vacant == between {
+		allBut(NotMade)
+		return
+	}
+	// Due times follow the encoder's clock, by up to a five-hundredth.
+	if w.skipTo(next.Seq, NotKept); rest() > w.length+time.Duration(between)*w.length/500 {
+		w.Holes = append(w.Holes, Hole{At: w.Length, Length: rest(), Cause: Pause})
+	}
 }
 
 func (w *writer) leaveOut(seq uint32, why Cause) {

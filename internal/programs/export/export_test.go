@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -31,23 +32,54 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// broadcast makes an archive from a letter for each second: video, video that was not kept, a place with none, noise, or a pause.
-func broadcast(t testing.TB, story string, video func(n int) [][]byte) *archive.Archive {
-	a, f := must(archive.Open(archive.Config{Root: t.TempDir(), Stream: id, Limit: 1 << 40})), stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
+// recording is an archived broadcast.
+type recording struct {
+	archive.Folder
+	archive.Stock
+}
+
+func (r recording) choose(t testing.TB, span archive.Span) *Selection {
+	return must(Select(t.Context(), r.Stock, func(_ context.Context, seq uint32) (stream.Segment, error) { return r.Read(seq) }, span))
+}
+
+// broadcast makes an archive from a letter for each second: video, video that was not kept, a place with none, noise, a pause, or a jump after a lost disk.
+func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording {
+	root, label := t.TempDir(), archive.LabelOf(id)
+	a, f := archive.New(archive.Config{Root: root, Limit: 1 << 40}), stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
 	var last stream.Heading
+	var witnessed archive.Spans
 	for n, letter := range story {
-		if letter == 'p' {
+		if letter == 'j' {
+			witnessed.Add(last.Seq)
+			last = stream.Heading{Seq: last.Seq + 100, Breaks: last.Seq + 100}
+		}
+		if letter == 'p' || letter == 'j' {
 			continue
 		}
 		h := stream.Heading{Seq: last.Seq + 1, Due: time.Duration(kickOff.UnixNano()) + time.Duration(n+1)*f.Segment + f.Delay, Format: f}
-		switch last = h.After(last, stream.Contents{Empty: letter == '_'}); letter {
+		switch last = h.After(last, stream.Contents{Empty: letter == '_', Breaks: n > 0 && story[n-1] == 'p'}); letter {
 		case 'v':
-			must(0, a.Put(must(last.Sign(key, id.Name, video(n)))))
+			layers := video(n)
+			last.Format.Ladder = f.Ladder[:len(layers)]
+			must(0, a.Put(label, must(last.Sign(key, id.Name, layers))))
 		case 'n':
-			must(0, a.Put(must(last.Sign(key, id.Name, [][]byte{{1}, {2}, {3}}))))
+			must(0, a.Put(label, must(last.Sign(key, id.Name, [][]byte{{1}, {2}, {3}}))))
 		}
 	}
-	return a
+	r := recording{archive.FolderOf(root, label), must(archive.Disk(root).List(t.Context()))[label]}
+	r.Witnessed = witnessed
+	return r
+}
+
+func wantHoles(t *testing.T, got Result, want ...string) {
+	t.Helper()
+	var holes []string
+	for _, hole := range got.Holes {
+		holes = append(holes, hole.String())
+	}
+	if !slices.Equal(holes, want) {
+		t.Errorf("the holes are\n%s", strings.Join(holes, "\n"))
+	}
 }
 
 func theClip(n int) [][]byte { return clip.Segment(n, clip.Ladder()) }
@@ -67,12 +99,8 @@ func TestEveryHoleIsNamedWithItsCause(t *testing.T) {
 	t.Parallel()
 	a := broadcast(t, "xxvvxxxv__vpppvnvvvx", theClip)
 	must(0, os.Truncate(must(filepath.Glob(a.Path + "/*/*15.segment"))[0], 5000))
-	got, path := write(t, must(Select(t.Context(), a.Folder, archive.Span{First: 1, Last: 17})), 3)
-	var holes []string
-	for _, hole := range got.Holes {
-		holes = append(holes, hole.String())
-	}
-	if want := []string{
+	got, path := write(t, a.choose(t, archive.Span{First: 1, Last: 17}), 3)
+	wantHoles(t, got,
 		"at 0:00:00, 2s is missing (segments 1 to 2, not in the archive)",
 		"at 0:00:02, 3s is missing (segments 5 to 7, not in the archive)",
 		"at 0:00:03, 2s is missing (segments 9 to 10, never broadcast)",
@@ -80,10 +108,8 @@ func TestEveryHoleIsNamedWithItsCause(t *testing.T) {
 		"at 0:00:05, 1s is missing (segment 13, not video)",
 		"at 0:00:06, 1s is missing (segment 15, damaged in the archive)",
 		"at 0:00:07, 1s is missing (segment 17, not in the archive)",
-	}; !slices.Equal(holes, want) {
-		t.Errorf("the holes are\n%s", strings.Join(holes, "\n"))
-	}
-	_, one := write(t, must(Select(t.Context(), a.Folder, archive.Span{First: 3, Last: 3})), 1)
+	)
+	_, one := write(t, a.choose(t, archive.Span{First: 3, Last: 3}), 1)
 	if n := pictures(t, path); got.Segments != 7 || n == 0 || n != 7*pictures(t, one) {
 		t.Errorf("it has %d segments, and %d pictures", got.Segments, n)
 	}
@@ -108,16 +134,57 @@ func TestAPartIsChosenByTheMatchsTimeOrTheClocks(t *testing.T) {
 				must(0, moments[i].UnmarshalText([]byte(text)))
 			}
 		}
-		s := must(Select(t.Context(), a.Folder, archive.Span{First: 3}))
+		s := a.choose(t, archive.Span{First: 3})
 		if err := s.Trim(t.Context(), moments[0], moments[1]); fmt.Sprint(s.want) != c.want && fmt.Sprint(err) != c.want {
 			t.Errorf("%q to %q is %v (%v), want %s", c.from, c.to, s.want, err, c.want)
 		}
 	}
 }
 
+func TestNoHoleHidesAnother(t *testing.T) {
+	t.Parallel()
+	a := broadcast(t, "xvxxpppvvpppvxxjppvvx", theClip)
+	unreadable := must(filepath.Glob(a.Path + "/*/*06.segment"))[0]
+	must(0, errors.Join(os.Remove(unreadable), os.Mkdir(unreadable, 0o700)))
+	a.Last.Seq++
+	got, _ := write(t, a.choose(t, archive.Span{}), 1)
+	wantHoles(t, got,
+		"at 0:00:00, 1s is missing (segment 1, not in the archive)",
+		"at 0:00:01, 2s is missing (segments 3 to 4, not in the archive)",
+		"at 0:00:01, 3s is missing (the feed paused)",
+		"at 0:00:02, 1s is missing (segment 6, damaged in the archive)",
+		"at 0:00:02, 3s is missing (the feed paused)",
+		"at 0:00:03, 2s is missing (segments 8 to 9, not in the archive)",
+		"at 0:00:03, 3s is missing (segments 10 to 109, skipped after a lost disk)",
+		"at 0:00:05, 1s is missing (segment 112, not in the archive)",
+	)
+}
+
+func TestATimeIntoAMatchIsRefusedIfItsStartIsUnknown(t *testing.T) {
+	t.Parallel()
+	s := broadcast(t, "vxxppppxvvvv", theClip).choose(t, archive.Span{First: 2})
+	if err := s.Trim(t.Context(), Moment{given: true, into: 5 * time.Second}, Moment{}); !errors.Is(err, ErrNoStart) {
+		t.Errorf("it chose %v (%v)", s.want, err)
+	}
+	if err := s.Trim(t.Context(), Moment{given: true, at: kickOff.Add(9 * time.Second)}, Moment{}); err != nil || s.want.First != 6 {
+		t.Errorf("by the clock, it chose %v (%v)", s.want, err)
+	}
+}
+
+func TestEachMatchIsMeasuredByItsOwnLadder(t *testing.T) {
+	t.Parallel()
+	a := broadcast(t, "vvvv", func(n int) [][]byte { return theClip(n)[:1+n/2*2] })
+	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, First: 1, Last: 2}, {ID: 2, State: programme.Ended, First: 3, Last: 4}}
+	_, thin := a.choose(t, archive.Span{First: 1, Last: 2}).Measure(t.Context(), 3)
+	_, rich := a.choose(t, archive.Span{First: 3, Last: 4}).Measure(t.Context(), 3)
+	if layers, both := a.choose(t, archive.Span{}).Measure(t.Context(), 3); layers != 3 || both != thin+rich || rich <= thin {
+		t.Errorf("matches of %v and %v bytes come to %v, in %d layers", thin, rich, both, layers)
+	}
+}
+
 func TestAnExportStopsWhenItIsToldTo(t *testing.T) {
 	t.Parallel()
-	s := must(Select(t.Context(), broadcast(t, "vv", theClip), archive.Span{}))
+	s := broadcast(t, "vv", theClip).choose(t, archive.Span{})
 	ctx, stop := context.WithCancel(t.Context())
 	stop()
 	if _, err := s.Write(ctx, 1, nil); !errors.Is(err, context.Canceled) {

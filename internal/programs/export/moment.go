@@ -33,6 +33,8 @@ func (m *Moment) UnmarshalText(text []byte) error {
 	return fmt.Errorf(`%.40q is not a time; use minutes and seconds into the match, like 45:30, or a date and time, like "2027-03-06 15:45"`, text)
 }
 
+func (m Moment) isOffset() bool { return m.given && m.at.IsZero() }
+
 // due returns when the video of that moment was due, given when the match's first was. The camera saw it a segment and the delay earlier.
 func (m Moment) due(began mesh.Time, f stream.Format) mesh.Time {
 	if m.at.IsZero() {

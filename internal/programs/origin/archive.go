@@ -3,63 +3,121 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/programme"
 )
 
 const (
 	// archiveDir, in the data folder, has a folder for each broadcast that has been kept.
 	archiveDir = "archive"
-	// spareDisk is left free beyond what the ledger needs, for logs and the rest of the machine.
+	// spareDisk is what the archive, the ledger's reserve and exports leave free. The ledger's backlog may then use it, so the operator has half an hour's warning at 4 Mbps.
 	spareDisk = 1e9
+	// The ledger reserves leastReserve bytes, and its history up to mostReserve. What it has used of that is taken again within reserveEvery.
+	leastReserve = 32 << 20
+	mostReserve  = 1 << 30
+	reserveEvery = time.Second
+	// A member that is catching up may ask the others for catchUpShare of its own upload.
+	catchUpShare = 1.0 / 6
 )
 
 // library is the origin's archive, and all that is served from it.
 type library struct {
 	server  *Server
+	limits  archive.Config
+	archive *archive.Archive
 	kept    *archive.Archivist
 	members *archive.Members
 }
 
-// Reserve returns the bytes that the archive leaves free: the ledger's history twice over, at the most that the origin could send, and some to spare.
-func (c Config) Reserve() float64 {
-	f := c.Format()
-	history := max(time.Duration(c.HistoryS)*time.Second, time.Duration(ledger.LeastKept(f))*f.Segment)
-	rate := min(c.upload(), DefaultConfig().upload()) // the encoder may be yet to choose the ladder
-	return 2*max(rate, f.Rate(stream.MaxLayers))*history.Seconds() + spareDisk
-}
+func (c Config) archiveRoot() string { return filepath.Join(c.Data, archiveDir) }
 
-// openLibrary starts keeping segments, once the ledger is open.
-func openLibrary(s *Server) *library {
-	cfg, id := s.cfg, s.broadcast.Identity()
-	l := &library{server: s, members: &archive.Members{List: func() (others archive.Union) {
-		for _, server := range otherMembers(s) {
-			others = append(others, archive.Remote{Client: s.group.Client(), Server: server, Stream: id})
-		}
-		return others
-	}}}
-	limits := archive.Config{Root: filepath.Join(cfg.Data, archiveDir), Stream: id, Limit: int64(cfg.ArchiveGB * 1e9), Reserve: int64(cfg.Reserve())}
-	l.kept = archive.NewArchivist(limits, s.keeper.History(), l.members)
-	if cfg.ArchiveGB > 0 && !cfg.Synthetic {
-		s.tasks.Go(func() { l.kept.Run(s.ctx) })
+// newLibrary must come before the ledger is opened, since that deletes no segment without asking the archive.
+func newLibrary(s *Server) *library {
+	l := &library{server: s, limits: archive.Config{Root: s.cfg.archiveRoot(), Current: archive.LabelOf(s.broadcast.Identity()), Spare: spareDisk}}
+	if !s.cfg.Synthetic {
+		l.limits.Limit = int64(s.cfg.ArchiveGB * 1e9)
 	}
-	if s.group != nil {
-		s.membersMux.Handle(archive.Path, archive.Handler(archive.Union{l.kept, s.keeper.History()}))
-		s.tasks.Go(func() { l.members.Run(s.ctx) })
+	if l.archive = archive.New(l.limits); l.limits.Limit > 0 {
+		s.broadcast.Owes = l.archive.Owed
 	}
 	return l
+}
+
+// open starts keeping segments, once the ledger is open.
+func (l *library) open() {
+	s := l.server
+	ledgers := archive.Union{s.keeper.History(s.broadcast.Identity())}
+	earlier, _ := broadcastsIn(s.cfg, s.broadcast.Key) // the archive reports a folder that cannot be read
+	for _, label := range earlier {
+		if label != l.limits.Current {
+			ledgers = append(ledgers, peekLedger(s.cfg, label, s.broadcast.Key))
+		}
+	}
+	l.members = &archive.Members{Now: l.others}
+	l.kept = archive.NewArchivist(l.archive, archive.Sources{Ledgers: ledgers, Members: l.members, Rate: catchUpShare * s.cfg.upload()})
+	s.tasks.Go(func() { l.kept.Run(s.ctx) })
+	s.tasks.Go(l.reserve)
+	if s.group != nil {
+		s.membersMux.Handle(archive.Path, archive.Handler(l.kept.Own()))
+		s.tasks.Go(func() { l.members.Run(s.ctx) })
+	}
+}
+
+// broadcastsIn returns those that a data folder may have anything of. The key, which may be nil, finds any that only a ledger knows.
+func broadcastsIn(cfg Config, key ed25519.PrivateKey) ([]archive.Label, error) {
+	labels, err := archive.Labels(cfg.archiveRoot())
+	folders, _ := os.ReadDir(filepath.Join(cfg.Data, broadcastsDir)) // the operator may have deleted it
+	for _, folder := range folders {
+		if key != nil && namePattern.MatchString(folder.Name()) {
+			labels = append(labels, archive.LabelOf(ledger.Config{Key: key, Name: folder.Name()}.Identity()))
+		}
+	}
+	slices.Sort(labels)
+	return slices.Compact(labels), err
+}
+
+func peekLedger(cfg Config, label archive.Label, key ed25519.PrivateKey) archive.Source {
+	id := label.Identity()
+	return keeper.Peek(store.Peek(filepath.Join(cfg.Data, broadcastsDir, id.Name)), id, key)
+}
+
+// reserve keeps room for the ledger, so that the broadcast goes on when another program fills the disk.
+func (l *library) reserve() {
+	s := l.server
+	var warned sync.Once
+	for ticks := time.Tick(reserveEvery); ; {
+		history := ledger.WithLadder(s.keeper.Status().Format).Rate(stream.MaxLayers) * float64(s.cfg.HistoryS)
+		if err := s.saved.Reserve(leastReserve+int64(min(history, mostReserve)), spareDisk); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			warned.Do(func() { s.log.Warn("cannot reserve room on the disk for the ledger", "error", err) })
+		}
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *library) others() (all []archive.Member) {
+	s := l.server
+	for _, m := range s.keeper.Status().Members {
+		if s.group != nil && m.Address != s.cfg.Member {
+			all = append(all, archive.Member{Address: m.Address, InTouch: m.InTouch, Source: archive.Remote{Client: s.group.Client(), Server: "http://" + m.Address}})
+		}
+	}
+	return all
 }
 
 // otherMembers returns the addresses at which the group's client reaches them.
@@ -72,96 +130,38 @@ func otherMembers(s *Server) (servers []string) {
 	return servers
 }
 
+// catalogue returns the current broadcast's matches, with those that the ledger has lost or forgotten.
+func (l *library) catalogue() archive.Catalogue {
+	return l.archive.Catalogue().Merge(l.server.keeper.Catalogue())
+}
+
+// lacks says what this member has yet to copy from the others, or returns nil.
+func (l *library) lacks() error { return l.kept.Lacks() }
+
+// onlyAt says what would be lost if a member were retired now, or returns nil.
+func (l *library) onlyAt(member string) error {
+	if l.members.Survey(l.server.ctx); member == l.server.cfg.Member {
+		member = ""
+	}
+	return l.kept.OnlyAt(member)
+}
+
 // exports serves the operator whatever any member has.
-func (l *library) exports() http.Handler {
-	all := archive.Handler(archive.Union{l.kept, l.server.keeper.History(), l.members})
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == archive.Path {
-			l.members.Survey(r.Context())
-		}
-		all.ServeHTTP(w, r)
-	})
+func (l *library) exports() http.Handler { return archive.Handler(l) }
+
+// List implements [archive.Source] for the whole group. There may be more unless every member answers, and this one is up to date.
+func (l *library) List(ctx context.Context) (archive.Inventory, error) {
+	stale := l.server.keeper.Confirm()
+	l.members.Survey(ctx)
+	all, err := archive.Union{l.kept.Own(), l.members}.List(ctx)
+	if stock := all[l.limits.Current]; stale == nil {
+		stock.Fresh = true
+		all[l.limits.Current] = stock
+	}
+	return all, cmp.Or(stale, err)
 }
 
-// Kept is a broadcast's archive, as a command sees it.
-type Kept struct {
-	Folder archive.Folder
-	// Source is that folder, and if the origin is running, all that it and the other members have.
-	Source archive.Source
-	// Alone is why a member's origin could not be asked, or nil.
-	Alone error
-
-	saved store.FS // the ledger's folder
-}
-
-// Match returns one that has had video: the one with that number, or if that is 0, the latest. A broadcast with no programme has only the zero Match.
-func (k Kept) Match(id uint32) (programme.Match, error) {
-	st, err := ledger.PeekStatus(k.saved)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return programme.Match{}, fmt.Errorf("cannot read the programme: %w", err)
-	}
-	return chooseMatch(st.Programme, id)
-}
-
-func chooseMatch(p programme.Programme, id uint32) (programme.Match, error) {
-	for _, m := range slices.Backward(p.Matches) {
-		if m.First > 0 && (id == 0 || id == m.ID) {
-			return m, nil
-		}
-	}
-	if _, listed := p.Find(id); listed || id == 0 && p.Count > 0 {
-		return programme.Match{}, errors.New("the match has had no video yet")
-	} else if id != 0 {
-		return programme.Match{}, fmt.Errorf("there is no match %d; see `layermesh match list`", id)
-	}
-	return programme.Match{}, nil
-}
-
-// OpenArchive returns that of the named broadcast, or else of the current one. The address, if not empty, is that of the admin port.
-func OpenArchive(ctx context.Context, cfg Config, name, address string) (k Kept, err error) {
-	f := folder{store.Peek(cfg.Data), cfg.Data}
-	all, err := archive.Folders(filepath.Join(cfg.Data, archiveDir))
-	if err != nil {
-		return k, fmt.Errorf("%w; run this as the origin's user", err)
-	} else if len(all) == 0 {
-		return k, fmt.Errorf("%s has no archive; give the origin's --config or --data", cfg.Data)
-	}
-	current, err := f.name(cfg)
-	if err != nil && name == "" {
-		return k, err
-	}
-	name = cmp.Or(name, current)
-	key, _ := ReadKey(f.keyPath(cfg)) // it only chooses between two broadcasts of one name
-	var names []string
-	for _, one := range all {
-		if names = append(names, one.Stream.Name); one.Stream.Name == name && (k.Source == nil || key != nil && one.Stream.Key.Equal(key.Public())) {
-			k.Folder, k.Source = one, one
-		}
-	}
-	if k.Source == nil {
-		return k, fmt.Errorf("the archive has no broadcast %q; give --broadcast with one of %s", name, strings.Join(slices.Compact(names), ", "))
-	}
-	if k.saved = store.Peek(filepath.Join(cfg.Data, broadcastsDir, name)); name != current {
-		return k, nil
-	}
-	client, err := NewClient(cfg, address)
-	if err == nil {
-		running := archive.Remote{Client: &http.Client{Transport: client}, Server: client.address, Stream: k.Folder.Stream}
-		if _, err = running.Held(ctx, archive.All); err == nil {
-			k.Source = archive.Union{k.Folder, running}
-		}
-	}
-	if len(cfg.Members) > 1 || address != "" {
-		k.Alone = err
-	}
-	return k, nil
-}
-
-// RoundTrip implements [http.RoundTripper], for requests to the origin.
-func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	if strings.HasPrefix(r.URL.String(), c.address+"/") { // and not wherever that redirects
-		r.Header.Set("Authorization", "Bearer "+c.token)
-	}
-	return c.http.Transport.RoundTrip(r)
+// Read implements [archive.Source] for the whole group.
+func (l *library) Read(ctx context.Context, label archive.Label, seq uint32) (stream.Segment, error) {
+	return archive.Union{l.kept.Own(), l.members}.Read(ctx, label, seq)
 }

@@ -1,31 +1,54 @@
 package origin
 
 import (
+	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/programme"
 )
 
-// wantEvery checks that a source has every segment from the first to a number, as it was signed.
-func wantEvery(t *testing.T, source archive.Source, last uint32) {
+// wantEvery checks that an archive has every segment from the first to a number, as it was signed.
+func wantEvery(t *testing.T, kept Kept, last uint32) {
 	t.Helper()
-	held := must(source.Held(t.Context(), archive.Span{First: 1, Last: last}))
+	held := kept.Held.Within(archive.Span{First: 1, Last: last})
 	if held.Len() != int(last) {
-		t.Fatalf("of %d segments it has %v", last, held)
+		t.Fatalf("of %d segments it has %v (%v)", last, held, kept.Partial)
 	}
 	for seq := range held.Numbers {
-		must(source.Read(t.Context(), seq))
+		must(kept.Read(t.Context(), seq))
 	}
+}
+
+func (r running) archived(t *testing.T, label archive.Label, last uint32) bool {
+	all, _ := archive.Disk(r.cfg.archiveRoot()).List(t.Context())
+	return all[label].Held.Within(archive.Span{First: 1, Last: last}).Len() == int(last)
 }
 
 func (r running) awaitArchived(t *testing.T, last uint32) {
 	t.Helper()
-	await(t, "its own archive is whole", func() bool {
-		return must(r.library.kept.Folder.Held(t.Context(), archive.Span{First: 1, Last: last})).Len() == int(last)
+	await(t, "its own archive is whole", func() bool { return r.archived(t, r.library.limits.Current, last) })
+}
+
+// awaitWhole returns the archive as a command sees it, once every member answers.
+func awaitWhole(t *testing.T, cfg Config, name string) (kept Kept) {
+	t.Helper()
+	await(t, "every member answers", func() bool {
+		kept = must(OpenArchive(t.Context(), cfg, name, ""))
+		return kept.Partial == nil
 	})
+	return kept
+}
+
+func (g *team) blank(i int) {
+	g.crash(i)
+	must(0, errors.Join(os.RemoveAll(filepath.Join(g.cfgs[i].Data, broadcastsDir)), os.RemoveAll(g.cfgs[i].archiveRoot())))
 }
 
 func TestAMemberThatLostItsDiskExportsEverySegment(t *testing.T) {
@@ -33,27 +56,25 @@ func TestAMemberThatLostItsDiskExportsEverySegment(t *testing.T) {
 	e := g.encoder()
 	e.more(t, 5)
 	lost := g.leader()
-	g.crash(lost)
-	must(0, os.RemoveAll(filepath.Join(g.cfgs[lost].Data, broadcastsDir)))
-	must(0, os.RemoveAll(filepath.Join(g.cfgs[lost].Data, archiveDir)))
+	g.blank(lost)
 	e.more(t, 30) // so the first are long overdue, and no ledger sends them
 	e.stop()
 	last := uint32(len(e.acked()))
 
 	g.start(lost)
 	g.awaitServing(lost)
-	kept := must(OpenArchive(t.Context(), g.cfgs[lost], "", ""))
-	must(0, kept.Alone)
-	wantEvery(t, kept.Source, last)
+	kept := awaitWhole(t, g.cfgs[lost], "")
+	wantEvery(t, kept, last)
 
 	g.members[lost].awaitArchived(t, last)
 	for _, m := range g.members {
 		m.stop()
 	}
-	if kept = must(OpenArchive(t.Context(), g.cfgs[lost], "", "")); kept.Alone == nil {
+	g.cfgs[lost].Members = nil // as with --data
+	if kept = must(OpenArchive(t.Context(), g.cfgs[lost], "", "")); kept.Partial == nil {
 		t.Error("it does not say that the others were not asked")
 	}
-	wantEvery(t, kept.Source, last)
+	wantEvery(t, kept, last)
 }
 
 func TestABrokenArchiveHoldsUpNoSegmentAndIsMadeUpFromTheLedger(t *testing.T) {
@@ -88,7 +109,7 @@ func TestAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken(t *testing.T) {
 
 	cfg.ArchiveGB = 0 // which deletes nothing
 	start(t, cfg, true).insist(t, 0)
-	wantEvery(t, must(OpenArchive(t.Context(), cfg, first.broadcast.Name, "")).Source, 1)
+	wantEvery(t, must(OpenArchive(t.Context(), cfg, first.broadcast.Name, "")), 1)
 }
 
 func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
@@ -105,10 +126,78 @@ func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
 	_, listing := g.client(0).Programme(t.Context())
 	_, summing := Summarise(t.Context(), g.cfgs[0], "", "", 0)
 	kept := must(OpenArchive(t.Context(), g.cfgs[0], "", ""))
-	for what, err := range map[string]error{"programme": listing, "summary": summing, "export": kept.Alone} {
+	for what, err := range map[string]error{"programme": listing, "summary": summing, "export": kept.Partial} {
 		if err == nil {
 			t.Errorf("its %s does not say that it may be out of date", what)
 		}
 	}
-	wantEvery(t, kept.Source, 3)
+	wantEvery(t, kept, 3)
+}
+
+func TestMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing(t *testing.T) {
+	g := newTeam(t, 3)
+	e := g.encoder()
+	e.more(t, 35) // so the first are long overdue, and no ledger sends them
+	e.stop()
+	last := uint32(len(e.acked()))
+	for i := range g.members {
+		g.blank(i)
+		g.start(i)
+		g.awaitServing(i)
+		p := newRewinder(g.members[i].Server)
+		if reach, err := p.current(t.Context()); err == nil && reach.First != 1 {
+			t.Errorf("a blank member lets viewers rewind only to %d", reach.First)
+		} else if _, err := p.Find(t.Context(), objects.Object{Seq: 1, Layer: 1}); errors.Is(err, os.ErrNotExist) {
+			t.Error("a blank member says that there is no first segment")
+		}
+		await(t, "it lacks nothing", func() bool { return g.members[i].library.lacks() == nil })
+		wantEvery(t, must(openKept(t.Context(), g.cfgs[i], "", nil)), last)
+	}
+}
+
+func TestWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testing.T) {
+	cfg := testConfig(t)
+	must(0, os.WriteFile(cfg.archiveRoot(), nil, 0o600))
+	first := start(t, cfg, false)
+	must(must(NewClient(cfg, first.admin.url)).Order(t.Context(), Order{Action: programme.Start, Title: "Semi"}))
+	for i := range 3 {
+		first.insist(t, i)
+	}
+	first.stop()
+	must(0, os.Remove(cfg.archiveRoot()))
+	wantEvery(t, must(OpenArchive(t.Context(), cfg, "", "")), 3)
+
+	next := start(t, cfg, true)
+	await(t, "it is archived", func() bool { return next.archived(t, first.library.limits.Current, 3) })
+	next.stop()
+	must(0, os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)))
+	kept := must(OpenArchive(t.Context(), cfg, first.broadcast.Name, ""))
+	if m, err := kept.Match(1); m.Title != "Semi" {
+		t.Errorf("without its ledger, the match is %+v (%v)", m, err)
+	}
+	wantEvery(t, kept, 3)
+}
+
+// An admin port that other machines can reach takes only so many connections a second, and an export may ask for far more segments.
+func TestAnExportIsNotTurnedAwayByTheAdminPortsGuard(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	s.insist(t, 0)
+	ingestToken, token, _ := s.folder.tokens()
+	admin := httptest.NewUnstartedServer(nil)
+	guard := httpd.NewGuard(admin.Listener)
+	admin.Listener = guard
+	admin.Config.Handler = guard.Handler(func(r *http.Request) bool { return hasToken(r, token) }, s.adminHandler(ingestToken, token))
+	admin.Start()
+	defer admin.Close()
+
+	kept := must(OpenArchive(t.Context(), cfg, "", admin.URL))
+	origin := kept.source.(archive.Union)[1].(*patient).Source
+	for range 300 {
+		if _, err := origin.Read(t.Context(), kept.Label, 1); err != nil {
+			t.Fatal(err)
+		} else if _, err := origin.Read(t.Context(), kept.Label, 2); !errors.Is(err, os.ErrNotExist) {
+			t.Fatal(err)
+		}
+	}
 }

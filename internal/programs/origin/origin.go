@@ -127,11 +127,13 @@ func (s *Server) start(o Options) error {
 	if err != nil {
 		return err
 	}
+	s.library = newLibrary(s)
 	if err := s.openLedger(o); err != nil {
 		return err
 	}
 	s.openObjects()
-	s.library, s.clerk = openLibrary(s), openClerk(s)
+	s.library.open()
+	s.clerk = openClerk(s)
 	t, f := &tender{server: s}, &follower{server: s, bulletins: map[stream.Topic]stream.Bulletin{}}
 	s.onClose(s.leaveMesh)
 	f.step()

@@ -1,13 +1,18 @@
 package origin
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/objects"
@@ -21,39 +26,104 @@ const (
 	requestCost = 2 << 10
 	// reachFor is how long the reach is remembered, so that requests do not reach the ledger's loop.
 	reachFor = 250 * time.Millisecond
+	// searchWithin is how long the search for the oldest segment within reach may take.
+	searchWithin = time.Second
 )
 
-// rewinder serves the archive to relays and the CDN. It implements [objectserver.Past].
+// rewinder serves relays and the CDN whatever any member has of the latest match. It implements [objectserver.Past].
 type rewinder struct {
-	kept     *archive.Archivist
-	status   func() ledger.Status
-	furthest time.Duration
-	upload   *rate.Limiter
+	folder    archive.Folder
+	known     func() (archive.Stock, error)
+	read      func(context.Context, uint32) (stream.Segment, error)
+	catalogue func() archive.Catalogue
+	status    func() ledger.Status
+	furthest  time.Duration
+	upload    *rate.Limiter
 
 	mu      sync.Mutex
 	reach   objects.Reach
 	expires time.Time
+	tooOld  uint32      // the last segment that has been found to be out of reach
+	oldest  stream.Mark // and the first that has been found to be within it
 }
 
 func newRewinder(s *Server) *rewinder {
-	upload := rewindShare * s.cfg.upload()
-	return &rewinder{
-		kept: s.library.kept, status: s.keeper.Status, furthest: time.Duration(s.cfg.RewindS) * time.Second,
+	l, upload := s.library, rewindShare*s.cfg.upload()
+	p := &rewinder{
+		folder: archive.FolderOf(l.limits.Root, l.limits.Current), known: l.kept.Known, catalogue: s.keeper.Catalogue, status: s.keeper.Status,
+		read: func(ctx context.Context, seq uint32) (stream.Segment, error) {
+			return l.Read(ctx, l.limits.Current, seq)
+		},
 		upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
 	}
+	if l.limits.Limit > 0 {
+		p.furthest = time.Duration(s.cfg.RewindS) * time.Second
+	}
+	return p
+}
+
+// servePast returns the handler for older video. A member that does not yet know what the group has sends the request elsewhere.
+func servePast(s *Server) http.Handler {
+	p := newRewinder(s)
+	serve := s.objects.ServePast(p)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, err := p.current(r.Context()); err != nil {
+			w.Header().Set("Cache-Control", "no-store")
+			http.Error(w, "this origin does not yet know what has been kept", http.StatusServiceUnavailable)
+			return
+		}
+		serve.ServeHTTP(w, r)
+	})
 }
 
 func (p *rewinder) Reach(ctx context.Context) objects.Reach {
+	reach, _ := p.current(ctx) // the request has been refused unless there was one a moment ago
+	return reach
+}
+
+func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Now().After(p.expires) {
-		st := p.status()
-		p.reach, p.expires = objects.Reach{}, time.Now().Add(reachFor)
-		if held, _ := p.kept.Held(ctx, reachable(st, p.furthest)); len(held) > 0 {
-			p.reach = objects.Reach{First: held[0].First, Last: held[len(held)-1].Last, Segment: st.Format.Segment}
+	if time.Now().Before(p.expires) {
+		return p.reach, nil
+	}
+	stock, err := p.known()
+	if err != nil {
+		return p.reach, err
+	}
+	st := p.status()
+	st.Programme = stock.Merge(p.catalogue()).Programme() // a ledger that was lost has forgotten where the match began
+	held := stock.Held.Within(reachable(st, p.furthest))
+	if since := st.Time - p.furthest; st.Format.Began <= since {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchWithin) // other requests share the answer
+		defer cancel()
+		if held = p.dueAfter(ctx, since, held); ctx.Err() != nil {
+			return p.reach, ctx.Err()
 		}
 	}
-	return p.reach
+	if p.reach, p.expires = (objects.Reach{}), time.Now().Add(reachFor); len(held) > 0 {
+		p.reach = objects.Reach{First: held[0].First, Last: held.Last(), Segment: st.Format.Segment}
+	}
+	return p.reach, nil
+}
+
+// dueAfter returns those of some segments that fell due after a time. Only their manifests tell, since a pause uses no numbers.
+func (p *rewinder) dueAfter(ctx context.Context, since mesh.Time, held archive.Spans) archive.Spans {
+	held = held.Within(archive.Span{First: p.tooOld + 1, Last: archive.All.Last})
+	if len(held) == 0 || held[0].First == p.oldest.Seq && p.oldest.Due > since {
+		return held
+	}
+	_, first := held.Search(ctx, p.read, func(m *stream.Manifest) bool {
+		if m.Due <= since {
+			p.tooOld = max(p.tooOld, m.Seq)
+		}
+		return m.Due > since
+	})
+	if first == nil {
+		return nil
+	}
+	p.oldest = first.Mark()
+	return held.Within(archive.Span{First: first.Seq, Last: archive.All.Last})
 }
 
 // reachable returns the segments of the latest match that are due, and fell due no longer ago than furthest, pauses aside.
@@ -68,8 +138,21 @@ func reachable(st ledger.Status, furthest time.Duration) archive.Span {
 	return archive.Span{First: max(match.First, dueBy(st.Time-furthest)+1), Last: dueBy(st.Time)}
 }
 
-func (p *rewinder) Find(_ context.Context, o objects.Object) ([]byte, error) {
-	return p.kept.Part(o.Seq, o.Layer)
+// Find gives nothing that has not been checked, since caches keep it for hours.
+func (p *rewinder) Find(ctx context.Context, o objects.Object) ([]byte, error) {
+	if part, sound := p.folder.Part(o.Seq, o.Layer); sound {
+		return part, nil
+	}
+	switch seg, err := p.read(ctx, o.Seq); {
+	case errors.Is(err, archive.ErrAway):
+		return nil, archive.ErrAway
+	case err != nil || o.Layer > len(seg.Sizes):
+		return nil, os.ErrNotExist
+	case o.Layer == 0:
+		return seg.Raw, nil
+	default:
+		return bytes.Join(seg.Layer(o.Layer-1), nil), nil
+	}
 }
 
 // Allow keeps the last half of a burst for the base.

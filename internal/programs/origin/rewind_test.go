@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -34,6 +35,25 @@ func TestViewersCanRewindOnlyWithinTheLatestMatch(t *testing.T) {
 	}
 	if st.Time += 2 * time.Hour; reachable(st, time.Hour).First <= 100 {
 		t.Error("a match can be rewound for ever")
+	}
+}
+
+func TestAPauseBringsNoOlderVideoWithinReach(t *testing.T) {
+	const s = time.Second
+	due := func(seq uint32) time.Duration { return time.Duration(seq)*s + time.Duration(min(seq/10, 1))*time.Hour } // a rehearsal, and an hour later the match
+	st := ledger.Status{Format: stream.Format{Segment: s, Delay: 8 * s, Began: s}, Last: stream.Mark{Seq: 15, Due: due(15)}}
+	c := archive.NewCatalogue(st.Format, st.Last, s, programme.Programme{})
+	p := &rewinder{
+		furthest: 20 * s, status: func() ledger.Status { return st }, catalogue: func() archive.Catalogue { return c },
+		known: func() (archive.Stock, error) { return archive.Stock{Held: archive.Spans{{First: 1, Last: 15}}}, nil },
+		read: func(_ context.Context, seq uint32) (stream.Segment, error) {
+			return stream.Segment{Manifest: &stream.Manifest{Heading: stream.Heading{Seq: seq, Due: due(seq)}}}, nil
+		},
+	}
+	for _, c := range []struct{ now, first uint32 }{{15, 10}, {29, 10}, {30, 11}, {33, 14}, {35, 0}} {
+		if st.Time, p.expires = due(c.now), (time.Time{}); p.Reach(t.Context()).First != c.first {
+			t.Errorf("%+v gives %+v", c, p.Reach(t.Context()))
+		}
 	}
 }
 

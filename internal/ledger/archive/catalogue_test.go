@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
+)
+
+func ended(id uint32, title string, first, last uint32) programme.Match {
+	return programme.Match{ID: id, Title: title, State: programme.Ended, First: first, Last: last, End: time.Duration(last) * format.Segment}
+}
+
+func live(id uint32, title string, first uint32) programme.Match {
+	return programme.Match{ID: id, Title: title, State: programme.Live, First: first}
+}
+
+// told returns what a ledger says once it has reached a number.
+func told(last uint32, matches ...programme.Match) Catalogue {
+	at := time.Duration(last) * format.Segment
+	return NewCatalogue(format, stream.Mark{Seq: last, Due: at}, at, programme.Programme{Matches: matches, Count: uint32(len(matches))})
+}
+
+func listed(c Catalogue) string {
+	var all []string
+	for _, m := range c.Programme().Matches {
+		all = append(all, fmt.Sprintf("%s %v %d-%d", m.Title, m.State, m.First, m.Last))
+	}
+	return strings.Join(all, ", ")
+}
+
+func TestNoLedgerTakesAMatchFromTheCatalogue(t *testing.T) {
+	one, two := ended(1, "One", 1, 10), ended(2, "Two", 11, 20)
+	for name, c := range map[string]struct {
+		before, after Catalogue
+		want          string
+	}{
+		"ends and renames": {told(5, live(1, "Won", 1)), told(12, one, live(2, "Two", 11)), "One ended 1-10, Two live 11-0"},
+		"forgets":          {told(10, one), told(20, two), "One ended 1-10, Two ended 11-20"},
+		"is restored":      {told(20, one, two), told(90, live(1, "One", 1)), "One ended 1-10, Two ended 11-20"},
+		"ends it again":    {told(20, one, two), told(90, ended(1, "", 1, 80), live(9, "Nine", 81)), "One ended 1-10, Two ended 11-20, Nine live 81-0"},
+		"is lost in one":   {told(15, one, live(2, "Two", 11)), told(90), "One ended 1-10, Two live 11-0"},
+		"is lost after":    {told(10, one), told(90), "One ended 1-10,  live 11-0"},
+		"begins afresh":    {told(15, one, live(2, "Two", 11)), told(90, ended(8, "", 1, 80), live(9, "Nine", 81)), "One ended 1-10, Two ended 11-15,  ended 16-80, Nine live 81-0"},
+	} {
+		for _, merged := range []Catalogue{c.before.Merge(c.after), c.after.Merge(c.before), c.before.Merge(c.after).Merge(c.before).Merge(c.after)} {
+			if listed(merged) != c.want {
+				t.Errorf("when the ledger %s, the matches are %s", name, listed(merged))
+			}
+		}
+	}
+}
+
+func TestTheCatalogueIsOnTheDiskAndIsMadeAgainIfDamaged(t *testing.T) {
+	t.Parallel()
+	cfg, c := config(t.TempDir(), "final", 100), told(3, ended(1, "One", 1, 2), live(2, "Two", 3))
+	onDisk := func() Catalogue { return must(Disk(cfg.Root).List(t.Context()))[cfg.Current].Catalogue }
+	record(t, cfg, c, Span{1, 6})
+	if got := onDisk(); listed(got) != listed(c) || got.Last.Seq != 6 {
+		t.Fatalf("the disk has %+v", got)
+	}
+	file := filepath.Join(cfg.Root, string(cfg.Current), catalogueFile)
+	must(0, os.WriteFile(file, []byte(strings.Replace(string(must(os.ReadFile(file))), "One", "Ono", 1)), 0o600))
+	if got := onDisk(); got.At != 0 {
+		t.Fatalf("a damaged catalogue is believed: %+v", got)
+	}
+	if record(t, cfg, c); listed(onDisk()) != listed(c) {
+		t.Errorf("the disk has %+v", onDisk())
+	}
+}
+
+func TestOnlyNumbersBeyondEveryWitnessCountAsSkipped(t *testing.T) {
+	restored, resumed := told(10), told(105)
+	restored.At, restored.Witnessed, resumed.Jumped = 50*format.Segment, Spans{{10, 10}}, Spans{{100, 100}}
+	if got := told(20).Merge(restored).Merge(resumed).Skipped(); !slices.Equal(got, Spans{{21, 99}}) {
+		t.Errorf("it skipped %v", got)
+	}
+}

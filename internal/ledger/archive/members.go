@@ -1,0 +1,162 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// The other members are asked what they hold every surveyEvery, or every hailEvery while one that is in touch has not said.
+	surveyEvery = 2 * time.Second
+	hailEvery   = 50 * time.Millisecond
+	// One that is in touch and has never said is waited for until scanWithin has passed. Its disk is then taken to have hung.
+	scanWithin = 30 * time.Second
+)
+
+// Member is another member of the group.
+type Member struct {
+	Address string
+	InTouch bool // with the ledger
+	Source
+}
+
+// Members is the other members' archives as one [Source]. It remembers what each has, so that it never waits twice for one that is away.
+type Members struct {
+	// Now returns them as they are now.
+	Now func() []Member
+
+	mu      sync.Mutex
+	answers map[string]answer
+}
+
+// answer is the last that a member has said.
+type answer struct {
+	holds   Inventory // nil if it has never said
+	answers bool      // it did when it was last asked
+	problem error     // why it may have more
+	asked   time.Time
+	inTouch time.Time // since when it has been
+}
+
+// Run keeps asking them what they hold, until the context ends.
+func (m *Members) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		m.Survey(ctx)
+		for began := time.Now(); ctx.Err() == nil && time.Since(began) < surveyEvery; {
+			pause(ctx, hailEvery, nil)
+			if _, err := m.remembered(func(Member) bool { return false }); err != nil {
+				break
+			}
+		}
+	}
+}
+
+// Survey asks them once, and all at once, so that those who are away cost only one wait.
+func (m *Members) Survey(ctx context.Context) {
+	limited, cancel := context.WithTimeout(ctx, surveyWithin)
+	defer cancel()
+	members, asked := m.Now(), time.Now()
+	var all sync.WaitGroup
+	for _, member := range members {
+		all.Go(func() {
+			holds, err := member.List(limited)
+			m.note(member.Address, func(a *answer) {
+				if ctx.Err() != nil || asked.Before(a.asked) {
+					return
+				} else if a.asked, a.problem = asked, err; holds != nil {
+					a.holds = holds
+				}
+				if a.inTouch = cmp.Or(a.inTouch, asked); !member.InTouch {
+					a.inTouch = time.Time{}
+				}
+				a.answers = holds != nil
+			})
+		})
+	}
+	all.Wait()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.answers, func(address string, a answer) bool {
+		return a.asked.Before(asked) && !slices.ContainsFunc(members, func(member Member) bool { return member.Address == address })
+	})
+}
+
+func (m *Members) note(address string, change func(*answer)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.answers == nil {
+		m.answers = map[string]answer{}
+	}
+	a := m.answers[address]
+	change(&a)
+	m.answers[address] = a
+}
+
+func (m *Members) last(address string) answer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.answers[address]
+}
+
+// remembered returns what some of them last said that they hold. It fails while any that is in touch has yet to say.
+func (m *Members) remembered(which func(Member) bool) (all Inventory, err error) {
+	for _, member := range m.Now() {
+		a := m.last(member.Address)
+		if member.InTouch && a.holds == nil && (a.inTouch.IsZero() || time.Since(a.inTouch) < scanWithin) {
+			err = fmt.Errorf("%s has yet to say what its archive holds", member.Address)
+		} else if which(member) {
+			all = all.With(a.holds)
+		}
+	}
+	return all, err
+}
+
+// List implements [Source], by the last survey.
+func (m *Members) List(context.Context) (all Inventory, err error) {
+	for _, member := range m.Now() {
+		a := m.last(member.Address)
+		if !a.answers {
+			// What it knew of the matches is still true.
+			all, err = all.With(a.holds.without(func(Label) Spans { return Spans{All} })), fmt.Errorf("%s does not answer", member.Address)
+		} else if all = all.With(a.holds); a.problem != nil {
+			err = fmt.Errorf("%s: %w", member.Address, a.problem)
+		}
+	}
+	return all, err
+}
+
+// Read implements [Source].
+func (m *Members) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
+	worst := os.ErrNotExist
+	for _, member := range m.Now() {
+		a := m.last(member.Address)
+		if a.holds != nil && !a.holds[label].Held.Has(seq) {
+			continue
+		} else if !a.answers {
+			worst = ErrAway
+			continue
+		}
+		seg, err := member.Read(ctx, label, seq)
+		if err == nil || ctx.Err() != nil {
+			return seg, err
+		}
+		m.note(member.Address, func(a *answer) {
+			if errors.Is(err, ErrAway) {
+				a.answers = false
+				return
+			}
+			a.holds = a.holds.without(func(l Label) Spans { return map[Label]Spans{label: {{seq, seq}}}[l] })
+		})
+		worst = worse(worst, err)
+	}
+	return stream.Segment{}, worst
+}

@@ -1,0 +1,151 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"layermesh/internal/network/programme"
+)
+
+// nearlyFull is the part of the limit at which the operator is warned. With the default settings, the rest lasts an hour.
+const nearlyFull = 0.9
+
+// Status is how an archive is faring.
+type Status struct {
+	Segments int   // of this broadcast
+	Bytes    int64 // of all broadcasts
+	Damaged  int   // files that have yet to be replaced
+	Problem  error // why segments are not being kept
+
+	// Backlog is the video that the ledger holds, and the archive has yet to copy.
+	Backlog time.Duration
+	// NextToGo describes the video that the limit will take first, once the archive is nearly full.
+	NextToGo string
+}
+
+// Status never waits for the disk.
+func (k *Archivist) Status() (st Status) {
+	var inLedgers Inventory
+	k.locked(func() {
+		st = Status{Bytes: k.used, Problem: cmp.Or(k.problems.following, k.problems.catchingUp)}
+		for label, s := range k.shelves {
+			if st.Damaged += s.damaged.Len(); label == k.cfg.Current {
+				st.Segments = s.files.Len() - s.damaged.Len()
+			}
+		}
+		if k.scanned || time.Since(k.began) > scanWithin {
+			inLedgers = k.inLedgers
+		}
+		if k.cfg.Limit > 0 && (k.trimmed || float64(k.used) >= nearlyFull*float64(k.cfg.Limit)) {
+			if s, seq, _ := k.nextToGo(); s != nil {
+				st.NextToGo = s.describe(seq)
+			}
+		}
+	})
+	inLedgers = k.readable(inLedgers)
+	st.Backlog = length(k.wants(inLedgers, true), inLedgers)
+	return st
+}
+
+func (s *shelf) describe(seq uint32) string {
+	for _, m := range s.catalogue.Programme().Matches {
+		if m.Has(seq) && m.Title != "" {
+			return fmt.Sprintf("match %d, %q, of the broadcast %s", m.ID, m.Title, s.Stream.Name)
+		}
+	}
+	return "untitled video of the broadcast " + s.Stream.Name
+}
+
+func length(lots []lot, of Inventory) (all time.Duration) {
+	for _, l := range lots {
+		all += time.Duration(l.Len()) * cmp.Or(of[l.label].Format.Segment, time.Second)
+	}
+	return all
+}
+
+// Catalogue returns the current broadcast's, as the archive has it. It reads the disk only if that has yet to be done.
+func (a *Archive) Catalogue() Catalogue {
+	all, _ := a.List(context.Background()) // one that cannot be read knows nothing
+	return all[a.cfg.Current].Catalogue
+}
+
+// Known returns what any member is known to have of the current broadcast, those that are now away too. It fails until they have had time to say. It never waits for a disk.
+func (k *Archivist) Known() (Stock, error) {
+	own, err := k.own()
+	others, unheard := k.from.Members.remembered(func(Member) bool { return true })
+	return own[k.cfg.Current].With(others[k.cfg.Current]), cmp.Or(err, unheard)
+}
+
+// own returns what this member was last found to have.
+func (k *Archivist) own() (Inventory, error) {
+	var inLedgers Inventory
+	var problem error
+	k.locked(func() { inLedgers, problem = k.inLedgers, k.problems.following })
+	kept, scanned := k.known()
+	if inLedgers == nil || !scanned && problem == nil {
+		return nil, errors.New("this origin has yet to read its archive")
+	}
+	return kept.With(k.readable(inLedgers)), nil
+}
+
+// Lacks says what this member has yet to copy from those that are in touch, or returns nil. It never waits for a disk.
+func (k *Archivist) Lacks() error {
+	offered, err := k.from.Members.remembered(func(m Member) bool { return m.InTouch })
+	if err != nil || len(offered) == 0 {
+		return err
+	}
+	own, err := k.own()
+	if err != nil {
+		return err
+	}
+	offered = k.settled(offered, own)
+	if lacking := length(k.wants(offered.without(func(label Label) Spans { return own[label].Held }), true), offered); lacking > 0 {
+		return fmt.Errorf("this member has yet to copy %v of the archive from the others", lacking)
+	}
+	for label, stock := range offered {
+		for _, m := range stock.Matches {
+			if m.State == programme.Ended && !own[label].lists(m) {
+				return errors.New("this member has yet to copy the list of matches from the others")
+			}
+		}
+	}
+	return nil
+}
+
+// settled leaves out of what a member holds the live segments that are beyond another's ledger, which that is about to be sent.
+func (k *Archivist) settled(held, other Inventory) Inventory {
+	return held.without(func(label Label) Spans {
+		stock := held[label]
+		if label != k.cfg.Current || stock.Format.Validate() != nil {
+			return nil
+		}
+		overdue := stock.Last.Seq - min(stock.Last.Seq, uint32(stock.Format.Window()))
+		return unite([]Span{{max(overdue, other[label].Last.Seq) + 1, All.Last}})
+	})
+}
+
+// OnlyAt says what would be lost with a member that is in touch, or returns nil. This member's address is "".
+func (k *Archivist) OnlyAt(address string) error {
+	own, err := k.own()
+	if err != nil || k.cfg.Limit == 0 {
+		return err
+	}
+	going, _ := k.from.Members.remembered(func(m Member) bool { return m.InTouch && m.Address == address })
+	staying, _ := k.from.Members.remembered(func(m Member) bool { return m.InTouch && m.Address != address })
+	if address == "" {
+		going = own
+	} else {
+		staying = staying.With(own)
+	}
+	var lots []lot
+	for label, stock := range k.settled(going, staying) {
+		lots = append(lots, lot{label, stock.Held.Without(staying[label].Held).Without(staying[label].Dropped)})
+	}
+	if only := length(lots, going); only > 0 {
+		return fmt.Errorf("that member has %v of the archive that no other has copied yet; wait until they have, or stop it first to give that up", only)
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
+)
+
+// A command asks again every askAgainEvery for a segment that is out of reach, until outOfReachAfter. That outlasts a restart.
+const (
+	askAgainEvery   = 200 * time.Millisecond
+	outOfReachAfter = 10 * time.Second
+)
+
+// Kept is a broadcast's archive, as a command sees it: what the data folder has, and if the origin is running, all that it and the other members have.
+type Kept struct {
+	Label archive.Label
+	archive.Stock
+	// Partial is why there may be more than that, or nil.
+	Partial error
+
+	source archive.Source
+}
+
+// Read is as [archive.Source.Read].
+func (k Kept) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
+	return k.source.Read(ctx, k.Label, seq)
+}
+
+// Match returns one that has had video: the one with that number, or if that is 0, the latest. A broadcast with no programme has only the zero Match.
+func (k Kept) Match(id uint32) (programme.Match, error) { return chooseMatch(k.Programme(), id) }
+
+func chooseMatch(p programme.Programme, id uint32) (programme.Match, error) {
+	for _, m := range slices.Backward(p.Matches) {
+		if m.First > 0 && (id == 0 || id == m.ID) {
+			return m, nil
+		}
+	}
+	if _, listed := p.Find(id); listed || id == 0 && p.Count > 0 {
+		return programme.Match{}, errors.New("the match has had no video yet")
+	} else if id != 0 {
+		return programme.Match{}, fmt.Errorf("there is no match %d with video; see `layermesh match list`", id)
+	}
+	return programme.Match{}, nil
+}
+
+// OpenArchive returns that of the named broadcast, or else of the current one. The address, if not empty, is that of the admin port.
+func OpenArchive(ctx context.Context, cfg Config, name, address string) (Kept, error) {
+	var running archive.Remote
+	var elsewhere archive.Inventory
+	client, unasked := NewClient(cfg, address)
+	if unasked == nil {
+		// An admin port that other machines can reach takes only so many connections a second.
+		client.http.Transport.(*http.Transport).DisableKeepAlives = false
+		running = archive.Remote{Client: &http.Client{Transport: client}, Server: client.address}
+		elsewhere, unasked = running.List(ctx)
+	}
+	k, err := openKept(ctx, cfg, name, elsewhere)
+	if elsewhere != nil {
+		k.source, k.Partial = archive.Union{k.source, &patient{Source: running}}, cmp.Or(unasked, k.Partial)
+	} else if k.Shared || len(cfg.Members) > 1 || address != "" {
+		k.Partial = fmt.Errorf("this origin could not be asked: %w", unasked)
+	}
+	return k, err
+}
+
+// ReadCatalogue returns the matches of the named broadcast, or else of the current one, as the data folder has them.
+func ReadCatalogue(cfg Config, name string) (stream.Identity, archive.Catalogue, error) {
+	k, err := openKept(context.Background(), cfg, name, nil)
+	return k.Label.Identity(), k.Catalogue, err
+}
+
+// openKept finds a broadcast in the data folder, or among those that are known to be elsewhere.
+func openKept(ctx context.Context, cfg Config, name string, elsewhere archive.Inventory) (k Kept, _ error) {
+	f := folder{store.Peek(cfg.Data), cfg.Data}
+	key, _ := ReadKey(f.keyPath(cfg)) // without it, only what has been archived can be read
+	labels, err := broadcastsIn(cfg, key)
+	labels = append(labels, slices.Sorted(maps.Keys(elsewhere))...)
+	if len(labels) == 0 && err != nil {
+		return k, fmt.Errorf("%w; run this as the origin's user", err)
+	} else if len(labels) == 0 {
+		return k, fmt.Errorf("%s has no archive; give the origin's --config or --data", cfg.Data)
+	}
+	if name == "" {
+		if name, err = f.name(cfg); err != nil {
+			return k, err
+		}
+	}
+	var names []string
+	var ledgers archive.Union
+	labels = slices.DeleteFunc(labels, func(label archive.Label) bool {
+		names = append(names, label.Identity().Name)
+		return label.Identity().Name != name
+	})
+	if slices.Sort(names); len(labels) == 0 {
+		return k, fmt.Errorf("the archive has no broadcast %q; give --broadcast with one of %s", name, strings.Join(slices.Compact(names), ", "))
+	}
+	for _, label := range labels {
+		ledgers = append(ledgers, peekLedger(cfg, label, key))
+	}
+	disk := archive.Disk(cfg.archiveRoot())
+	all, err := archive.Union{ledgers, disk}.List(ctx)
+	all = all.With(elsewhere)
+	// One name may have been used with several keys.
+	label := slices.MaxFunc(labels, func(a, b archive.Label) int { return cmp.Compare(all[a].Last.Due, all[b].Last.Due) })
+	if i := slices.IndexFunc(labels, func(l archive.Label) bool { return key != nil && l.Identity().Key.Equal(key.Public()) && all[l].At > 0 }); i >= 0 {
+		label = labels[i]
+	}
+	return Kept{label, all[label], err, archive.Union{disk, ledgers, disk}}, nil
+}
+
+// RoomIn returns the bytes that may be written in a folder, and still leave an origin on the same disk room to record.
+func RoomIn(dir string, cfg Config) (float64, error) {
+	free, err := store.Free(dir)
+	if store.SameDisk(dir, cfg.Data) || store.SameDisk(dir, cfg.archiveRoot()) {
+		free -= spareDisk
+	}
+	return free, err
+}
+
+// patient is a source that is given time to come back.
+type patient struct {
+	archive.Source
+	away time.Time // since when it has been
+	gone bool
+}
+
+func (p *patient) Read(ctx context.Context, label archive.Label, seq uint32) (stream.Segment, error) {
+	for p.away.IsZero() || time.Since(p.away) < outOfReachAfter {
+		asked := time.Now()
+		if seg, err := p.Source.Read(ctx, label, seq); !errors.Is(err, archive.ErrAway) || ctx.Err() != nil {
+			p.away = time.Time{}
+			return seg, err
+		}
+		p.away = cmp.Or(p.away, asked)
+		time.Sleep(askAgainEvery)
+	}
+	// The origin may still have other segments, unless it is itself the one that has gone.
+	if !p.gone {
+		seg, err := p.Source.Read(ctx, label, seq)
+		p.gone = errors.As(err, new(net.Error))
+		return seg, err
+	}
+	return stream.Segment{}, archive.ErrAway
+}
+
+// RoundTrip implements [http.RoundTripper], for requests to the origin.
+func (c *Client) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	if strings.HasPrefix(r.URL.String(), c.address+"/") { // and not wherever that redirects
+		r.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return c.http.Transport.RoundTrip(r)
+}
