@@ -52,6 +52,8 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	if kept.Partial != nil && (result.Lacks() || !settled) {
 		fmt.Fprintln(stdout, "other members may have more:", kept.Partial)
+	} else if kept.InDoubt() && result.Span.Last == kept.Last.Seq && !kept.Programme().Between() {
+		fmt.Fprintln(stdout, "the broadcast may have gone on after this, since the origin's folder is a copy or an old one")
 	} else if len(result.Holes) == 0 {
 		fmt.Fprintln(stdout, "no holes")
 	}

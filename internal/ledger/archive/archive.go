@@ -211,8 +211,8 @@ type lot struct {
 	Spans
 }
 
-// wants returns those of a source's segments that are worth copying, the most valuable first. A file that has not been checked counts as a copy only on trust.
-func (a *Archive) wants(offered Inventory, onTrust bool) (lots []lot) {
+// wants returns those of a source's segments that are worth copying, the most valuable first. One whose file has yet to be checked waits for that.
+func (a *Archive) wants(offered Inventory) (lots []lot) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.cfg.Limit == 0 {
@@ -223,10 +223,7 @@ func (a *Archive) wants(offered Inventory, onTrust bool) (lots []lot) {
 	}
 	for _, rank := range slices.Backward(a.ranks()) {
 		s := a.shelves[rank.label]
-		have := s.sound
-		if onTrust {
-			have = s.files.Without(s.damaged)
-		}
+		have := s.files.Without(s.damaged)
 		if wanted := offered[rank.label].Held.Among(rank.Spans).Without(have).Without(s.dropped); len(wanted) > 0 {
 			lots = append(lots, lot{rank.label, wanted})
 		}

@@ -154,12 +154,9 @@ func (k *Archivist) follow(ctx context.Context) {
 }
 
 func (k *Archivist) copyBatch(ctx context.Context, all Inventory) (copied int, _ error) {
-	for _, l := range k.wants(all, false) {
+	for _, l := range k.wants(all) {
 		var batch []stream.Segment
 		for seq := range l.Numbers {
-			if _, err := k.Read(ctx, l.label, seq); err == nil && k.lists(l.label, seq) {
-				continue // it had only to be checked
-			}
 			if seg, err := (ledgers{k}).Read(ctx, l.label, seq); err == nil {
 				batch = append(batch, seg)
 			}
@@ -193,7 +190,7 @@ func (k *Archivist) catchUp(ctx context.Context) {
 	own = k.readable(own)
 	began, cost := time.Now(), time.Duration(0)
 	err := k.Learn(offered.With(own))
-	if lots := k.wants(offered.without(func(label Label) Spans { return own[label].Held }), true); err == nil && len(lots) > 0 {
+	if lots := k.wants(offered.without(func(label Label) Spans { return own[label].Held })); err == nil && len(lots) > 0 {
 		cost, err = k.fetchBatch(ctx, lots[0])
 	}
 	if k.locked(func() { k.problems.catchingUp = err }); err != nil {

@@ -48,7 +48,7 @@ func (c Catalogue) Merge(later Catalogue) Catalogue {
 		c, later = later, c
 	}
 	if c.Last.Seq > later.Last.Seq {
-		if later.Witnessed.Has(later.Last.Seq) { // the catalogue is a witness too
+		if later.InDoubt() { // the catalogue is a witness too
 			later.Witnessed = later.Witnessed.With(Spans{{c.Last.Seq, c.Last.Seq}})
 		}
 		later.Format, later.Last = c.Format, c.Last
@@ -93,9 +93,17 @@ func mergeMatch(a, b programme.Match) programme.Match {
 // Programme returns the matches that have had video, oldest first. No segment is in two.
 func (c Catalogue) Programme() programme.Programme {
 	p, taken := programme.Programme{Count: c.Count}, uint32(0)
-	for _, m := range slices.SortedStableFunc(slices.Values(c.Matches), func(a, b programme.Match) int {
+	matches := slices.Clone(c.Matches)
+	for i := 1; i < len(matches); i++ {
+		// A backup may have a catalogue from before a match ended, and segments from after.
+		if m := &matches[i-1]; m.First < matches[i].First && (m.First > 1 || m.Title != "") {
+			m.Last = min(m.Last, matches[i].First-1)
+		}
+	}
+	slices.SortStableFunc(matches, func(a, b programme.Match) int {
 		return cmp.Or(cmp.Compare(a.Last, b.Last), cmp.Compare(b.First, a.First))
-	}) {
+	})
+	for _, m := range matches {
 		// A ledger that was lost takes all that went before for one match.
 		if m.First = max(m.First, taken+1); m.First <= m.Last {
 			p.Matches, taken = append(p.Matches, m), m.Last
@@ -116,6 +124,9 @@ func (c Catalogue) Programme() programme.Programme {
 	}
 	return p
 }
+
+// InDoubt reports whether the broadcast may have gone further than any ledger can tell.
+func (c Catalogue) InDoubt() bool { return c.Witnessed.Has(c.Last.Seq) }
 
 // Skipped returns the numbers that are known to have been passed over after a lost disk.
 func (c Catalogue) Skipped() Spans {

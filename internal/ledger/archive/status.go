@@ -36,6 +36,9 @@ func (k *Archivist) Status() (st Status) {
 				st.Segments = s.files.Len() - s.damaged.Len()
 			}
 		}
+		if k.inLedgers == nil && time.Since(k.began) > scanWithin {
+			st.Problem = errors.New("its disk does not answer")
+		}
 		if k.scanned || time.Since(k.began) > scanWithin {
 			inLedgers = k.inLedgers
 		}
@@ -46,7 +49,7 @@ func (k *Archivist) Status() (st Status) {
 		}
 	})
 	inLedgers = k.readable(inLedgers)
-	st.Backlog = length(k.wants(inLedgers, true), inLedgers)
+	st.Backlog = length(k.wants(inLedgers), inLedgers)
 	return st
 }
 
@@ -102,7 +105,7 @@ func (k *Archivist) Lacks() error {
 		return err
 	}
 	offered = k.settled(offered, own)
-	if lacking := length(k.wants(offered.without(func(label Label) Spans { return own[label].Held }), true), offered); lacking > 0 {
+	if lacking := length(k.wants(offered.without(func(label Label) Spans { return own[label].Held })), offered); lacking > 0 {
 		return fmt.Errorf("this member has yet to copy %v of the archive from the others", lacking)
 	}
 	for label, stock := range offered {

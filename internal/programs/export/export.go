@@ -172,7 +172,7 @@ func (s *Selection) Measure(ctx context.Context, layer int) (layers int, size fl
 
 // Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
-	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed}
+	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed, skipped: s.known.Skipped()}
 	synced := int64(0)
 	for seq := range s.held.Numbers {
 		seg, err := s.read(ctx, seq)
@@ -212,7 +212,7 @@ type writer struct {
 	next   uint32           // the first number that is not accounted for
 	last   *stream.Manifest // that was read
 
-	witnessed archive.Spans // as in [archive.Catalogue]
+	witnessed, skipped archive.Spans // as in [archive.Catalogue]
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
@@ -268,6 +268,12 @@ func (w *writer) leaveOut(seq uint32, why Cause) {
 
 // skipTo puts all numbers before one in a hole.
 func (w *writer) skipTo(seq uint32, why Cause) {
+	if why == NotKept {
+		for _, span := range w.skipped.Within(archive.Span{First: w.next, Last: seq - 1}) {
+			w.skipTo(span.First, NotKept)
+			w.skipTo(span.Last+1, Skipped)
+		}
+	}
 	if seq <= w.next {
 		return
 	}

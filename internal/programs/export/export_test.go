@@ -158,6 +158,9 @@ func TestNoHoleHidesAnother(t *testing.T) {
 		"at 0:00:03, 3s is missing (segments 10 to 109, skipped after a lost disk)",
 		"at 0:00:05, 1s is missing (segment 112, not in the archive)",
 	)
+	a.Jumped.Add(110)
+	got, _ = write(t, a.choose(t, archive.Span{First: 9, Last: 111}), 1)
+	wantHoles(t, got, "at 0:00:00, 1s is missing (segment 9, not in the archive)", "at 0:00:00, 1m40s is missing (segments 10 to 109, skipped after a lost disk)")
 }
 
 func TestATimeIntoAMatchIsRefusedIfItsStartIsUnknown(t *testing.T) {

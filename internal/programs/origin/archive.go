@@ -58,13 +58,16 @@ func newLibrary(s *Server) *library {
 // open starts keeping segments, once the ledger is open.
 func (l *library) open() {
 	s := l.server
-	ledgers := archive.Union{s.keeper.History(s.broadcast.Identity())}
-	earlier, _ := broadcastsIn(s.cfg, s.broadcast.Key) // the archive reports a folder that cannot be read
-	for _, label := range earlier {
-		if label != l.limits.Current {
-			ledgers = append(ledgers, peekLedger(s.cfg, label, s.broadcast.Key))
+	ledgers := lazy(sync.OnceValue(func() archive.Source {
+		all := archive.Union{s.keeper.History(s.broadcast.Identity())}
+		labels, _ := broadcastsIn(s.cfg, s.broadcast.Key) // the archive reports a folder that cannot be read
+		for _, label := range labels {
+			if label != l.limits.Current {
+				all = append(all, peekLedger(s.cfg, label, s.broadcast.Key))
+			}
 		}
-	}
+		return all
+	}))
 	l.members = &archive.Members{Now: l.others}
 	l.kept = archive.NewArchivist(l.archive, archive.Sources{Ledgers: ledgers, Members: l.members, Rate: catchUpShare * s.cfg.upload()})
 	s.tasks.Go(func() { l.kept.Run(s.ctx) })
@@ -73,6 +76,15 @@ func (l *library) open() {
 		s.membersMux.Handle(archive.Path, archive.Handler(l.kept.Own()))
 		s.tasks.Go(func() { l.members.Run(s.ctx) })
 	}
+}
+
+// lazy is a source that is found when it is first used, so that no start waits for the archive's disk.
+type lazy func() archive.Source
+
+func (l lazy) List(ctx context.Context) (archive.Inventory, error) { return l().List(ctx) }
+
+func (l lazy) Read(ctx context.Context, label archive.Label, seq uint32) (stream.Segment, error) {
+	return l().Read(ctx, label, seq)
 }
 
 // broadcastsIn returns those that a data folder may have anything of. The key, which may be nil, finds any that only a ledger knows.
