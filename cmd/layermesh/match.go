@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"text/tabwriter"
 	"time"
 
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/when"
 )
 
 // matchCmd changes the programme of this machine's origin. Its subcommands are given it, for the settings.
@@ -92,7 +92,7 @@ func span(d time.Duration) string {
 
 // startFlags say when a match is to start.
 type startFlags struct {
-	At string         `xor:"start" placeholder:"TIME" help:"When it starts, by this machine's time zone unless you add one: 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00."`
+	At string         `xor:"start" placeholder:"TIME" help:"When it starts, by this machine's time zone unless you add one: 19:45, 'YYYY-MM-DD 15:00' or YYYY-MM-DDT15:00+01:00."`
 	In *time.Duration `xor:"start" placeholder:"SPAN" help:"How soon it starts, such as 90m."`
 }
 
@@ -103,18 +103,15 @@ func (f startFlags) planned(now time.Time) (time.Time, error) {
 	} else if f.At == "" {
 		return time.Time{}, nil
 	}
-	text := strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(strings.ToUpper(f.At))
-	for _, clock := range []string{"15:04", "15:04:05", "15:04Z07:00", "15:04:05Z07:00", "15:04Z0700", "15:04:05Z0700"} {
-		if t, err := time.ParseInLocation(time.DateOnly+clock, text, now.Location()); err == nil {
-			return t, nil
-		}
-		for days := -1; days <= 2; days++ { // in another zone, it may be another day
-			if t, err := time.ParseInLocation(time.DateOnly+clock, now.AddDate(0, 0, days).Format(time.DateOnly)+text, now.Location()); err == nil && !t.Before(now.Truncate(time.Minute)) {
-				return t, nil
-			}
+	if t, err := when.Parse(f.At, now.Location()); !errors.Is(err, when.ErrSyntax) {
+		return t, err
+	}
+	for days := -1; days <= 2; days++ { // in another zone, it may be another day
+		if t, err := when.Parse(now.AddDate(0, 0, days).Format(time.DateOnly)+f.At, now.Location()); !t.Before(now.Truncate(time.Minute)) {
+			return t, err
 		}
 	}
-	return time.Time{}, fmt.Errorf("--at is %.40q; use a time such as 19:45, '2030-05-18 15:00' or 2030-05-18T15:00+01:00", f.At)
+	return time.Time{}, fmt.Errorf("--at is %.40q; use a time such as 19:45, '%s 15:00' or %[2]sT15:00+01:00", f.At, now.AddDate(0, 0, 1).Format(time.DateOnly))
 }
 
 type matchListCmd struct{}

@@ -3,6 +3,7 @@ package main
 import (
 	"testing"
 	"time"
+	_ "time/tzdata"
 )
 
 var teatime = time.Date(2030, 5, 18, 16, 30, 20, 0, time.FixedZone("BST", 3600))
@@ -28,4 +29,16 @@ func FuzzStartTime(f *testing.F) {
 			t.Errorf("%q is read as %v, and that as %v", text, got, again)
 		}
 	})
+}
+
+func TestATimeThatTheClocksSkipOrRepeatIsRefused(t *testing.T) {
+	london, err := time.LoadLocation("Europe/London")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for text, refused := range map[string]bool{"2031-03-30 01:30": true, "2030-10-27 1:30": true, "2030-10-27 01:30+01:00": false, "2030-10-27 02:00": false, "2031-03-30 0:59": false} {
+		if got, err := (startFlags{At: text}).planned(teatime.In(london)); (err != nil) != refused {
+			t.Errorf("%q is read as %v, %v", text, got, err)
+		}
+	}
 }

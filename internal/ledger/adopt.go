@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -28,7 +28,8 @@ type PastSegment struct {
 	Layers [][]byte
 }
 
-// Adopt writes the ledger of an origin that is alone, in one step that a power cut cannot split. It touches no file of another format.
+// Adopt writes the ledger of an origin that is alone, in one step that a power cut cannot split. It touches no file of another format,
+// and writes no video, since the disk may have no room for two copies. [AdoptVideo] does that.
 func Adopt(fs store.FS, cfg Config, past Past) error {
 	c, err := load(fs, cfg)
 	if err != nil {
@@ -36,7 +37,7 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 	} else if c.Book.BaseIndex > 0 {
 		return errors.New("the folder has a ledger already")
 	}
-	s := state{Members: []string{cfg.Self}, Last: past.Furthest, Doubt: !past.Whole}
+	s := state{Members: []string{cfg.Self}, Last: past.Furthest, Doubt: !past.Whole, Renumber: !past.Whole}
 	if n := len(past.Segments); n > 0 && past.Segments[n-1].Seq > s.Last.Seq {
 		s.Last = past.Segments[n-1].Mark
 	}
@@ -54,7 +55,6 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 		last = stream.Heading{Seq: old.Seq, Due: old.Due, Format: s.Format}.After(last, stream.Contents{Breaks: (old.Due - last.Due - s.Format.Segment).Abs() > slew(s.Format)})
 		r.place(last)
 		s.take(r, len(past.Segments))
-		b.videos[r.file()] = bytes.Join(old.Layers, nil)
 	}
 	if s.Breaks = last.Breaks; last.Seq == s.Last.Seq {
 		s.Run = last.Run
@@ -62,6 +62,16 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 	b.restart(s, 1, 1)
 	return c.job(head{Stream: streamName(cfg), Clock: s.Format.Clock, Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)
 }
+
+// AdoptVideo saves that of a segment which [Adopt] was given.
+func AdoptVideo(fs store.FS, old PastSegment) error {
+	r := describe(old.ID, old.Layers, nil)
+	r.Mark = old.Mark
+	return store.WriteFile(fs, r.file(), old.Layers...)
+}
+
+// IsVideo reports whether a file of a ledger's folder holds a segment's.
+func IsVideo(name string) bool { return strings.HasSuffix(name, videoSuffix) }
 
 // Peek returns the format and the furthest place in a folder, which may be a running origin's. It changes nothing.
 func Peek(fs store.FS, cfg Config) (stream.Format, stream.Mark, error) {

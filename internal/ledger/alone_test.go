@@ -327,6 +327,11 @@ func TestAnAdoptedPastGoesOnWithNoGap(t *testing.T) {
 	if err := ledger.Adopt(n.disk, n.cfg, past); err != nil {
 		t.Fatal(err)
 	}
+	for _, old := range past.Segments {
+		if err := ledger.AdoptVideo(n.disk, old); err != nil {
+			t.Fatal(err)
+		}
+	}
 	n.disk.PowerLoss(w.rng)
 	n.start()
 	w.run(100 * ms)

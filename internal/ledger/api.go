@@ -112,6 +112,7 @@ type Receipt struct {
 	Format stream.Format
 	Breaks uint32
 	Run    stream.Run
+	Within
 }
 
 // Handover is a segment as an encoder gives it. An encoder hands over one at a time, and repeats it until
@@ -127,17 +128,11 @@ type Handover struct {
 	Skipped     int           // segments just before this one that the encoder has dropped
 
 	Receipt  Receipt   // the last that the encoder has of this broadcast
-	Again    bool      // that receipt is this very segment's
+	Air      Air       // since that
+	Former   bool      // the encoder has a later one, of another broadcast
+	Billed   *Bulletin `json:",omitzero"` // the programme, as a viewer has shown it to another member
+	Again    bool      // the receipt is this very segment's
 	Keeps    bool      // the encoder can hand over again what is not yet due
 	Leftover bool      // the segment is kept from before, and is never to go out as new video
 	Clock    mesh.Time // the broadcast's time, as the encoder has kept it, or 0
-}
-
-// Amendment changes the group by one member, or replaces a bulletin, or both at once.
-type Amendment struct {
-	Add, Remove string // a member's address; at most one of the two
-	Topic       stream.Topic
-	Body        []byte // nil leaves the bulletin as it is
-	Replaces    uint64 // the version that the body was made from, or 0 if there was none
-	Order       *Order `json:",omitzero"` // if set, in place of all the rest
 }

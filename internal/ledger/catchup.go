@@ -33,6 +33,7 @@ type catchUp struct {
 	least    position      // that the log must have reached
 	term     uint64        // the highest that anyone had
 	saving   bool          // the log is in hand, and not yet on the disk
+	doubts   bool          // most disks are blank or copies
 	outside  bool          // the fullest log does not name this member
 	misfit   error         // its settings are not the group's
 }
@@ -98,7 +99,7 @@ func (m *member) catchUp(now mesh.Time) {
 	if !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
 		return
 	}
-	if len(best.Members) == 1 && (best.Log.Epoch < m.latestEpoch || !enough(answers, m.listed(), term)) {
+	if len(best.Members) == 1 && (best.Log.Epoch < m.latestEpoch || !enough(answers, m.listed(), term)) || !m.mayTake(answers, best) {
 		return
 	}
 	if who == m.self {
@@ -130,14 +131,15 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 		return
 	}
 	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
-	m.book.restart(state{Members: m.seeds, Doubt: !isNew}, 1, 1)
-	m.book.Term, m.dirty = max(m.book.Term, 1), true
+	m.book.restart(state{Members: m.seeds, Novices: m.seeds, Doubt: !isNew}, 1, 1)
+	m.book.Term, m.dirty, m.suspect = max(m.book.Term, 1), true, false
 	m.catchUp(now)
 }
 
 // adopt ends the catching up, once the book is on the disk.
 func (m *member) adopt(now mesh.Time, term uint64) {
-	m.dirty = m.dirty || term > m.book.Term
+	m.dirty = m.dirty || m.suspect || term > m.book.Term
+	m.weighTaken()
 	m.book.Term, m.book.Vote = max(term, m.book.Term), raftID(m.self)
 	m.catching = catchUp{saving: true}
 	m.afterSaving(func(now mesh.Time) { m.run(now) })

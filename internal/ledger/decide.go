@@ -1,9 +1,10 @@
 package ledger
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -26,10 +27,18 @@ const (
 	// guessAfter is how long a new leader without the time waits for a source of it, before it goes by the wall clocks.
 	guessAfter = 500 * time.Millisecond
 
+	// clockSlack is more than a wall clock that is kept right differs from the broadcast's.
+	clockSlack = time.Minute
+
 	mostFeeds       = 4
 	feedMemory      = time.Minute
 	longestFeedName = 64
 )
+
+var errOutdated = fmt.Errorf("%w: this encoder has since fed another; to go on with that, set name in each member's settings to the one in its link", ErrLost)
+
+// errSlowClock is for a jump, whose length is reckoned from the time. A clock that is known to be slow may be slow by any amount.
+var errSlowClock = fmt.Errorf("%w: the machine's clock is behind the broadcast's, so numbers could be used again; set it right, and restart the origin", ErrBusy)
 
 // decide returns the answer to a request, or else errWait, and perhaps an entry that must be committed first.
 func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
@@ -39,7 +48,12 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	h, b := r.Handover, l.member.book
 	s := &b.now
-	if e := l.weigh(evidence{Receipt: h.Receipt}); e != nil {
+	// A group never begins a broadcast by itself, so the encoder's later one is the operator's, and these secrets are from before that.
+	if h.Former && s.lost() && !l.member.alone() {
+		return Receipt{}, nil, errOutdated
+	}
+	l.noteBill(h.Billed)
+	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), l.learnBill(now), l.learnMatch(now, h)); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt) {
@@ -47,7 +61,15 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	} else if h.Feed == "" {
 		return Receipt{}, nil, nil
 	}
-	f, err := agree(s.format(l.cfg.Format), h)
+	// A repeat is judged by its own ladder, and not by the present one.
+	i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID })
+	f := s.format(l.cfg.Format)
+	if i >= 0 {
+		f.Ladder = s.Recent[i].receipt(s.Format).Format.Ladder
+	} else if h.Again {
+		f.Ladder = h.Receipt.Format.Ladder
+	}
+	f, err := agree(f, h)
 	if err != nil {
 		return Receipt{}, nil, err
 	}
@@ -56,10 +78,12 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if at := l.member.raft.ledSince + guessAfter; !c.set && s.Last.Seq > 0 && now < at {
 		l.nextLook = min(l.nextLook, at)
 		return Receipt{}, nil, errWait
+	} else if !c.set && s.unclaimed() && l.opened+l.cfg.Wall < s.At-clockSlack {
+		return Receipt{}, nil, errSlowClock
 	} else if !s.lost() {
 		c.guess(now, s.At)
 	}
-	if i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID }); i >= 0 {
+	if i >= 0 {
 		old := s.Recent[i]
 		if old.Sum != r.record.Sum {
 			return Receipt{}, nil, fmt.Errorf("segment %.80q: %w", h.Feed+"/"+h.Index, ErrConflict)
@@ -74,7 +98,9 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		if c.rename && !l.member.alone() { // a follower takes the time only once its name is in the log
 			return Receipt{}, &entry{Rename: new(c.name())}, errWait
 		}
-		return old.receipt(f), nil, nil
+		got := old.receipt(f)
+		got.Within = s.within(old.Seq)
+		return got, nil, nil
 	}
 	var e *entry
 	switch {
@@ -84,12 +110,10 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		err = fmt.Errorf("%w: it is left over from an earlier run", ErrOverdue)
 	case s.lost():
 		err = ErrLost
-	case !s.Programme.OnAir():
-		if err = ErrOffAir; s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {
-			l.turnSeen = now // so that a standby does not begin the next match
-		}
 	default:
-		e, err = l.place(now, f, r)
+		if e, err = l.admit(now, r); err == nil {
+			e, err = l.place(now, f, r)
+		}
 	}
 	return Receipt{}, e, err
 }
@@ -125,6 +149,8 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 		next.Index = int64(n)
 	}
 	l.noteFeed(t, next.Feed)
+	p := l.paces[next.Feed].after(f, next.Index, r.ready)
+	l.paces[next.Feed], next.Late = p, p.late
 
 	natural, own := next.Handed+f.Delay, next.Feed == s.Turn.Feed
 	var at slot
@@ -134,23 +160,27 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 		// The feed that the disk knows has a receipt by which an image would be found out. Another must wait for viewers to redial.
 		l.nextLook = min(l.nextLook, heard)
 		return nil, errWait
+	case s.Doubt && next.Index >= 0 && next.Index < p.index: // it was held up, and may have gone out from the disk that was lost
+		err = fmt.Errorf("%w: a later one of its feed has been offered", ErrOverdue)
 	case s.Doubt:
 		at, err = s.jump(m.clock.time(l.opened), natural)
 	case own && next.Index >= 0 && next.Index <= s.Turn.Index:
 		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
 	case own:
 		at, err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)))
-	case s.Turn.Feed != "" && natural <= s.Last.Due+f.Segment/10:
+	case s.Turn.Feed != "" && next.Handed-next.Late <= min(s.Turn.Handed-s.Turn.Late, s.Last.Due-f.Delay)+f.Segment/10:
 		// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
 		// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
 		err = ErrCovered
-	case now < l.turnEnds(f):
-		l.nextLook = min(l.nextLook, l.turnEnds(f))
+	case now < l.turnEnds(f, natural):
+		l.nextLook = min(l.nextLook, l.turnEnds(f, natural))
 		return nil, errWait
 	default:
 		at, err = s.follow(f, t, natural, 0)
 		at.broke = true
 	}
+	// The disk may be an image, and this number used already. In a new run, it at least has another address in HLS, which caches keep.
+	at.broke = at.broke || m.alone() && l.firstMade == 0 && h.Receipt.Seq == 0
 	if own && errors.Is(err, ErrEarly) {
 		l.turnSeen = now
 	}
@@ -165,11 +195,12 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	return &entry{Format: f, Segment: &made, Turn: &next}, errWait
 }
 
-// turnEnds returns when another feed may take over: once the one whose turn it is has
-// fallen silent, or at once if it has fallen behind, since that costs viewers some of the delay.
-func (l *Ledger) turnEnds(f stream.Format) mesh.Time {
+// turnEnds returns when another feed may take over, with a segment that would naturally be due at a time: once the one whose turn
+// it is has fallen silent, or at once if that has fallen behind and this has not, since that costs viewers some of the delay.
+func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time) mesh.Time {
 	s := &l.member.book.now
-	if s.Turn.Feed == "" || s.Turn.Handed+f.Delay > s.Last.Due+max(Patience(f)/2, leastGrace) {
+	behind := s.Last.Due + max(Patience(f)/2, leastGrace)
+	if s.Turn.Feed == "" || s.Turn.Handed+f.Delay > behind && natural <= behind+f.Segment {
 		return 0
 	}
 	return max(l.turnSeen+f.Segment, l.member.raft.ledSince) + max(f.Segment/2, leastGrace)
@@ -186,6 +217,9 @@ func feedName(name string) string {
 func (l *Ledger) noteFeed(t mesh.Time, name string) {
 	others := slices.DeleteFunc(slices.Clone(l.feeds), func(f Feed) bool { return f.Name == name || f.Heard < t-feedMemory })
 	l.feeds = append(others[max(len(others)+1-mostFeeds, 0):], Feed{Name: name, Heard: t})
+	maps.DeleteFunc(l.paces, func(name string, _ pace) bool {
+		return !slices.ContainsFunc(l.feeds, func(f Feed) bool { return f.Name == name })
+	})
 }
 
 // pause returns the entry of a notice, if one is due.
@@ -210,62 +244,4 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 	}
 	m.clock.guess(now, s.At)
 	return &entry{Rename: new(m.clock.name()), Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
-}
-
-// amend returns the entry for what is still to be done of an amendment, with errWait, or else the answer to it.
-func (l *Ledger) amend(now mesh.Time, a *Amendment) (*entry, error) {
-	if a.Order != nil {
-		return l.obey(now, *a.Order)
-	}
-	m := &l.member
-	s, e := &m.book.now, &entry{}
-	if a.Add != "" && a.Remove != "" || a.Topic >= stream.Topics || len(a.Body) > stream.MaxBulletinLen {
-		return nil, fmt.Errorf("%w: change one member at a time, and keep a bulletin to %d bytes", ErrInvalid, stream.MaxBulletinLen)
-	}
-	if was := s.bulletin(a.Topic); a.Body != nil && !bytes.Equal(a.Body, was.Body) {
-		if s.Doubt {
-			return nil, ErrDoubt
-		} else if was.Version != a.Replaces {
-			return nil, ErrReplaced
-		}
-		e.Bulletin = was.replaced(m.clock.time(now), a.Body)
-	}
-	if a.Add != "" && !slices.Contains(s.Members, a.Add) {
-		e.Add = a.Add
-	} else if a.Remove != "" && slices.Contains(s.Members, a.Remove) {
-		e.Remove = a.Remove
-	} else if e.Bulletin == nil {
-		return nil, nil
-	}
-	if err := l.canBecome(now, e); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	} else if e.Remove != "" && e.Remove == m.self {
-		m.handOver(now) // the next leader removes it, so that the group is never without one
-		return nil, errWait
-	}
-	return e, errWait
-}
-
-// canBecome refuses a change of members after which the group could not go on.
-func (l *Ledger) canBecome(now mesh.Time, e *entry) error {
-	m := &l.member
-	before, after := m.book.now.Members, m.book.now.apply(e, m.book.keep).Members
-	running := m.peers.running(now, after)
-	if slices.Contains(after, m.self) {
-		running++
-	}
-	switch {
-	case e.Add == "" && e.Remove == "":
-	case e.Add != "" && m.self == "":
-		return errors.New("this origin has no address by which other members could reach it")
-	case len(after) > MaxMembers:
-		return fmt.Errorf("a group has at most %d members", MaxMembers)
-	case e.Add != "" && !m.peers.inTouch(now, e.Add):
-		return fmt.Errorf("nothing has been heard from %s; start it first, with this group's members in its settings", e.Add)
-	case e.Add != "" && m.peers[e.Add].Running:
-		return fmt.Errorf("%s is keeping a log of its own; start it with an empty folder for this broadcast", e.Add)
-	case running < majority(after) && (e.Add == "" || running < len(before)):
-		return fmt.Errorf("only %d of the %d members would be running; first remove one that is not", running, len(after))
-	}
-	return nil
 }

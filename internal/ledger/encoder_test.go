@@ -16,8 +16,10 @@ type encoder struct {
 	w       *world
 	name    string
 	stopped bool
-	plain   bool // it sends no optional header, and repeats each segment until it is answered
-	target  int  // the member that it sends to
+	plain   bool          // it sends no optional header, and repeats each segment until it is answered
+	stalled time.Duration // its feed is held up until then, and then comes whole
+	offAir  bool          // it has been told so since its last receipt
+	target  int           // the member that it sends to
 
 	made, skipped int
 	queue, kept   []made
@@ -44,10 +46,10 @@ func (w *world) addEncoder(first time.Duration) *encoder {
 	var tick func()
 	tick = func() {
 		if !e.stopped {
-			e.queue, e.made = append(e.queue, made{index: e.made, ready: w.now}), e.made+1
-			w.after(w.format.Segment, tick)
-			if !e.busy {
-				e.send(true)
+			if w.after(w.format.Segment, tick); w.now < e.stalled {
+				w.after(e.stalled-w.now, e.make)
+			} else {
+				e.make()
 			}
 		}
 	}
@@ -55,10 +57,16 @@ func (w *world) addEncoder(first time.Duration) *encoder {
 	return e
 }
 
+func (e *encoder) make() {
+	if e.queue, e.made = append(e.queue, made{index: e.made, ready: e.w.now}), e.made+1; !e.busy {
+		e.send(true)
+	}
+}
+
 func (e *encoder) handover(m made) ledger.Handover {
 	h := ledger.Handover{Feed: e.name, Index: fmt.Sprint(m.index), Layers: video(e.name, m.index), Age: e.w.now - m.ready, Skipped: e.skipped, Receipt: e.receipt}
 	if e.receipt.Seq > 0 && !e.plain {
-		h.Clock = e.w.now + e.ahead
+		h.Clock, h.Air = e.w.now+e.ahead, map[bool]ledger.Air{false: ledger.OnAir, true: ledger.OffAir}[e.offAir]
 	}
 	if e.plain {
 		h.Skipped = 0
@@ -130,6 +138,7 @@ func (e *encoder) send(keeps bool) {
 	h := e.handover(e.queue[0])
 	h.Keeps = keeps && len(e.kept) > 0
 	e.ask(h, func(r ledger.Receipt, err error) {
+		e.offAir = err != nil && (e.offAir || err.Error() == ledger.ErrOffAir.Error())
 		switch {
 		case err == nil:
 			e.queue[0].receipt = r

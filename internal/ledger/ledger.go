@@ -22,16 +22,18 @@ type Ledger struct {
 	opened mesh.Time
 	damage error
 
-	requests  []*request // oldest first
-	feeds     []Feed     // that have lately called on this leader
-	turnSeen  mesh.Time  // when the one whose turn it is last had a segment committed, or held back as early
-	called    mesh.Time  // last
-	wary      mesh.Time  // until when it decides nothing, since it may have missed something
-	nextHaste mesh.Time  // see [hasteEvery]
-	nextLook  mesh.Time  // when the leader may have something to decide
+	requests  []*request      // oldest first
+	feeds     []Feed          // that have lately called on this leader
+	paces     map[string]pace // of those
+	turnSeen  mesh.Time       // when the one whose turn it is last had a segment committed, or held back as early
+	called    mesh.Time       // last
+	wary      mesh.Time       // until when it decides nothing, since it may have missed something
+	nextHaste mesh.Time       // see [hasteEvery]
+	nextLook  mesh.Time       // when the leader may have something to decide
 
 	shown       evidence  // the furthest that the log could not account for, when it was shown
-	nextShowing mesh.Time // of that to the leader
+	billed      *Bulletin // the latest programme that has been shown
+	nextShowing mesh.Time // of those to the leader
 	firstMade   uint32    // the first number that was given since the start, or the last jump
 	reused      uint32    // one that has been found, since the start, to have been signed twice
 	rival       bool
@@ -50,7 +52,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	if err := sameSettings(c.Book.tip(), cfg.Format); err != nil && (len(c.Book.now.Members) == 1 || cfg.Alone) { // a member's disk may be out of date, so its group judges
 		return nil, err
 	}
-	l := &Ledger{cfg: cfg, opened: now, called: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
+	l := &Ledger{cfg: cfg, opened: now, paces: map[string]pace{}, called: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
 	m := &l.member
 	*m = member{
 		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, host: host, rng: rng, book: &c.Book, peers: peers{},
@@ -70,6 +72,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 		return c.job(h)
 	}
 	m.dirty = resume(m.book, cfg, c.original)
+	m.suspect = !c.original && !m.alone()
 	m.clock.of = m.book.now.Format.Clock
 	if cfg.Boot != "" && c.Boot == cfg.Boot && (c.Clock == m.clock.of || m.alone()) && now+c.Offset < m.book.now.At+ClockMemory {
 		m.clock.offset, m.clock.set = c.Offset, true
@@ -99,14 +102,18 @@ func resume(b *book, cfg Config, original bool) bool {
 	case b.BaseIndex == 0 && cfg.Alone:
 		s = state{Doubt: true, Epoch: 1}
 	case lone && !cfg.Alone:
-		s.Doubt = (s.Doubt || !original) && !(cfg.New && s.Last.Seq == 0)
+		if !original {
+			s.suspect()
+		}
+		s.Doubt = s.Doubt && !(cfg.New && s.Last.Seq == 0)
 		if original && s.Doubt == b.tip().Doubt && s.Members[0] == cfg.Self {
 			b.Commit = b.last() // whatever is on the only disk is committed
 			b.open(b.keep, b.videos)
 			return false
 		}
 	case cfg.Alone:
-		s.Doubt, s.Epoch = true, s.Epoch+1
+		s.suspect()
+		s.Epoch, s.Claimed, s.Joining = s.Epoch+1, !s.lost(), ""
 	default:
 		return false
 	}

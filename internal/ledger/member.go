@@ -32,6 +32,7 @@ type member struct {
 	reads    reads
 	raft     *consensus // nil until it has caught up
 	resigned bool
+	suspect  bool                    // its disk was blank or a copy, and it has not caught up since
 	parted   farewell                // that the disk had at the start, until raft has run
 	parting  farewell                // once it is stopping
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
@@ -99,7 +100,7 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 
 func (m *member) beacon(now mesh.Time) beacon {
 	b := beacon{
-		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew,
+		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew, Suspect: m.suspect, Novices: m.book.now.Novices,
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
 		Failing: m.diskFault(now) != nil, Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number,
 	}

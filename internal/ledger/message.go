@@ -34,10 +34,12 @@ type beacon struct {
 	Running bool `json:",omitzero"` // it has caught up
 	Leads   bool `json:",omitzero"`
 	New     bool `json:",omitzero"`
+	Suspect bool `json:",omitzero"` // as in [member]
 	Term    uint64
 	Log     position
 	Members []string `json:",omitzero"` // as far as it has applied the log
 	Next    []string `json:",omitzero"` // and at the log's end, if that differs
+	Novices []string `json:",omitzero"` // as in [state]
 	Feeds   []Feed   `json:",omitzero"` // from a leader
 	Holds   []uint64 `json:",omitzero"` // likewise: the forwarded requests that it has yet to answer
 
@@ -101,7 +103,7 @@ type answered struct {
 }
 
 // refusals are the errors that keep their identity on the way from the leader. Any other counts as the first.
-var refusals = []error{ErrBusy, ErrInvalid, ErrConflict, ErrOverdue, ErrCovered, ErrReplaced, ErrMissing, ErrEarly, ErrNoMajority, ErrLost, ErrDoubt, ErrDisk, ErrRival, ErrOffAir}
+var refusals = []error{ErrBusy, ErrInvalid, ErrConflict, ErrOverdue, ErrCovered, ErrReplaced, ErrMissing, ErrEarly, ErrNoMajority, ErrLost, ErrDoubt, ErrDisk, ErrRival, ErrOffAir, ErrExpired}
 
 func newAnswered(id uint64, r Receipt, err error) answered {
 	if err == nil {

@@ -3,7 +3,8 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"math"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -16,55 +17,99 @@ import (
 // ErrOffAir refuses a segment between matches. The encoder drops it, and goes on.
 var ErrOffAir = errors.New("no match is live, so this video is not going out; start one on the dashboard, or with `layermesh match start`")
 
-// keptOrders is how many of the last orders are recognised if they are repeated.
-const keptOrders = mostRequests
+// errBeforeStart refuses a segment that an encoder had in hand when a match was started.
+var errBeforeStart = fmt.Errorf("%w: it is from before the match was started", ErrOverdue)
 
-// Order is a change of the programme. Its ID is drawn at random, and is the same in a repeat.
-type Order struct {
-	ID uint64
-	programme.Order
+// Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
+const (
+	idsAtOnce = 1000
+	idEvery   = 100 * time.Millisecond
+)
+
+// lastID returns the highest that can have been given by a time, in a broadcast that has begun.
+func (s *state) lastID(t mesh.Time) uint32 {
+	return uint32(min(idsAtOnce+max(t-s.Format.Began+s.Format.Delay, 0)/idEvery, math.MaxUint32-idsAtOnce))
 }
 
 // obeyed is an order as the log has it.
 type obeyed struct {
-	Order
-	At mesh.Time
+	programme.Order
+	At   mesh.Time
+	Used uint32 `json:",omitzero"` // as in [programme.Air]
 }
 
-// obey returns the entry for an order, with errWait, or else the answer to it.
+// obey returns the entry for an order.
 // A disk that is in doubt obeys too: only a new segment ends the doubt, and between matches only an order lets one in.
-func (l *Ledger) obey(now mesh.Time, order Order) (*entry, error) {
-	s, o := &l.member.book.now, &obeyed{order, l.member.clock.time(now)}
-	if slices.Contains(s.Orders, o.ID) {
-		return nil, nil
-	} else if s.lost() {
-		return nil, ErrLost
+func (l *Ledger) obey(now mesh.Time, order programme.Order) (*entry, error) {
+	c := &l.member.clock
+	s, o := &l.member.book.now, &obeyed{Order: order, At: c.time(now)}
+	if s.Renumber && s.Last.Seq > 0 {
+		o.Used = s.lastID(o.At - idEvery)
 	}
 	next, err := s.after(o)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	} else if !s.Renumber && s.Last.Seq > 0 && next.Count > max(s.Programme.Count, s.lastID(o.At)) {
+		l.nextLook = min(l.nextLook, now+idEvery)
+		return nil, errWait
 	}
-	return &entry{Order: o, Bulletin: s.bulletin(stream.Programme).replaced(o.At, next.Bill().Encode())}, errWait
+	return &entry{Order: o, Bulletin: s.bulletin(stream.Programme).replaced(o.At, next.Bill().Encode(), nil)}, nil
+}
+
+func (s *state) air(t mesh.Time) programme.Air {
+	f := s.Format
+	return programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment}
 }
 
 func (s *state) after(o *obeyed) (programme.Programme, error) {
-	f := s.Format
-	return s.Programme.Obey(o.Order.Order, programme.Air{Now: o.At, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment})
+	air := s.air(o.At)
+	air.Used = o.Used
+	return s.Programme.Obey(o.Order, air)
 }
 
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
 func (s *state) applyProgramme(e *entry) {
+	if e.Learned != nil {
+		s.Programme, s.Renumber = *e.Learned, true
+	}
 	if o := e.Order; o != nil {
+		if o.Action == programme.Start && !s.Programme.OnAir() {
+			s.Started = s.At
+		}
 		s.Programme, _ = s.after(o) // the leader has tried it on this very state
-		s.Orders = slices.Concat(s.Orders[max(len(s.Orders)+1-keptOrders, 0):], []uint64{o.ID})
+		s.Ordered, s.Renumber = true, false
 	}
 	if e.Turn != nil {
 		s.Programme = s.Programme.Fed(e.Segment.Seq)
 	}
-	if e.Turn != nil && !slices.Equal(e.Format.Ladder, s.Format.Ladder) {
-		s.Recent = nil // signed again with the new ladder, they would not be the same bytes
+}
+
+// admit returns why a new segment may not go out, or nil. It may first need an entry, and then returns that, with errWait.
+func (l *Ledger) admit(now mesh.Time, r *request) (*entry, error) {
+	s, h := &l.member.book.now, r.Handover
+	switch ready := l.member.clock.time(r.ready); {
+	case s.Programme.OnAir() && ready >= s.Started:
+		return nil, nil
+	case s.Programme.Held && s.goesOn(h, ready):
+		resumed := s.Programme
+		resumed.Held = false
+		return &entry{Learned: &resumed}, errWait
+	case s.unclaimed():
+		return &entry{Claim: true}, errWait
+	case s.Programme.Held:
+		return nil, errHeld
 	}
+	if s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {
+		l.turnSeen = now // so that a standby does not begin the next match
+	}
+	if s.Programme.OnAir() {
+		return nil, errBeforeStart
+	}
+	return nil, ErrOffAir
 }
 
 // isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.
-func (s *state) isAtRest() bool { return s.Programme.Between() && s.At > s.Last.Due+s.Format.Segment }
+// So may one that a log in doubt has not heard of.
+func (s *state) isAtRest() bool {
+	return s.Programme.Between() && (s.Doubt || s.At > s.Last.Due+s.Format.Segment) || s.Programme.Held
+}

@@ -12,7 +12,11 @@ import (
 )
 
 func (w *world) order(action programme.Action, title string) ledger.Amendment {
-	return ledger.Amendment{Order: &ledger.Order{ID: w.rng.Uint64(), Order: programme.Order{Action: action, Title: title}}}
+	return ledger.Amendment{Once: w.once(), Order: &programme.Order{Action: action, Title: title}}
+}
+
+func (w *world) once() ledger.Once {
+	return ledger.Once{ID: w.rng.Uint64(), Until: epoch + w.now + 10*sec}
 }
 
 func (n *node) obey(t *testing.T, a ledger.Amendment) {

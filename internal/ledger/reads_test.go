@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"slices"
 	"testing"
 
 	"layermesh/internal/core/mesh"
@@ -9,15 +8,15 @@ import (
 	"layermesh/internal/network/programme"
 )
 
-// readOften asks a member for the programme every 10 ms for a second. Each that it gives must show an order, and it returns how many it gave.
-func (n *node) readOften(t *testing.T, order uint64) (given int) {
+// readOften asks a member for the programme every 10 ms for a second. Each that it gives must show the end of the match, and it returns how many it gave.
+func (n *node) readOften(t *testing.T) (given int) {
 	t.Helper()
 	for range 100 {
 		n.call(func(now mesh.Time) {
 			n.ledger.Confirm(now, func(err error) {
 				if err != nil {
 					return
-				} else if given++; !slices.Contains(n.status().Orders, order) {
+				} else if given++; n.status().Programme.OnAir() {
 					t.Fatalf("%s gave a programme without an order that had been confirmed", n.cfg.Self)
 				}
 			})
@@ -42,7 +41,7 @@ func TestAMemberThatWakesFromAFreezeGivesNoOldProgramme(t *testing.T) {
 		w.leader().obey(t, end)
 		w.run(n.thaws - w.now)
 		w.after(50*ms, func() { w.isolate(n, false) })
-		if n.readOften(t, end.Order.ID) == 0 {
+		if n.readOften(t) == 0 {
 			t.Fatalf("seed %d: it gave no programme within a second of waking", seed)
 		}
 	}
@@ -55,7 +54,7 @@ func TestEveryMemberShowsAnOrderFromTheMomentThatItIsConfirmed(t *testing.T) {
 		w.latency = func() mesh.Time { return w.between(0, 80*ms) }
 		end := w.order(programme.End, "")
 		w.awaitConfirmation(end)
-		if given := w.follower().readOften(t, end.Order.ID); given < 50 {
+		if given := w.follower().readOften(t); given < 50 {
 			t.Fatalf("seed %d: it answered only %d reads of 100 in time", seed, given)
 		}
 	}
@@ -71,7 +70,7 @@ func TestAGroupThatIsBackFromAPowerCutGivesNoOldProgramme(t *testing.T) {
 		n.cutPower()
 	}
 	w.startAll()
-	if w.nodes[1].readOften(t, end.Order.ID) == 0 {
+	if w.nodes[1].readOften(t) == 0 {
 		t.Fatal("it gave no programme within a second of starting")
 	}
 }

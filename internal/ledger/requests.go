@@ -53,7 +53,7 @@ func (l *Ledger) hearEncoder(now mesh.Time, h *Handover) bool {
 	return true
 }
 
-// Amend changes the group or a bulletin, at any member. The answer comes as it does to Submit, and a repeat is harmless.
+// Amend makes a change, at any member. The answer comes as it does to Submit, and a repeat with the same [Once] is harmless.
 func (l *Ledger) Amend(now mesh.Time, a Amendment, answer func(error)) {
 	l.open(now, &request{forwarded: forwarded{ID: l.member.rng.Uint64(), Amendment: &a}, local: true, answer: func(_ Receipt, err error) { answer(err) }})
 	l.settle(now)
@@ -114,14 +114,14 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	m := &l.member
 	l.nextLook = mesh.Never
 	propose := func(e *entry, layers ...[]byte) {
-		if m.clock.set {
+		if e.Settled = m.settled(now); m.clock.set {
 			e.At = m.clock.time(now).Truncate(time.Millisecond)
 		}
 		proposed = m.propose(e, layers...)
 	}
 	canDecide := func() bool { return m.idle() && !proposed && !l.rival && now >= l.wary }
 	if canDecide() {
-		if e := l.weigh(l.shown); e != nil {
+		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), l.learnBill(now)); e != nil {
 			propose(e)
 		}
 	} else if !m.leads() {

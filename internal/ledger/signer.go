@@ -55,7 +55,7 @@ func (g *signer) announce(f stream.Format, r record, video []byte) {
 	h := r.receipt(f).heading()
 	if r.After != nil {
 		for _, void := range r.After.voids(h.Format, r.Seq) {
-			g.sign(void, make([][]byte, len(f.Ladder)))
+			g.sign(void, make([][]byte, len(h.Format.Ladder)))
 		}
 	}
 	layers, _ := cut(video, r.Sizes)

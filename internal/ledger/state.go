@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -19,6 +20,8 @@ type state struct {
 	Epoch   uint32
 	Members []string
 	Former  []string      `json:",omitzero"` // members that have been removed, or given up for lost
+	Novices []string      `json:",omitzero"` // members that have not yet been seen running
+	Joining string        `json:",omitzero"` // one that is to be added next, in place of the last that was removed
 	Format  stream.Format // once there has been a segment
 	At      mesh.Time     // of the last entry
 
@@ -31,20 +34,26 @@ type state struct {
 	Floor  mesh.Time // nothing new may be due before this
 	Paused mesh.Time // when the last notice was given, if no segment has come since
 
-	Doubt  bool   // numbers after Last may have been used
-	Jumped uint32 // the first number after the last jump
+	Doubt   bool   // numbers after Last may have been used
+	Claimed bool   `json:",omitzero"` // but the operator or an encoder has since shown that this log is the one in use
+	Jumped  uint32 // the first number after the last jump
 
-	Bulletins []bulletin
+	Bulletins []Bulletin
 	Programme programme.Programme `json:",omitzero"`
-	Orders    []uint64            `json:",omitzero"` // the last that have changed that
+	Started   mesh.Time           `json:",omitzero"` // when the operator last put the channel on air
+	Ordered   bool                `json:",omitzero"` // the operator has changed the programme since the log was last put in doubt
+	Renumber  bool                `json:",omitzero"` // matches' IDs after the programme's last may have been used
+
+	Done []Once `json:",omitzero"` // the operator's changes that could still be repeated
 }
 
 // turn describes the feed of the last new segment.
 type turn struct {
 	Feed   string
-	Index  int64     // or -1 if it does not count its segments
-	Handed mesh.Time // when that segment was ready
-	Taken  mesh.Time // and when it was taken
+	Index  int64         // or -1 if it does not count its segments
+	Handed mesh.Time     // when that segment was ready
+	Late   time.Duration `json:",omitzero"` // as in [pace]
+	Taken  mesh.Time     // when it was taken
 }
 
 // record is all that a segment's manifest depends on, apart from the video and the settings.
@@ -52,23 +61,13 @@ type record struct {
 	stream.Mark
 	ID, Sum string // digests of the encoder's name for the segment, and of its bytes
 	Sizes   []int
+	Ladder  []int `json:",omitzero"` // or none, in a log of release 0.3, while it is the state's
 	Began   mesh.Time
 	Clock   uint32
 	Breaks  uint32 `json:",omitzero"`
 	Run     stream.Run
 	After   *Receipt `json:",omitzero"` // if set, the places between that and this have no video
 	Extras  []byte   `json:",omitzero"`
-}
-
-type bulletin struct {
-	Topic   stream.Topic
-	Version uint64
-	Body    []byte
-}
-
-// replaced returns the bulletin that follows this one, at a time.
-func (b bulletin) replaced(now mesh.Time, body []byte) *bulletin {
-	return &bulletin{b.Topic, max(b.Version+1, uint64(max(now.Milliseconds(), 0))), body}
 }
 
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
@@ -83,22 +82,30 @@ type entry struct {
 	Pause mesh.Time `json:",omitzero"` // until when
 	Doubt *doubt    `json:",omitzero"`
 
-	Add      string    `json:",omitzero"`
-	Remove   string    `json:",omitzero"`
-	Bulletin *bulletin `json:",omitzero"`
-	Order    *obeyed   `json:",omitzero"`
+	Add      string               `json:",omitzero"`
+	Remove   string               `json:",omitzero"`
+	Settled  []string             `json:",omitzero"` // novices no longer
+	Then     string               `json:",omitzero"` // the next entry is to add this one
+	Bulletin *Bulletin            `json:",omitzero"`
+	Order    *obeyed              `json:",omitzero"`
+	Learned  *programme.Programme `json:",omitzero"` // from witnesses
+	Claim    bool                 `json:",omitzero"` // by an encoder
+	Once     Once                 `json:",omitzero"`
 }
 
 // doubt is proof that something was signed which the log does not have.
 type doubt struct {
-	Shown  Receipt
-	Reused uint32 // a number that is known to have been signed twice
-	Rival  bool   // whoever signed it is still at work
+	Shown   Receipt
+	Reused  uint32 // a number that is known to have been signed twice
+	Started bool   `json:",omitzero"` // the live match was started after that
+	Rival   bool   // whoever signed it is still at work
 }
 
 // apply returns the state after an entry, with at most so many recent segments.
 func (s state) apply(e *entry, keep int) state {
 	s.At = max(s.At, e.At)
+	s.Claimed = s.Claimed || e.Claim || e.Once != Once{}
+	s.noteDone(e.Once)
 	s.applyProgramme(e)
 	if e.Segment != nil {
 		s.take(*e.Segment, keep)
@@ -107,6 +114,7 @@ func (s state) apply(e *entry, keep int) state {
 		if s.Doubt {
 			s.Doubt, s.Jumped = false, e.Segment.Seq
 		}
+		s.changeLadder(e.Format.Ladder)
 		s.Format, s.Turn, s.Paused = e.Format, *e.Turn, 0
 		s.Last, s.Breaks, s.Run = e.Segment.Mark, e.Segment.Breaks, e.Segment.Run
 	}
@@ -119,20 +127,42 @@ func (s state) apply(e *entry, keep int) state {
 	if e.Doubt != nil {
 		s.distrust(e.At, e.Doubt)
 	}
+	s.Novices = slices.DeleteFunc(slices.Clone(s.Novices), func(m string) bool { return m == e.Remove || slices.Contains(e.Settled, m) })
 	if e.Add != "" {
+		s.Novices = append(s.Novices, e.Add)
 		if len(s.Members) == 1 {
 			s.Epoch++
 		}
-		s.Members = slices.Sorted(slices.Values(append(slices.Clone(s.Members), e.Add)))
+		s.Members, s.Joining = slices.Sorted(slices.Values(append(slices.Clone(s.Members), e.Add))), ""
 	}
 	if e.Remove != "" {
-		s.Former = append(slices.Clone(s.Former), e.Remove)
+		s.Former, s.Joining = append(slices.Clone(s.Former), e.Remove), e.Then
 		s.Members = slices.DeleteFunc(slices.Clone(s.Members), func(m string) bool { return m == e.Remove })
 	}
 	if b := e.Bulletin; b != nil {
-		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old bulletin) bool { return old.Topic == b.Topic }), *b)
+		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old Bulletin) bool { return old.Topic == b.Topic }), *b)
 	}
 	return s
+}
+
+// noteDone remembers a change of the operator's, if there is one, and forgets those that no leader would now make again.
+func (s *state) noteDone(change Once) {
+	s.Done = slices.DeleteFunc(slices.Clone(s.Done), func(o Once) bool { return o.Until <= s.At })
+	if change != (Once{}) {
+		s.Done = append(s.Done, change)
+	}
+}
+
+// changeLadder gives the broadcast another, and leaves each segment its own.
+func (s *state) changeLadder(ladder []int) {
+	if slices.Equal(ladder, s.Format.Ladder) {
+		return
+	}
+	s.Recent = slices.Clone(s.Recent)
+	for i, r := range s.Recent {
+		s.Recent[i].Ladder = r.receipt(s.Format).Format.Ladder
+	}
+	s.Format.Ladder = ladder
 }
 
 func (s *state) take(r record, keep int) {
@@ -149,12 +179,24 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 		s.Format = shown.Format
 	} else if shown.Seq > s.Last.Seq {
 		s.Format.Clock = cmp.Or(shown.Format.Clock, s.Format.Clock)
+		s.changeLadder(shown.Format.Ladder)
 	}
 	s.Format.Began = min(began(s.Format, shown.Mark), began(shown.Format, shown.Mark))
 	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
-	s.Doubt = true
+	if s.Renumber = true; !s.Doubt {
+		s.suspect()
+		s.Programme.Held, s.Ordered = s.Programme.Held && !d.Started, d.Started
+	}
 	s.Floor = max(s.Floor, horizon(s.Format, now))
 }
+
+// suspect takes in that the log may have missed entries.
+func (s *state) suspect() {
+	s.Doubt, s.Claimed, s.Ordered, s.Renumber, s.Programme = true, false, false, true, s.Programme.Hold()
+}
+
+// unclaimed reports whether this may be an idle copy, beside the origin that is in use. It must then sign nothing, and take no viewers.
+func (s *state) unclaimed() bool { return s.Doubt && !s.Claimed }
 
 // lost reports whether nobody has shown how far the broadcast had got.
 func (s *state) lost() bool { return s.Doubt && s.Last.Seq == 0 }
@@ -172,11 +214,11 @@ func (s *state) live() []record {
 	return s.Recent[max(len(s.Recent)-s.Format.Window()-2, 0):]
 }
 
-func (s *state) bulletin(topic stream.Topic) bulletin {
-	if i := slices.IndexFunc(s.Bulletins, func(b bulletin) bool { return b.Topic == topic }); i >= 0 {
+func (s *state) bulletin(topic stream.Topic) Bulletin {
+	if i := slices.IndexFunc(s.Bulletins, func(b Bulletin) bool { return b.Topic == topic }); i >= 0 {
 		return s.Bulletins[i]
 	}
-	return bulletin{Topic: topic}
+	return Bulletin{Topic: topic}
 }
 
 // format returns the broadcast's, or before its first segment that of the settings. Between matches it has their ladder.
@@ -210,13 +252,15 @@ func (r record) file() string { return fmt.Sprintf("%010d-%s%s", r.Seq, r.Sum, v
 
 // receipt returns the record's, in a broadcast of the given settings.
 func (r record) receipt(f stream.Format) Receipt {
-	f.Began, f.Clock = r.Began, r.Clock
-	return Receipt{r.Mark, f, r.Breaks, r.Run}
+	if f.Began, f.Clock = r.Began, r.Clock; r.Ladder != nil {
+		f.Ladder = r.Ladder
+	}
+	return Receipt{Mark: r.Mark, Format: f, Breaks: r.Breaks, Run: r.Run}
 }
 
 // place gives the record a heading's place.
 func (r *record) place(h stream.Heading) {
-	r.Mark, r.Began, r.Clock, r.Breaks, r.Run = h.Mark(), h.Format.Began, h.Format.Clock, h.Breaks, h.Run
+	r.Mark, r.Ladder, r.Began, r.Clock, r.Breaks, r.Run = h.Mark(), h.Format.Ladder, h.Format.Began, h.Format.Clock, h.Breaks, h.Run
 }
 
 func (r Receipt) heading() stream.Heading {

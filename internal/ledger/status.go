@@ -33,7 +33,6 @@ type Status struct {
 	Reused uint32        // one that has been found, since the start, to have been signed twice, or 0
 
 	Programme programme.Programme // the whole of it, past matches too
-	Orders    []uint64            // the IDs of the last that have changed it
 
 	Turn  string // the feed that the last new segment came from
 	Feeds []Feed // those that have lately called on the leader, most recent last
@@ -69,10 +68,10 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	m := &l.member
 	s := &m.book.now
 	st := Status{
-		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.Doubt && !l.rival, Damage: l.damage,
+		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
-		Programme: s.Programme, Orders: s.Orders, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
+		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
 	}
 	leader, led := m.leader()
 	if p := m.peers[leader]; led && p != nil {
@@ -118,10 +117,8 @@ func (l *Ledger) problem(now mesh.Time) error {
 		return errBehind
 	case s.lost():
 		return ErrLost
-	case s.Doubt:
-		return ErrDoubt
 	}
-	return nil
+	return s.misgiving()
 }
 
 // Now returns the broadcast's time and its clock's name, as in [Status].

@@ -125,7 +125,7 @@ func (s *state) jump(opened, natural mesh.Time) (slot, error) {
 
 // fill completes the record of a new segment, in a slot and a format.
 func (s *state) fill(r *record, at slot, f stream.Format, long bool) {
-	before := Receipt{s.Last, stream.Format{Clock: s.Format.Clock}, s.Breaks, s.Run}
+	before := Receipt{Mark: s.Last, Format: stream.Format{Clock: s.Format.Clock}, Breaks: s.Breaks, Run: s.Run}
 	last := before.heading()
 	if s.Doubt {
 		last = stream.Heading{Seq: at.Seq - 1, Breaks: at.Seq - 1} // there cannot have been more, so these counts rise too

@@ -16,7 +16,7 @@ type evidence struct {
 
 // Witness takes a manifest that a viewer, tracker or relay has shown, already verified.
 func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
-	shown := evidence{Receipt{m.Mark(), m.Format, m.Breaks, m.Run}, m}
+	shown := evidence{Receipt{Mark: m.Mark(), Format: m.Format, Breaks: m.Breaks, Run: m.Run}, m}
 	if l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
 		l.shown = shown
 		l.settle(now)
@@ -27,9 +27,9 @@ func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 func (l *Ledger) passOn(now mesh.Time) {
 	m := &l.member
 	overdue := m.book.now.Doubt || l.shown.Due < m.clock.time(now)
-	if _, led := m.leader(); led && overdue && now >= l.nextShowing && l.strange(l.shown) {
+	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || m.book.now.Doubt && l.lacksBill()) {
 		l.nextShowing = now + LongestHold
-		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt}}, ready: now, local: true, answer: func(Receipt, error) {}})
+		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt, Billed: l.billed}}, ready: now, local: true, answer: func(Receipt, error) {}})
 	}
 }
 
@@ -55,6 +55,7 @@ func (l *Ledger) weigh(e evidence) *entry {
 	c := &l.member.clock
 	// Whoever got that far also used the numbers that have been given here. If it did so after this origin started, it is still there.
 	d := &doubt{Shown: e.Receipt, Reused: l.firstMade, Rival: l.firstMade > 0 && e.Due > horizon(e.Format, c.time(l.opened))}
+	d.Started = l.member.book.now.Started > max(c.time(l.opened), e.Due-e.Format.Delay)
 	if l.clashes(e) {
 		d.Reused = e.Seq
 	}

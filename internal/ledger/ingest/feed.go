@@ -165,6 +165,10 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 			ack, err = f.client.put(ctx, s, f.receipt, more)
 		}
 	}
+	if is(err, ledger.ErrOffAir) && !f.offAir {
+		f.offAir = true
+		f.memory.post(f.holdings)
+	}
 	if err != nil {
 		return ack, err
 	}

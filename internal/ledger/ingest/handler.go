@@ -133,7 +133,7 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 	if err != nil {
 		return Ack{}, err
 	}
-	given := receipt{tag: h.Stream.Tag(), place: got.Mark, format: got.Format, breaks: got.Breaks, run: got.Run, own: own}
+	given := newReceipt(h.Stream.Tag(), got, own)
 	return Ack{got.Seq, got.Due.Milliseconds(), h.Ledger.Status().Time.Milliseconds(), given.String()}, nil
 }
 
@@ -198,26 +198,4 @@ func readSegment(r *http.Request, out *ledger.Handover) error {
 		}
 	}
 	return nil
-}
-
-// readPast decodes what an encoder remembers of the broadcast, and returns its last receipt of that, or the zero one.
-func (h *Handler) readPast(r *http.Request, out *ledger.Handover) (receipt, error) {
-	last := r.Header.Get(receiptHeader)
-	if _, ok := parseReceipt(last); !ok && last != "" {
-		return receipt{}, badHeader(r, receiptHeader, "the last receipt, unchanged")
-	}
-	clock, err := number(r, clockHeader, 42)
-	if err != nil {
-		return receipt{}, err
-	}
-	for _, text := range append([]string{last}, strings.Fields(r.Header.Get(formerHeader))...) {
-		if given, ok := parseReceipt(text); ok && given.tag == h.Stream.Tag() {
-			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run}
-			if text == last { // or else its segments and its clock are another broadcast's
-				out.Keeps, out.Clock = r.Header.Get(keepsHeader) != "", time.Duration(clock)*time.Millisecond
-			}
-			return given, nil
-		}
-	}
-	return receipt{}, nil
 }

@@ -18,6 +18,7 @@ const mostFormer = 8
 // holdings is what an origin that has lost its disk needs of a feed.
 type holdings struct {
 	receipt string
+	offAir  bool     // a segment has been refused since, as no match was live
 	former  []string // the last of each other broadcast, oldest first
 	kept    []kept   // the segments that were acknowledged, oldest first
 }
@@ -41,7 +42,7 @@ func (h *holdings) acknowledged(s Segment, next string) {
 		})
 		h.former = append(former[max(len(former)+1-mostFormer, 0):], h.receipt)
 	}
-	h.receipt = next
+	h.receipt, h.offAir = next, false
 	h.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: next})
 }
 
@@ -59,7 +60,11 @@ func (f *Feed) past() extras {
 	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
 		f.memory.post(f.holdings)
 	}
-	return extras{keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
+	air := ledger.OnAir
+	if f.offAir {
+		air = ledger.OffAir
+	}
+	return extras{air: air, keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
 }
 
 // check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.

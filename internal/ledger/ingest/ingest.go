@@ -26,11 +26,10 @@ const (
 	formerHeader   = "Layermesh-Former-Receipts"
 	lengthHeader   = "Layermesh-Segment-Ms"
 	clockHeader    = "Layermesh-Clock-Ms"
-	resumesHeader  = "Layermesh-Resumes"
+	airHeader      = "Layermesh-Air"
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
 	skippedHeader  = "Layermesh-Skipped"
-	standbyHeader  = "Layermesh-Standby"
 )
 
 // description answers a GET of Path.

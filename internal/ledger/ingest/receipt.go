@@ -4,11 +4,14 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 )
 
 // receipt is all that an origin with no disk needs to know of a segment that it signed.
@@ -19,20 +22,34 @@ type receipt struct {
 	breaks uint32
 	run    stream.Run
 	own    uint64 // a digest of the segment's id and bytes
+	within ledger.Within
 }
 
+func newReceipt(tag uint64, r ledger.Receipt, own uint64) receipt {
+	return receipt{tag, r.Mark, r.Format, r.Breaks, r.Run, own, r.Within}
+}
+
+// airs are the values of the airHeader.
+var airs = []string{ledger.OnAir: "on", ledger.OffAir: "off"}
+
 // A receipt is its tag, number, due time, the broadcast's start, segment length and delay, and the digest; then
-// the clock's name, the breaks and the run; and last the ladder. Times are in milliseconds.
+// the clock's name, the breaks and the run; and the ladder. Times are in milliseconds.
 const (
 	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
+	// If the segment is in a match, its ID and its first segment follow.
+	withinFormat = "~%d-%d"
 	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
 	receiptFormat02 = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
 )
 
 func (r receipt) String() string {
 	f := r.format
-	return fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), f.Began.Milliseconds(), f.Segment.Milliseconds(), f.Delay.Milliseconds(), r.own,
+	text := fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), f.Began.Milliseconds(), f.Segment.Milliseconds(), f.Delay.Milliseconds(), r.own,
 		f.Clock, r.breaks, r.run.Count, r.run.Vacant, r.run.Due.Milliseconds(), r.run.Long, join(f.Ladder, func(kbps int) int { return kbps }))
+	if r.within.Match != 0 {
+		text += fmt.Sprintf(withinFormat, r.within.Match, r.within.First)
+	}
+	return text
 }
 
 func parseReceipt(text string) (r receipt, ok bool) {
@@ -40,6 +57,12 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	var segmentMs, delayMs uint32
 	var ladder string
 	var err error
+	if i := strings.IndexByte(text, withinFormat[0]); i >= 0 {
+		if _, err := fmt.Sscanf(text[i:], withinFormat, &r.within.Match, &r.within.First); err != nil || r.within.Match == 0 {
+			return r, false
+		}
+		text = text[:i]
+	}
 	head := []any{&r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own}
 	if strings.Count(text, ".") == strings.Count(receiptFormat02, ".") {
 		_, err = fmt.Sscanf(text, receiptFormat02, append(head, new(uint64), new(uint64), &ladder)...)
@@ -51,7 +74,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	f := &r.format
 	f.Segment, f.Delay, f.Began, f.Ladder = time.Duration(segmentMs)*time.Millisecond, time.Duration(delayMs)*time.Millisecond, time.Duration(beganMs)*time.Millisecond, split(ladder)
 	inOrder := -stream.MaxAge.Milliseconds() <= beganMs && beganMs <= dueMs && 0 <= runMs && runMs <= dueMs && dueMs <= mesh.Never.Milliseconds()/2
-	return r, err == nil && inOrder && f.Validate() == nil
+	return r, err == nil && inOrder && r.within.First <= r.place.Seq && f.Validate() == nil
 }
 
 func digest(id string, layers ...[]byte) uint64 {
@@ -62,4 +85,27 @@ func digest(id string, layers ...[]byte) uint64 {
 		h.Write(layer)
 	}
 	return binary.BigEndian.Uint64(h.Sum(nil))
+}
+
+// readPast decodes what an encoder remembers of the broadcast, and returns its last receipt of that, or the zero one.
+func (h *Handler) readPast(r *http.Request, out *ledger.Handover) (receipt, error) {
+	last := r.Header.Get(receiptHeader)
+	if _, ok := parseReceipt(last); !ok && last != "" {
+		return receipt{}, badHeader(r, receiptHeader, "the last receipt, unchanged")
+	}
+	clock, err := number(r, clockHeader, 42)
+	if err != nil {
+		return receipt{}, err
+	}
+	for _, text := range append([]string{last}, strings.Fields(r.Header.Get(formerHeader))...) {
+		if given, ok := parseReceipt(text); ok && given.tag == h.Stream.Tag() {
+			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run, Within: given.within}
+			if out.Former = text != last; !out.Former { // or else its segments and its clock are another broadcast's
+				out.Keeps, out.Clock = r.Header.Get(keepsHeader) != "", time.Duration(clock)*time.Millisecond
+				out.Air = ledger.Air(max(slices.Index(airs, r.Header.Get(airHeader)), 0))
+			}
+			return given, nil
+		}
+	}
+	return receipt{}, nil
 }

@@ -1,7 +1,8 @@
 // Package upgrade turns a broadcast's folder of release 0.1 or 0.2 into a ledger's.
 //
 // It takes three steps, and after a power cut it goes on from wherever it had got: shut the old programs out,
-// write the ledger, and remove the old files. So no release can sign from the folder without knowing of all that another has.
+// write the ledger, and convert the video. So no release can sign from the folder without knowing of all that another has.
+// Each old segment is removed as soon as it is converted, so the disk needs room for only one more.
 package upgrade
 
 import (
@@ -29,6 +30,8 @@ type Folder interface {
 	store.FS
 	// Changed returns when a file's inode last did, by which release 0.1 told a copy.
 	Changed(name string) string
+	// Touch changes it, for good.
+	Touch(name string) error
 }
 
 // Run makes a folder ready for [ledger.Open], and reports whether it has converted it. It is also for one
@@ -45,6 +48,11 @@ func Run(f Folder, cfg ledger.Config) (converted bool, damage, err error) {
 			return false, nil, err
 		}
 	}
+	for _, name := range names {
+		if past != nil && ledger.IsVideo(name) {
+			_ = f.Remove(name) // release 0.3 filled the disk with these, and gave up
+		}
+	}
 	if !slices.Contains(names, barrierFile) {
 		err = store.WriteFile(f, barrierFile, []byte(barrierText))
 	}
@@ -52,13 +60,47 @@ func Run(f Folder, cfg ledger.Config) (converted bool, damage, err error) {
 	if err = cmp.Or(err, f.Sync()); err == nil && past != nil {
 		err = ledger.Adopt(f, cfg, *past)
 	}
+	if err == nil { // a backup of release 0.1 that is put back around the same lockFile would pass for the original
+		err = f.Touch(lockFile)
+	}
+	if err == nil {
+		err = convertVideo(f, cfg, slices.DeleteFunc(names, func(name string) bool { return !isOld(name) }))
+	}
 	if err != nil {
 		return false, nil, err
 	}
-	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isOld(name) }) {
+	return past != nil, damage, nil
+}
+
+// convertVideo rewrites each segment among the old files, and removes them all. The label, by which segments are checked, goes last.
+func convertVideo(f Folder, cfg ledger.Config, names []string) error {
+	l, _, foreign := readLabel(f, cfg, names)
+	var rest []string
+	for _, name := range names {
+		s, ok := parseSegment(strings.TrimSuffix(name, draftSuffix))
+		if !ok || foreign != nil {
+			rest = append(rest, name)
+			continue
+		}
+		data, err := f.Read(name)
+		if layers := s.layers(l, data); layers != nil {
+			err = ledger.AdoptVideo(f, ledger.PastSegment{Mark: s.Mark, ID: s.id, Layers: layers})
+		}
+		if err != nil {
+			return err
+		} else if err := f.Remove(name); err != nil {
+			return err
+		}
+	}
+	for _, name := range rest {
 		_ = f.Remove(name) // nothing reads it, and the next start tries again
 	}
-	return past != nil, damage, nil
+	return nil
+}
+
+// IsDue reports whether a folder with these files has yet to be converted.
+func IsDue(names []string) bool {
+	return slices.ContainsFunc(names, isOld) && !slices.Contains(names, ledger.HeadFile)
 }
 
 // Peek is [ledger.Peek] for a folder of any release. It also says why [Run] would refuse the settings.

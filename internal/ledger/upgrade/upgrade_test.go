@@ -43,6 +43,11 @@ type fixture struct {
 
 func (f *fixture) Changed(string) string { return f.stamp }
 
+func (f *fixture) Touch(string) error {
+	f.stamp += "+"
+	return nil
+}
+
 func (f *fixture) Birth(name string) string {
 	if name == recordFile {
 		return f.born
@@ -281,4 +286,42 @@ func FuzzFolder(fuzz *testing.F) {
 			t.Error("a number was forgotten")
 		}
 	})
+}
+
+// tight is a folder with room for only so many files of video.
+type tight struct {
+	*fixture
+	room int
+}
+
+func (f *tight) Create(name string) (store.File, error) {
+	videos := slices.DeleteFunc(must(f.List()), func(name string) bool { return !ledger.IsVideo(name) && !strings.HasSuffix(name, ".seg") })
+	if len(videos) >= f.room {
+		return nil, errors.New("the disk is full")
+	}
+	return f.fixture.Create(name)
+}
+
+func TestAConversionNeedsRoomForOnlyOneMoreSegment(t *testing.T) {
+	for _, release := range releases {
+		f := &tight{load(release), 1 + len(must(filepath.Glob(filepath.Join("testdata", release, "broadcasts", "final", "*.seg"))))}
+		must(0, store.WriteFile(f, "0000000001-cut-short.video")) // as release 0.3 left them
+		if _, damage, err := Run(f, f.cfg); damage != nil || err != nil {
+			t.Fatalf("%s: %v, %v", release, damage, err)
+		}
+		f.wantWhole(t)
+	}
+}
+
+func TestABackupThatIsPutBackAroundTheSameLockIsNoticed(t *testing.T) {
+	f := load("0.1")
+	backup := f.Copy()
+	for _, want := range []error{nil, ledger.ErrDoubt} {
+		if _, _, err := Run(f, f.cfg); err != nil {
+			t.Fatal(err)
+		} else if o := f.open(); !errors.Is(o.Status(o.now).Problem, want) {
+			t.Errorf("its problem is %v, and not %v", o.Status(o.now).Problem, want)
+		}
+		f.Mem = backup
+	}
 }

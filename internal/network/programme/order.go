@@ -42,6 +42,10 @@ type Order struct {
 	Match   uint32    `json:",omitzero"`
 	Title   string    `json:",omitzero"`
 	Planned mesh.Time `json:",omitzero"`
+
+	// WasTitle and WasPlanned, if set, are what the operator saw of the match that is named. The order is refused if that has changed.
+	WasTitle   *string   `json:",omitzero"`
+	WasPlanned mesh.Time `json:",omitzero"`
 }
 
 // Air is how the broadcast stands when an order is carried out.
@@ -50,6 +54,30 @@ type Air struct {
 	Last  uint32    // the newest segment, or 0
 	Began mesh.Time // when the first was made
 	Until mesh.Time // when the newest leaves viewers' screens
+	Used  uint32    // IDs up to this may have been given, in a part of the log that was lost
+}
+
+// Aim returns an order with the number of the match that it would act on now, so that it can act on no other later.
+func (p Programme) Aim(o Order) Order {
+	if o.Match != 0 || o.WasTitle != nil || o.WasPlanned != 0 {
+		return o
+	}
+	if m, is := p.Live(); is && o.Action == End {
+		o.Match = m.ID
+	} else if m, is := p.at(p.startable(strings.TrimSpace(o.Title))); is && o.Action == Start {
+		o.Match, o.Title = m.ID, ""
+	}
+	return o
+}
+
+// startable returns the place of the match that a Start with no number means, or -1.
+func (p Programme) startable(title string) int {
+	if p.Held && title == "" && p.first(Scheduled) >= 0 {
+		return -1 // it could mean either
+	}
+	return slices.IndexFunc(p.Matches, func(m Match) bool {
+		return (m.State == Scheduled || m.State == Live && p.Held) && (title == "" || m.Title == title)
+	})
 }
 
 // Obey returns the programme after an order, or says in a sentence for the operator why that cannot be.
@@ -58,7 +86,7 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	if err := o.check(air.Now); err != nil {
 		return p, err
 	}
-	next := Programme{slices.Clone(p.Matches), p.Count}
+	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held}
 	// Whatever went out before there was a programme becomes its first match. If that is still going out, only an End stops it.
 	if p.Count == 0 && air.Last > 0 {
 		next.add(Match{State: Live, Start: air.Began, First: 1})
@@ -69,14 +97,19 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	if err := next.apply(o, air); err != nil {
 		return p, err
 	}
-	slices.SortStableFunc(next.Matches, func(a, b Match) int {
+	next.tidy()
+	return next, nil
+}
+
+// tidy puts the matches in order, and forgets the oldest.
+func (p *Programme) tidy() {
+	slices.SortStableFunc(p.Matches, func(a, b Match) int {
 		if a.State == Scheduled && b.State == Scheduled {
 			return cmp.Compare(a.Planned, b.Planned)
 		}
 		return cmp.Compare(b.State, a.State)
 	})
-	next.Matches = next.Matches[max(next.ended()-MaxEnded, 0):]
-	return next, nil
+	p.Matches = p.Matches[max(p.ended()-MaxEnded, 0):]
 }
 
 func (o Order) check(now mesh.Time) error {
@@ -98,6 +131,8 @@ func (o Order) check(now mesh.Time) error {
 		return errors.New("to start a match, give either its number or a title, and no start time")
 	case o.Action == End && (titled || timed):
 		return errors.New("to end a match, give no title or start time")
+	case o.Match == 0 && (o.WasTitle != nil || o.WasPlanned != 0):
+		return errors.New("to say how a match was, give its number")
 	case timed && o.Planned < now-furthestBack:
 		return errors.New("that start time has passed; check its date and its time zone")
 	case timed && o.Planned > now+furthestAhead:
@@ -122,8 +157,10 @@ func (p *Programme) apply(o Order, air Air) error {
 	renames := o.Action == Change && o.Planned == 0
 	if m, _ := p.at(named); m.State == Ended && !renames {
 		return fmt.Errorf("match %d has already ended", m.ID)
-	} else if m.State == Live && !renames && o.Action != End {
+	} else if m.State == Live && !renames && o.Action != End && !(p.Held && o.Action == Start) {
 		return fmt.Errorf("match %d has already started", m.ID)
+	} else if o.WasTitle != nil && *o.WasTitle != m.Title || o.WasPlanned != 0 && o.WasPlanned != m.Planned {
+		return fmt.Errorf("match %d has been changed meanwhile; look at it, and try again", m.ID)
 	}
 	switch o.Action {
 	case Schedule:
@@ -137,26 +174,39 @@ func (p *Programme) apply(o Order, air Air) error {
 	case Cancel:
 		p.Matches = slices.Delete(p.Matches, named, named+1)
 	case Start:
-		if m, is := p.at(live); is && m.Title != "" {
-			return fmt.Errorf("match %d is live; end it first", m.ID)
-		} else if is {
-			p.Matches[live].end(air, max(air.Now, air.Until))
-		}
-		if named < 0 {
-			named = slices.IndexFunc(p.Matches, func(m Match) bool { return m.State == Scheduled && (o.Title == "" || m.Title == o.Title) })
-		}
-		if named < 0 && o.Title != "" {
-			named = p.add(Match{Title: o.Title})
-		} else if named < 0 {
-			return errors.New("no match is scheduled; give a title to start one now")
-		}
-		p.Matches[named].State, p.Matches[named].Start = Live, air.Now
+		return p.start(named, o.Title, air)
 	case End:
 		if live < 0 || named >= 0 && named != live {
 			return errors.New("only a match that is live can be ended")
 		}
 		p.Matches[live].end(air, max(air.Now, air.Until))
+		p.Held = false
 	}
+	return nil
+}
+
+// start puts on air the match in a place, or if that is -1, the one that has a title. That ends one which is held, or has no title.
+func (p *Programme) start(named int, title string, air Air) error {
+	live := p.first(Live)
+	if named < 0 {
+		named = p.startable(title)
+	}
+	switch m, _ := p.at(live); {
+	case m.Title != "" && !p.Held:
+		return fmt.Errorf("match %d is live; end it first", m.ID)
+	case named < 0 && title != "":
+		named = p.add(Match{Title: title})
+	case named < 0 && p.Held:
+		return fmt.Errorf("match %d may still be going on; give its number to go on with it, or another's", m.ID)
+	case named < 0:
+		return errors.New("no match is scheduled; give a title to start one now")
+	}
+	if p.Held = false; named == live {
+		return nil
+	} else if live >= 0 {
+		p.Matches[live].end(air, max(air.Now, air.Until))
+	}
+	p.Matches[named].State, p.Matches[named].Start = Live, air.Now
 	return nil
 }
 

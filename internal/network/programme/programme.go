@@ -56,10 +56,12 @@ type Programme struct {
 	Matches []Match
 	// Count is the last ID that was given.
 	Count uint32
+	// Held keeps the live match off air, since it may have been ended in a part of the log that was lost. Viewers are not told.
+	Held bool `json:",omitzero"`
 }
 
 // OnAir reports whether video is to go out.
-func (p Programme) OnAir() bool { return p.Count == 0 || p.first(Live) >= 0 }
+func (p Programme) OnAir() bool { return p.Count == 0 || p.first(Live) >= 0 && !p.Held }
 
 // Find returns the match that has an ID.
 func (p Programme) Find(id uint32) (Match, bool) {
@@ -100,7 +102,7 @@ func (p Programme) Bill() Programme {
 	if next := p.first(Scheduled); next >= 0 {
 		end = next + 1
 	}
-	return Programme{p.Matches[max(p.ended()-1, 0):end], p.Count}
+	return Programme{Matches: p.Matches[max(p.ended()-1, 0):end], Count: p.Count}
 }
 
 // Seen returns the programme as it stands on viewers' screens at a time: a match is live there until its last picture has been shown.

@@ -34,7 +34,8 @@ func NewClient(cfg Config, address string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot read a token from %s; run this as the origin's user, with its --config or --data", path)
 	}
-	transport := &http.Transport{DisableKeepAlives: true}
+	// An export must keep its connection, since the port takes only so many new ones a second.
+	transport := &http.Transport{IdleConnTimeout: time.Second}
 	if address == "" {
 		at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 		if err != nil {
@@ -68,8 +69,14 @@ func (c *Client) Programme(ctx context.Context) (dashboard.Listing, error) {
 	return call[dashboard.Listing](ctx, c, http.MethodGet, programmePath, nil)
 }
 
-// Order changes the programme, and returns the matches after that.
+// Order changes the programme, and returns the matches after that. Wherever the order is held up, it expires before the call gives up.
 func (c *Client) Order(ctx context.Context, o Order) (dashboard.Listing, error) {
+	began := time.Now()
+	before, err := c.Programme(ctx)
+	if err != nil {
+		return before, err
+	}
+	o.Expires = before.Now.Add(changeWithin - time.Since(began))
 	body, err := json.Marshal(o)
 	if err != nil {
 		return dashboard.Listing{}, err
@@ -98,6 +105,7 @@ func call[Answer any](ctx context.Context, c *Client, method, path string, body 
 		return g, fmt.Errorf("%q is not an origin's admin address; use one like %s", c.address, ingest.DefaultURL)
 	}
 	r.Header.Set("Authorization", "Bearer "+c.token)
+	r.Close = true // an order is never repeated, so it must not be sent on a connection that a restart has broken
 	resp, err := c.http.Do(r)
 	if err != nil {
 		return g, fmt.Errorf("cannot reach the origin: %w; start it, or give its admin address with --origin", err)

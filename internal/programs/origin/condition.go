@@ -53,9 +53,7 @@ func (s *Server) condition() condition {
 	case is(ledger.ErrLost):
 		c.cause, c.problem = "lost", "no member has any trace of this broadcast: "+c.problem+"; to begin a new one, "+shareSecrets
 	case is(ledger.ErrDoubt):
-		if c.cause = "doubt"; !st.Programme.OnAir() {
-			c.problem += "; start the encoder, and a match, which you may end as soon as it is on air"
-		}
+		c.cause = "doubt"
 	case st.Problem != nil:
 		c.cause = "stopping"
 	case !st.Programme.OnAir():

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,8 +23,6 @@ const (
 	controlPath = "/group"
 	// longestChange is ample for two addresses, or a title.
 	longestChange = 4 << 10
-	// changeWithin is how long a change is tried, through elections and other members' changes.
-	changeWithin = 10 * time.Second
 	// aloneAfter is how long a majority must have been missing before a member goes on alone. It outlasts the restart of a process.
 	aloneAfter = 5 * time.Second
 )
@@ -47,6 +46,8 @@ type Change struct {
 	Add    string `json:"add,omitempty"`
 	// Alone, in place of all those, names the members that are gone for good. They must be all the others.
 	Alone []string `json:"alone,omitempty"`
+	// Expires is as in [Order].
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // Group is a broadcast's servers, as one member sees them.
@@ -76,7 +77,7 @@ func (s *Server) controls() http.Handler {
 
 // control serves something that the operator reads with GET and changes with PATCH, in JSON.
 // A browser adds the admin token to any request by itself, so those that another site has caused are refused.
-func control[Change, State any](path, example string, change func(Change) error, state func() State) http.Handler {
+func control[Change, State any](path, example string, change func(context.Context, Change) error, state func() State) http.Handler {
 	mux := http.NewServeMux()
 	describe := func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -94,7 +95,7 @@ func control[Change, State any](path, example string, change func(Change) error,
 			http.Error(w, fmt.Sprintf("the request is too large; keep it to %d bytes", longestChange), http.StatusRequestEntityTooLarge)
 		} else if err := cmp.Or(err, json.Unmarshal(text, new(any)), strict.Decode(&c)); err != nil { // the decoder would overlook a second value
 			http.Error(w, fmt.Sprintf("%.200v; send a change in JSON, such as %s", err, example), http.StatusBadRequest)
-		} else if err := change(c); errors.Is(err, ledger.ErrInvalid) {
+		} else if err := change(r.Context(), c); errors.Is(err, ledger.ErrInvalid) {
 			http.Error(w, strings.TrimPrefix(err.Error(), ledger.ErrInvalid.Error()+": "), http.StatusBadRequest)
 		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -107,14 +108,14 @@ func control[Change, State any](path, example string, change func(Change) error,
 
 func (s *Server) describe() Group {
 	st, c := s.keeper.Status(), s.condition()
-	list, _ := s.roster.current()
+	list := s.roster.wanted(st) // the signed one may be a moment behind a change of members
 	g := Group{Name: s.broadcast.Name, Link: s.linkText(), Status: string(c.status), Problem: c.problem, Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay)}
 	if link, err := s.roster.link(list); err == nil && g.Link != "" { // the folder's may be a moment behind a change
 		g.Link = link.String()
 	}
 	for _, m := range st.Members {
 		one := Member{Address: m.Address, Self: m.Address == s.cfg.Member, State: "following"}
-		if i := slices.IndexFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(m.Address)})); i >= 0 {
+		if i := slices.IndexFunc(list.Servers, same(s.roster.member(m.Address))); i >= 0 {
 			one.URL = list.Servers[i].Address
 		}
 		switch {
@@ -130,44 +131,29 @@ func (s *Server) describe() Group {
 	return g
 }
 
-// orders carries out the operator's changes.
-type orders struct{ server *Server }
-
-func invalid(format string, a ...any) error {
-	return fmt.Errorf("%w: %s", ledger.ErrInvalid, fmt.Sprintf(format, a...))
-}
-
-func (o orders) change(c Change) (err error) {
-	s := o.server
-	switch role := roles[c.Role]; {
-	case len(c.Alone) > 0:
-		return o.goAlone(c.Alone)
-	case role == 0 || c.Add == "" && c.Retire == "":
+func (o orders) change(ctx context.Context, c Change) error {
+	role := roles[c.Role]
+	if len(c.Alone) > 0 {
+		return o.goAlone(ctx, c.Alone)
+	} else if role == 0 || c.Add == "" && c.Retire == "" {
 		return invalid("name a member, tracker or relay to add or retire")
-	case role == servers.Member:
-		err = o.changeMember(c)
-	default:
-		err = o.changeServer(role, c)
+	}
+	e, err := o.begin(ctx, c.Expires)
+	if err != nil {
+		return err
+	} else if role == servers.Member {
+		err = o.changeMember(e, c)
+	} else {
+		err = o.changeServer(e, role, c)
 	}
 	if err == nil {
-		s.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
+		o.server.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
 	}
 	return err
 }
 
-// insist repeats a step until it is done, or is refused for good, or has taken too long.
-func (o orders) insist(step func() error) error {
-	for limit := time.Now().Add(changeWithin); ; time.Sleep(followEvery) {
-		if err := step(); err == nil || errors.Is(err, ledger.ErrInvalid) || time.Now().After(limit) || o.server.ctx.Err() != nil {
-			return err
-		}
-	}
-}
-
-var errNotYet = errors.New("the change has been made, but has not taken effect here yet; see `layermesh group list`")
-
 // changeServer changes a tracker or relay, in one bulletin.
-func (o orders) changeServer(role servers.Role, c Change) (err error) {
+func (o orders) changeServer(e *errand, role servers.Role, c Change) (err error) {
 	s := o.server
 	retired, added := servers.Server{Role: role}, servers.Server{Role: role}
 	for address, text := range map[*string]string{&retired.Address: c.Retire, &added.Address: c.Add} {
@@ -175,34 +161,28 @@ func (o orders) changeServer(role servers.Role, c Change) (err error) {
 			return invalid("%v", err)
 		}
 	}
-	if list := s.roster.wanted(s.keeper.Status()); c.Retire != "" && !slices.ContainsFunc(list.Servers, same(retired)) {
+	if c.Retire != "" && !has(s.roster.wanted(e.found), retired) {
 		return invalid("%s is not a %s of this broadcast; see `layermesh group list`", retired.Address, c.Role)
 	}
-	return o.insist(func() error {
-		done := true
-		err := s.roster.amend(s.keeper, func(list servers.List) (servers.List, error) {
-			if c.Retire != "" && retired.Address != added.Address && slices.ContainsFunc(list.Servers, same(retired)) {
-				list, done = without(list, same(retired)), false
-			}
-			if c.Add != "" && !slices.ContainsFunc(list.Servers, same(added)) {
-				list, done = with(list, added), false
-			}
-			if _, err := s.roster.link(list); err != nil {
-				return list, invalid("%v", err)
-			}
-			return list, nil
-		})
-		if err == nil && !done {
-			return errNotYet
+	return e.amend(func() (ledger.Amendment, error) {
+		d := s.roster.draft()
+		if c.Retire != "" {
+			d.list, d.memo.Commanded = without(d.list, same(retired)), with(d.memo.Commanded, retired)
 		}
-		return err
+		if c.Add != "" {
+			d.list, d.memo.Commanded = with(d.list, added), with(d.memo.Commanded, added)
+		}
+		if _, err := s.roster.link(d.list); err != nil {
+			return ledger.Amendment{}, invalid("%v", err)
+		}
+		return d.amendment()
 	})
 }
 
-// changeMember takes one out before it brings one in, so that a dead member never counts toward a larger majority.
-func (o orders) changeMember(c Change) error {
+// changeMember adds, retires or replaces one. It returns once a new member has caught up, and has listed itself.
+func (o orders) changeMember(e *errand, c Change) error {
 	s := o.server
-	members := addresses(s.keeper.Status())
+	members := addresses(e.found)
 	switch {
 	case s.group == nil:
 		return invalid("this origin has no address for other members; set member in its settings, and restart it")
@@ -221,30 +201,20 @@ func (o orders) changeMember(c Change) error {
 		}
 	}
 	if c.Retire != "" {
-		if err := o.amendMembers(ledger.Amendment{Remove: c.Retire}, func(st ledger.Status) bool { return !slices.Contains(addresses(st), c.Retire) }); err != nil {
-			return err
+		if err := s.library.onlyAt(c.Retire); err != nil {
+			return invalid("%v", err)
 		}
 	}
-	if c.Add == "" {
-		return nil
+	if err := e.amend(func() (ledger.Amendment, error) { return ledger.Amendment{Remove: c.Retire, Add: c.Add}, nil }); err != nil || c.Add == "" {
+		return err
 	}
-	return o.amendMembers(ledger.Amendment{Add: c.Add}, func(st ledger.Status) bool {
+	return e.await(func() error {
 		list, _ := s.roster.current()
-		return slices.ContainsFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: s.roster.id(c.Add)}))
-	})
-}
-
-// amendMembers makes a change, and waits until this member can see that it is done.
-func (o orders) amendMembers(a ledger.Amendment, done func(ledger.Status) bool) error {
-	s := o.server
-	return o.insist(func() error {
-		st := s.keeper.Status()
-		if done(st) || a.Remove == s.cfg.Member && errors.Is(st.Problem, ledger.ErrOutside) {
-			return nil
-		} else if err := s.keeper.Amend(a); err != nil {
-			return err
+		running := slices.ContainsFunc(s.keeper.Status().Members, func(m ledger.Member) bool { return m.Address == c.Add && m.Running })
+		if !running || !has(list, s.roster.member(c.Add)) {
+			return fmt.Errorf("%s has yet to catch up; see `layermesh group list`", c.Add)
 		}
-		return errNotYet
+		return nil
 	})
 }
 
@@ -262,7 +232,7 @@ func (o orders) reach(member string) error {
 }
 
 // goAlone is the way on when a majority is gone for good. It is a command and not a setting, so it cannot be left on.
-func (o orders) goAlone(gone []string) error {
+func (o orders) goAlone(ctx context.Context, gone []string) error {
 	s := o.server
 	others := slices.DeleteFunc(addresses(s.keeper.Status()), func(m string) bool { return m == s.cfg.Member })
 	if len(others) == 0 {
@@ -275,6 +245,9 @@ func (o orders) goAlone(gone []string) error {
 		if i := slices.IndexFunc(st.Members, func(m ledger.Member) bool { return m.InTouch && m.Address != s.cfg.Member }); i >= 0 {
 			return invalid("%s is still running; stop it first, or if a majority is running, retire the others one by one", st.Members[i].Address)
 		}
+	}
+	if ctx.Err() != nil {
+		return ledger.ErrExpired
 	}
 	s.log.Warn("going on alone, on the operator's word that the other members are gone for good", "gone", gone)
 	s.fail(ErrGoAlone)

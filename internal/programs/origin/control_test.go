@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -31,6 +32,11 @@ func awaitListed(t *testing.T, link streamlink.Link, role servers.Role, want ...
 		list, err := rtc.FetchServers(t.Context(), link)
 		return err == nil && slices.Equal(slices.Sorted(slices.Values(list.Addresses(role))), slices.Sorted(slices.Values(want)))
 	})
+}
+
+func (r running) hasNotedSettings() bool {
+	noted, is := readDraft(r.keeper.Bulletin(stream.Servers)).memo.Settings[r.roster.own.ID]
+	return is && bytes.Equal(noted.Encode(), r.roster.settings.Encode())
 }
 
 // In the end, no server that the viewers' link names is left.
@@ -103,7 +109,7 @@ func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
 	g.members[2].stop()
 	g.cfgs[2].DelayMs = 4000
 	g.start(2)
-	await(t, "it has noted its settings", func() bool { return g.members[2].saved.has(listedFile) })
+	await(t, "it has noted its settings", g.members[2].hasNotedSettings)
 	if relays := g.members[g.leader()].describe().Relays; len(relays) > 0 {
 		t.Errorf("its old settings have brought back %v", relays)
 	}
@@ -154,7 +160,7 @@ func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *test
 		t.Errorf("the command gave the link %s", link)
 	}
 	awaitListed(t, s.Link(), servers.Relay, url[1], url[2])
-	await(t, "the settings are noted", func() bool { return s.saved.has(listedFile) })
+	await(t, "the settings are noted", s.hasNotedSettings)
 
 	s.stop()
 	cfg.Relays = []string{url[0], url[3]}

@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/textfile"
 )
@@ -27,6 +28,7 @@ const (
 	currentFile     = "current"    // the name of the last broadcast
 	usedFile        = "used"       // every broadcast that the folder has had
 	beginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
+	unlistedFile    = "unlisted"   // is there if the link was once given only to those who had it, and does what that setting does
 	broadcastsDir   = "broadcasts" // a folder for each name, with its ledger
 )
 
@@ -68,6 +70,34 @@ func (f folder) tokens() (ingestToken, adminToken string, err error) {
 		adminToken, err = f.token(adminTokenFile)
 	}
 	return ingestToken, adminToken, err
+}
+
+// dropTokens removes them if a broadcast is the first under a new key, since whoever had the old key had those too.
+func (f folder) dropTokens(b ledger.Config) error {
+	text, _ := f.Read(usedFile) // with none, there has been no other key
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	last := lines[len(lines)-1]
+	if _, b.Name, _ = strings.Cut(last, " "); last == "" || last == usedLine(b) {
+		return nil
+	}
+	for _, name := range []string{ingestTokenFile, adminTokenFile} {
+		if err := f.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+const unlistedText = "The link was secret before this folder was upgraded, and stays so. Delete this file and restart the origin to let its bare address play."
+
+// keepUnlisted reports whether the folder is one of release 0.1 or 0.2, which gave the link to nobody, or has been. It must be called before the conversion.
+func (f folder) keepUnlisted() (bool, error) {
+	name, _ := f.name(Config{})
+	names, _ := store.Peek(filepath.Join(f.path, broadcastsDir, name)).List() // with no last broadcast, there is nothing to convert
+	if upgrade.IsDue(names) {
+		return true, f.note(unlistedFile, unlistedText)
+	}
+	return f.has(unlistedFile), nil
 }
 
 // checkOwn refuses a folder that no origin has used, if it has a file of someone else's that one would replace.

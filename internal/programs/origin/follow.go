@@ -105,7 +105,6 @@ func (f *follower) keep(news keeper.Signed, st ledger.Status) {
 	f.live.Notices = slices.DeleteFunc(slices.Clone(f.live.Notices), func(n stream.Notice) bool { return n.Newest != st.Last })
 	for _, b := range news.Bulletins {
 		f.bulletins[b.Topic] = b
-		f.server.roster.posted(b)
 	}
 }
 

@@ -110,6 +110,10 @@ func (s *Server) start(o Options) error {
 	if err := s.openFolder(o); err != nil {
 		return err
 	}
+	unlisted, err := s.folder.keepUnlisted()
+	if s.cfg.Unlisted = s.cfg.Unlisted || unlisted; err != nil {
+		return err
+	}
 	var manager *httpd.Manager
 	if cfg.Host != "" {
 		if manager, err = httpd.NewManager(cfg.ACME(), s.log); err != nil {
@@ -131,6 +135,7 @@ func (s *Server) start(o Options) error {
 	if err := s.openLedger(o); err != nil {
 		return err
 	}
+	s.roster.keeper = s.keeper
 	s.openObjects()
 	s.library.open()
 	s.clerk = openClerk(s)

@@ -1,29 +1,16 @@
 package origin
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strings"
-	"time"
 
-	"layermesh/internal/ledger"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
 )
 
 // programmePath is where, on the admin port, the operator reads and changes the programme.
 const programmePath = "/programme"
-
-// Order is a [programme.Order] as the operator sends it.
-type Order struct {
-	Action  programme.Action `json:"action"`
-	Match   uint32           `json:"match,omitzero"`
-	Title   string           `json:"title,omitzero"`
-	Planned time.Time        `json:"planned,omitzero"`
-}
 
 // channel serves the programme, the preview and the link.
 type channel struct{ server *Server }
@@ -46,30 +33,6 @@ func upToDate(s *Server, next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
-}
-
-// obey has the group carry out an order once, and waits until this member can see that it has.
-func (o orders) obey(given Order) error {
-	s := o.server
-	order := &ledger.Order{ID: rand.Uint64(), Order: programme.Order{Action: given.Action, Match: given.Match, Title: given.Title}}
-	if !given.Planned.IsZero() {
-		order.Planned = given.Planned.Sub(time.Unix(0, 0)) // which, unlike UnixNano, cannot wrap round
-	}
-	err := o.insist(func() error {
-		if err := s.keeper.Amend(ledger.Amendment{Order: order}); err != nil || slices.Contains(s.keeper.Status().Orders, order.ID) {
-			return err
-		}
-		return errors.New("this member is behind the others")
-	})
-	if err == nil {
-		p := s.keeper.Status().Programme
-		live, _ := p.Live()
-		next, _ := p.Next()
-		s.log.Info("the operator has changed the programme", "action", given.Action, "on_air", p.OnAir(), "live", live.Title, "next", next.Title)
-	} else if !errors.Is(err, ledger.ErrInvalid) {
-		return fmt.Errorf("the change is not confirmed: %w; see the list of matches before you try again", err)
-	}
-	return err
 }
 
 // serveLink tells a player that has only this server's address which channel that is. Unless the page is kept

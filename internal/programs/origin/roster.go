@@ -5,45 +5,47 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"sync"
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/streamlink"
 )
 
-// listedFile, in a broadcast's folder, holds the trackers and relays that the settings had when they were last put in the signed list.
+// listedFile is where, in a broadcast's folder, release 0.3 kept a member's entry of [memo.Settings].
 const listedFile = "listed"
 
 // roster keeps this member's part of the signed list of servers true, and makes the link from that list.
 //
-// Each member lists itself, and strikes out those who are no longer members. The operator changes the other servers
-// by command, or in the settings. Only what has changed in the settings is applied, so a restart undoes no command.
+// Each member lists itself, and strikes out those who are no longer members. The operator changes the other servers by command, or in
+// the settings. Only what has changed in the settings is applied, and never to a server that a command has named.
 type roster struct {
 	key      ed25519.PrivateKey
 	url      string // of this origin, for viewers
 	own      servers.Server
 	template streamlink.Link // with no servers
 	settings servers.List
-	disk     store.FS
+	listed   *servers.List  // as in the listedFile, if there is one
+	blank    bool           // the folder had no ledger at the start
+	keeper   *keeper.Keeper // set once that is running
+}
 
-	mu      sync.Mutex
-	applied servers.List // the settings, as they were
-	known   bool         // they have been applied before, in this run or an earlier one
-	settled bool         // those are the present ones, and on the disk
-	signed  servers.List
-	version uint64          // of that, or 0 if there is none yet
-	allowed stream.Bulletin // what viewers may take from the CDN
+// memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
+type memo struct {
+	Commanded servers.List            // the servers that a command has added or retired
+	Settings  map[uint64]servers.List // each member's, by its ID, as they were last applied
 }
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
 func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*roster, error) {
-	r := &roster{key: b.Key, disk: disk, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
+	r := &roster{key: b.Key, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
 	var bad error
 	parse := func(setting, text string) string {
 		parsed, err := streamlink.ParseAddress(text)
@@ -52,7 +54,7 @@ func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*ros
 		}
 		return parsed
 	}
-	r.url, r.own = parse("url", address), servers.Server{Role: servers.Member, ID: r.id(cfg.Member)}
+	r.url, r.own = parse("url", address), r.member(cfg.Member)
 	if cfg.OwnTracker {
 		r.own.Address = r.url
 	}
@@ -74,23 +76,19 @@ func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*ros
 	if _, err := (servers.List{}).Revise(with(r.settings, r.own)); err != nil {
 		return nil, fmt.Errorf("check trackers and relays: %w", err)
 	}
-	r.applied = r.settings
+	_, err := disk.Read(ledger.HeadFile)
+	r.blank = err != nil
 	if text, err := disk.Read(listedFile); err == nil {
 		if was, err := servers.Decode(text); err == nil {
-			r.applied, r.known, r.settled = was, true, bytes.Equal(text, r.encodedSettings())
+			r.listed = &was
 		}
 	}
 	return r, nil
 }
 
-func (r *roster) encodedSettings() []byte {
-	list, _ := servers.List{}.Revise(r.settings) // newRoster has checked it
-	return list.Encode()
-}
-
-// id returns a member's name in the list, which is public. It gives away nothing of the address.
-func (r *roster) id(member string) uint64 {
-	return binary.BigEndian.Uint64(derive(r.key, "member "+member)) | 1
+// member returns what stands for one in the list, which is public. Its ID gives away nothing of the address.
+func (r *roster) member(address string) servers.Server {
+	return servers.Server{Role: servers.Member, ID: binary.BigEndian.Uint64(derive(r.key, "member "+address)) | 1}
 }
 
 // same returns a test for the entries that stand for a server.
@@ -99,6 +97,8 @@ func same(s servers.Server) func(servers.Server) bool {
 		return s.Role == t.Role && s.ID == t.ID && (s.ID != 0 || s.Address == t.Address && (s.Address != "" || s.Key.Equal(t.Key)))
 	}
 }
+
+func has(l servers.List, s servers.Server) bool { return slices.ContainsFunc(l.Servers, same(s)) }
 
 // with returns a list that has a server, in its old place if it had one.
 func with(l servers.List, s servers.Server) servers.List {
@@ -116,98 +116,111 @@ func without(l servers.List, gone func(servers.Server) bool) servers.List {
 	return l
 }
 
-// posted takes a bulletin that the ledger has signed.
-func (r *roster) posted(b stream.Bulletin) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	switch b.Topic {
-	case stream.Allowance:
-		r.allowed = b
-	case stream.Servers:
-		r.signed, _ = servers.Decode(b.Body) // one that cannot be read is made again
-		r.version = b.Version
-	}
-}
-
-// current returns the signed list, and its version.
+// current returns the signed list, and its version, which is 0 if there is none yet.
 func (r *roster) current() (servers.List, uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.signed, r.version
+	d := readDraft(r.keeper.Bulletin(stream.Servers))
+	return d.list, d.from.Version
 }
 
-func (r *roster) allowance() stream.Bulletin {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.allowed
+// allowance returns the bulletin that says what viewers may take from the CDN.
+func (r *roster) allowance() ledger.Bulletin { return r.keeper.Bulletin(stream.Allowance) }
+
+// draft is a list on its way to the log.
+type draft struct {
+	from      ledger.Bulletin
+	list      servers.List
+	memo      memo
+	overruled []string // the servers for which a change in the settings has yielded to a command
+}
+
+// readDraft returns one that changes nothing. What cannot be read is made again.
+func readDraft(b ledger.Bulletin) draft {
+	d := draft{from: b, memo: memo{Settings: map[uint64]servers.List{}}}
+	d.list, _ = servers.Decode(b.Body)
+	_ = json.Unmarshal(b.Memo, &d.memo)
+	return d
 }
 
 // wanted returns the list as this member would have it.
 func (r *roster) wanted(st ledger.Status) servers.List {
-	list, version := r.current()
-	return r.revised(list, version, st)
+	return r.revise(r.keeper.Bulletin(stream.Servers), st).list
 }
 
-func (r *roster) revised(list servers.List, version uint64, st ledger.Status) servers.List {
-	r.mu.Lock()
-	applied, known := r.applied, r.known
-	r.mu.Unlock()
-	// Once the broadcast has begun, a member that is new to it may have settings that are out of date, and so changes nothing.
-	if version == 0 || !known && st.Last.Seq == 0 {
-		applied = servers.List{}
+// draft returns that list, ready for further changes. The members are read last, so they are no older than the list.
+func (r *roster) draft() draft { return r.revise(r.keeper.Bulletin(stream.Servers), r.keeper.Status()) }
+
+func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
+	d := readDraft(b)
+	var members servers.List
+	for _, m := range st.Members {
+		members = with(members, r.member(m.Address))
 	}
-	lacks := func(l servers.List, s servers.Server) bool { return !slices.ContainsFunc(l.Servers, same(s)) }
-	list = with(without(list, func(s servers.Server) bool {
-		if s.Role == servers.Member {
-			return !slices.ContainsFunc(st.Members, func(m ledger.Member) bool { return r.id(m.Address) == s.ID })
+	d.list = without(d.list, func(s servers.Server) bool { return s.Role == servers.Member && !has(members, s) })
+	if !has(members, r.own) {
+		return d
+	}
+	d.list = with(d.list, r.own)
+	d.apply(r.applied(d, st), r.settings)
+	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
+		return !has(members, servers.Server{Role: servers.Member, ID: id})
+	})
+	d.memo.Settings[r.own.ID] = r.settings
+	return d
+}
+
+// applied returns this member's settings as they were last applied to a list.
+func (r *roster) applied(d draft, st ledger.Status) servers.List {
+	was, known := d.memo.Settings[r.own.ID]
+	switch all := slices.Collect(maps.Values(d.memo.Settings)); {
+	case d.from.Version == 0, known && !r.blank:
+		return was
+	case len(st.Members) == 1 && len(all) == 1: // an origin that is alone may change its address
+		return all[0]
+	case r.listed != nil:
+		return *r.listed
+	case st.Last.Seq == 0 && !known:
+		return servers.List{}
+	}
+	return r.settings // once the broadcast has begun, a member that is new to it, or rebuilt, may have old settings, and so changes nothing
+}
+
+// apply makes the changes that lie between two states of a member's settings.
+func (d *draft) apply(was, is servers.List) {
+	for _, s := range slices.Concat(was.Servers, is.Servers) {
+		switch wanted := has(is, s); {
+		case wanted == has(was, s), wanted == has(d.list, s):
+		case has(d.memo.Commanded, s):
+			d.overruled = append(d.overruled, s.Address)
+		case wanted:
+			d.list = with(d.list, s)
+		default:
+			d.list = without(d.list, same(s))
 		}
-		return !lacks(applied, s) && lacks(r.settings, s)
-	}), r.own)
-	for _, s := range r.settings.Servers {
-		if lacks(applied, s) {
-			list = with(list, s)
-		}
 	}
-	if applied.CDN != r.settings.CDN {
-		list.CDN = r.settings.CDN
+	if was.CDN != is.CDN {
+		d.list.CDN = is.CDN
 	}
-	return list
 }
 
-// amender is a running ledger.
-type amender interface {
-	Status() ledger.Status
-	Amend(ledger.Amendment) error
-}
-
-// amend has the ledger sign the list that this member wants, with any further change, unless it has that one already.
-func (r *roster) amend(l amender, change func(servers.List) (servers.List, error)) error {
-	old, version := r.current()
-	wanted, err := change(r.revised(old, version, l.Status())) // the members are read last, so they are no older than the list
+func (d draft) amendment() (ledger.Amendment, error) {
+	next, err := readDraft(d.from).list.Revise(d.list)
 	if err != nil {
-		return err
+		return ledger.Amendment{}, invalid("%v", err)
 	}
-	next, err := old.Revise(wanted)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
-	}
-	if body := next.Encode(); !bytes.Equal(body, old.Encode()) {
-		return l.Amend(ledger.Amendment{Topic: stream.Servers, Body: body, Replaces: version})
-	}
-	return nil
+	memo, err := json.Marshal(d.memo)
+	return ledger.Amendment{Topic: stream.Servers, Body: next.Encode(), Memo: memo, Replaces: d.from.Version}, err
 }
 
-// settle brings the signed list up to date with this member and its settings. It is called by one goroutine.
-func (r *roster) settle(l amender) error {
-	if err := r.amend(l, func(list servers.List) (servers.List, error) { return list, nil }); err != nil || r.settled {
-		return err
+// settle brings the signed list up to date with this member and its settings. Once it has, it returns [draft.overruled].
+func (r *roster) settle() (overruled []string, err error) {
+	d := r.draft()
+	a, err := d.amendment()
+	if err != nil || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
+		return nil, err
+	} else if err := r.keeper.Amend(a); err != nil {
+		return nil, err
 	}
-	r.mu.Lock()
-	r.applied, r.known = r.settings, true
-	r.mu.Unlock()
-	err := store.WriteFile(r.disk, listedFile, r.encodedSettings())
-	r.settled = err == nil
-	return err
+	return d.overruled, nil
 }
 
 var errNoTracker = errors.New("nobody could join a broadcast with no tracker")
@@ -230,7 +243,5 @@ func (r *roster) link(list servers.List) (streamlink.Link, error) {
 
 // complete reports whether every member has listed itself.
 func (r *roster) complete(list servers.List, st ledger.Status) bool {
-	return !slices.ContainsFunc(st.Members, func(m ledger.Member) bool {
-		return !slices.ContainsFunc(list.Servers, same(servers.Server{Role: servers.Member, ID: r.id(m.Address)}))
-	})
+	return !slices.ContainsFunc(st.Members, func(m ledger.Member) bool { return !has(list, r.member(m.Address)) })
 }

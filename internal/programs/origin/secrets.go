@@ -20,6 +20,7 @@ type secrets struct {
 	Name        string `toml:"name"`
 	IngestToken string `toml:"ingest_token"`
 	AdminToken  string `toml:"admin_token"`
+	Unlisted    bool   `toml:"unlisted,omitempty"` // as the unlistedFile
 	Key         string `toml:"key,multiline"`
 }
 
@@ -49,7 +50,7 @@ func change(cfg Config, command func(folder) error) error {
 	return command(f)
 }
 
-// NewGroup makes a data folder ready to begin a group's broadcast, and returns its name. The folder keeps any key and tokens that it has.
+// NewGroup makes a data folder ready to begin a group's broadcast, and returns its name. The folder keeps any key that it has, and the tokens that went with that.
 func NewGroup(cfg Config) (name string, err error) {
 	if len(cfg.Members) < 2 {
 		return "", errors.New("the settings have no members; list them, or start an origin that is alone with `layermesh origin --new`")
@@ -61,6 +62,9 @@ func NewGroup(cfg Config) (name string, err error) {
 		}
 		if used, err := f.used(b); used || err != nil {
 			return cmp.Or(err, fmt.Errorf("the broadcast %q has already begun; choose another name", b.Name))
+		}
+		if err := f.dropTokens(b); err != nil {
+			return err
 		}
 		if _, _, err := f.tokens(); err != nil {
 			return err
@@ -85,7 +89,7 @@ func Export(cfg Config, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	s := secrets{Name: name, Key: string(encodeKey(key))}
+	s := secrets{Name: name, Key: string(encodeKey(key)), Unlisted: f.has(unlistedFile)}
 	for file, token := range map[string]*string{ingestTokenFile: &s.IngestToken, adminTokenFile: &s.AdminToken} {
 		if *token, err = ingest.ReadToken(filepath.Join(cfg.Data, file)); err != nil {
 			return err
@@ -125,6 +129,11 @@ func Import(cfg Config, r io.Reader) (name string, err error) {
 		}
 		if own, err := ReadKey(f.keyPath(cfg)); err != nil || !own.Equal(key) {
 			return cmp.Or(err, fmt.Errorf("%s is another key, and links may depend on it; move it away, and import again", f.keyPath(cfg)))
+		}
+		if s.Unlisted {
+			if err := f.note(unlistedFile, unlistedText); err != nil {
+				return err
+			}
 		}
 		// The name comes last, since an origin does not start as a member without it.
 		for _, file := range [][2]string{{ingestTokenFile, s.IngestToken}, {adminTokenFile, s.AdminToken}, {currentFile, s.Name}} {

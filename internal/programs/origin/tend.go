@@ -32,9 +32,11 @@ func (t *tender) run() {
 	for ticks := time.Tick(tendEvery); ; {
 		st := s.keeper.Status()
 		err := t.updateFolder(st)
-		if st.Problem == nil {
-			if listErr := s.roster.settle(s.keeper); errors.Is(listErr, ledger.ErrInvalid) { // anything else passes
+		if st.Serving {
+			if overruled, listErr := s.roster.settle(); errors.Is(listErr, ledger.ErrInvalid) { // anything else passes
 				err = listErr
+			} else if len(overruled) > 0 {
+				s.log.Warn("the settings do not change a server that a command has added or retired; use `layermesh group`", "servers", overruled)
 			}
 		}
 		if err != nil && err.Error() != failed {
@@ -48,9 +50,23 @@ func (t *tender) run() {
 		select {
 		case <-ticks:
 		case <-s.ctx.Done():
+			if err := t.adopt(s.keeper.Status()); err != nil { // it may have been found since the last tick
+				s.log.Warn("cannot save the broadcast's name in the data folder", "error", err)
+			}
 			return
 		}
 	}
+}
+
+// adopt makes the broadcast the folder's own, once it has been found. Until then, its name may be a slip of the finger.
+func (t *tender) adopt(st ledger.Status) error {
+	s := t.server
+	if found := (s.hasCaughtUp(st) || s.isAlone(st)) && (st.Serving || st.Last.Seq > 0); t.adopted || !found {
+		return nil
+	}
+	err := s.folder.adopt(s.broadcast)
+	t.adopted = err == nil
+	return err
 }
 
 // updateFolder makes the broadcast the folder's own, and leaves the link there, as soon as each can be done.
@@ -59,12 +75,8 @@ func (t *tender) updateFolder(st ledger.Status) error {
 	if !s.hasCaughtUp(st) && !s.isAlone(st) {
 		return nil
 	}
-	// Until the broadcast is found, its name may be a slip of the finger.
-	if !t.adopted && (st.Serving || st.Last.Seq > 0) {
-		if err := s.folder.adopt(s.broadcast); err != nil {
-			return err
-		}
-		t.adopted = true
+	if err := t.adopt(st); err != nil {
+		return err
 	}
 	list, _ := s.roster.current()
 	if s.isAlone(st) {
@@ -74,7 +86,7 @@ func (t *tender) updateFolder(st ledger.Status) error {
 	} else if t.incomplete = cmp.Or(t.incomplete, time.Now()); time.Since(t.incomplete) < listedWithin {
 		return nil
 	}
-	if encoded := string(list.Encode()); encoded != t.linked {
+	if encoded := string(list.Encode()); encoded != t.linked && s.ctx.Err() == nil { // a ledger that has stopped has no list
 		link, err := s.roster.link(list)
 		if err != nil {
 			return nil // this member has yet to list itself

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
+)
+
+// A log that may have lost entries may have lost orders. So it holds its live match off air, and learns what it can from
+// witnesses: the programme that viewers were last sent, and the match that an encoder's receipt names. The match goes on only
+// on the operator's word, or if an encoder shows that it was on air to the last. See journal/a-programme-in-doubt.md.
+
+// errHeld is unlike [ErrOffAir] in its words, from which an encoder would conclude that its match had ended.
+var errHeld error = answered{
+	Refusal: newAnswered(0, Receipt{}, ErrOffAir).Refusal,
+	Reason:  "the origin has been restored, and does not know whether the match has ended; go on with `layermesh match start`",
+}
+
+// Air is what an encoder says of its answers since its last receipt.
+type Air uint8
+
+// An encoder may also say nothing.
+const (
+	OnAir  Air = iota + 1 // none was [ErrOffAir]
+	OffAir                // one was
+)
+
+// Within names the match that a segment is in, if there is a programme.
+type Within struct{ Match, First uint32 }
+
+func (s *state) within(seq uint32) Within {
+	for _, m := range s.Programme.Matches {
+		if m.Has(seq) {
+			return Within{m.ID, m.First}
+		}
+	}
+	return Within{}
+}
+
+// misgiving returns what the operator must be told of a log that may have lost entries, or nil.
+func (s *state) misgiving() error {
+	if live, _ := s.Programme.Live(); s.Programme.Held {
+		return answered{
+			Refusal: newAnswered(0, Receipt{}, ErrDoubt).Refusal,
+			Reason:  fmt.Sprintf("the disk may have missed the end of match %d, so nothing is going out; go on with `layermesh match start %[1]d`, or end it", live.ID),
+		}
+	} else if s.unclaimed() {
+		return ErrDoubt
+	}
+	return nil
+}
+
+// WitnessProgramme takes that bulletin as a viewer or tracker has shown it, already verified.
+func (l *Ledger) WitnessProgramme(now mesh.Time, b stream.Bulletin) {
+	l.noteBill(&Bulletin{Topic: b.Topic, Version: b.Version, Body: b.Body})
+	l.settle(now)
+}
+
+func (l *Ledger) noteBill(b *Bulletin) {
+	if b != nil && b.Topic == stream.Programme && (l.billed == nil || b.Version > l.billed.Version) {
+		l.billed = b
+	}
+}
+
+// lacksBill reports whether a programme has been shown that is later than the log's.
+func (l *Ledger) lacksBill() bool {
+	return l.billed != nil && l.billed.Version > l.member.book.now.bulletin(stream.Programme).Version
+}
+
+// learnBill returns the entry that takes such a one in, or nil.
+func (l *Ledger) learnBill(now mesh.Time) *entry {
+	s := &l.member.book.now
+	if !l.lacksBill() || s.Last.Seq == 0 {
+		return nil
+	}
+	bill, err := programme.Decode(l.billed.Body)
+	if err != nil {
+		return nil
+	}
+	return learned(s.Programme.LearnBill(bill, s.air(l.member.clock.time(now))), *l.billed)
+}
+
+// learnMatch returns the entry that takes in what an encoder shows of the programme, or nil.
+func (l *Ledger) learnMatch(now mesh.Time, h *Handover) *entry {
+	s, r := &l.member.book.now, h.Receipt
+	if _, known := s.Programme.Find(r.Match); !s.Doubt || s.Ordered || r.Seq == 0 || r.Seq < s.Last.Seq && !known && s.Programme.Count > 0 {
+		return nil // nothing is in doubt, or the operator has spoken since, or the match is long past
+	}
+	f := r.Format
+	m := programme.Match{ID: r.Match, State: programme.Live, First: r.First, Start: r.Due - f.Delay - time.Duration(r.Seq-r.First)*f.Segment}
+	shown := programme.Programme{Count: r.Match}
+	if h.Air == OffAir {
+		m.State, m.Last, m.End, shown.Count = programme.Ended, s.Last.Seq, s.Last.Due+f.Segment, max(r.Match, 1)
+	}
+	if r.Match != 0 {
+		shown.Matches = []programme.Match{m}
+	}
+	if next := s.Programme.Learn(shown, s.air(l.member.clock.time(now))); next.Count != s.Programme.Count || !slices.Equal(next.Matches, s.Programme.Matches) {
+		return learned(next, s.bulletin(stream.Programme))
+	}
+	return nil
+}
+
+// learned returns the entry of a programme that has been pieced together. Its
+// version only just follows another's, so that a viewer who has a later one keeps that, to show.
+func learned(p programme.Programme, after Bulletin) *entry {
+	return &entry{Learned: &p, Bulletin: after.replaced(0, p.Bill().Encode(), nil)}
+}
+
+// goesOn reports whether a segment, which was ready at a time, follows on from one of the live match, with none refused in between.
+func (s *state) goesOn(h *Handover, ready mesh.Time) bool {
+	r, f := h.Receipt, s.Format
+	slack := f.Segment / 2
+	if h.Air == OnAir { // another encoder may count among those that it skipped the ones that were refused
+		slack = Patience(f) + time.Duration(h.Skipped)*(f.Segment+slew(f))
+	}
+	live, _ := s.Programme.Live()
+	return h.Air != OffAir && live.Has(r.Seq) && ready+f.Delay <= r.Due+f.Segment+slack
+}

@@ -1,0 +1,242 @@
+package ledger_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
+)
+
+// inMatch returns one origin, some way into a match.
+func inMatch(t *testing.T) (*world, *node) {
+	w := onAir(1, 1)
+	w.nodes[0].obey(t, w.order(programme.Start, "one"))
+	return w, w.nodes[0]
+}
+
+// comeBack starts a member again on another disk, after an outage.
+func (n *node) comeBack(disk *store.Mem, outage time.Duration) {
+	n.kill()
+	n.swapDisk(disk)
+	n.w.run(outage)
+	n.start()
+}
+
+func TestARestoredOriginAirsNothingAfterTheEndOfAMatch(t *testing.T) {
+	for _, kind := range []string{"copy", "image", "blank"} {
+		for _, plain := range []bool{false, true} {
+			w, n := inMatch(t)
+			w.encoders[0].plain = plain
+			disk := map[string]*store.Mem{"copy": n.disk.Copy(), "image": n.disk.Snapshot(), "blank": {}}[kind]
+			w.run(3 * sec)
+			n.obey(t, w.order(programme.End, ""))
+			last := w.audit.last
+			n.comeBack(disk, 10*sec)
+			if w.run(20 * sec); w.audit.last != last {
+				t.Errorf("from a disk that is a %s, with a plain encoder %v, it has gone on air by itself", kind, plain)
+			}
+			if st := n.status(); !st.Serving || !plain && st.Problem != nil {
+				t.Errorf("from a disk that is a %s, it serves nobody until the next match: %v", kind, st.Problem)
+			}
+			n.obey(t, w.order(programme.Start, "two"))
+			w.wantKept(t, true)
+		}
+	}
+}
+
+func TestAMatchThatWasOnAirToTheLastGoesOnUnderItsOwnID(t *testing.T) {
+	for _, blank := range []bool{false, true} {
+		for _, plain := range []bool{false, true} {
+			w, n := inMatch(t)
+			w.encoders[0].plain = plain
+			disk := map[bool]*store.Mem{false: n.disk.Copy(), true: {}}[blank]
+			n.obey(t, w.order(programme.End, ""))
+			n.obey(t, w.order(programme.Start, "two"))
+			want, _ := n.status().Programme.Live()
+			n.comeBack(disk, 30*sec)
+			w.run(5 * sec)
+			w.wantKept(t, true)
+			if got, _ := n.status().Programme.Live(); got.ID != want.ID || got.First != want.First {
+				t.Errorf("the match was %+v, and is %+v", want, got)
+			}
+		}
+	}
+}
+
+func TestAViewersProgrammeKeepsABlankDiskWithANewEncoderOffAir(t *testing.T) {
+	for _, members := range []int{1, 3} {
+		w := onAir(1, members)
+		for _, a := range []ledger.Amendment{w.order(programme.Start, "one"), w.order(programme.End, ""), w.fixture("two")} {
+			w.leader().obey(t, a)
+		}
+		n, last := w.leader(), w.audit.last
+		bill, want := n.posts[len(n.posts)-1], n.status().Programme.Bill()
+		w.encoders[0].stopped = true
+		for _, n := range w.nodes {
+			n.kill()
+			n.swapDisk(&store.Mem{})
+		}
+		w.startAll()
+		if w.run(10 * sec); members > 1 {
+			n = w.follower()
+		}
+		n.call(func(now mesh.Time) {
+			n.ledger.WitnessProgramme(now, bill)
+			n.ledger.Witness(now, w.audit.manifests[last])
+		})
+		w.addEncoder(0)
+		w.run(20 * sec)
+		if got := n.status(); w.audit.last != last || !slices.Equal(got.Programme.Matches, want.Matches) {
+			t.Errorf("%d members went from %d to %d, with %+v", members, last, w.audit.last, got.Programme)
+		}
+	}
+}
+
+func TestNoMatchsIDIsGivenAgainThroughRepeatedRestores(t *testing.T) {
+	w, n := inMatch(t)
+	backup, used := n.disk.Copy(), uint32(0)
+	for range 3 {
+		for range 30 {
+			if err := n.ask(w.fixture("next")); err != nil || n.status().Programme.Count <= used {
+				t.Fatalf("after %d, a match got %d, %v", used, n.status().Programme.Count, err)
+			}
+			used = n.status().Programme.Count
+		}
+		n.comeBack(backup.Copy(), sec)
+		w.run(100 * ms)
+	}
+}
+
+func TestABacklogFromBeforeTheStartDoesNotGoOut(t *testing.T) {
+	w, n := quietOrigin()
+	n.obey(t, w.fixture("one"))
+	n.ask(w.order(programme.Start, ""))
+	old := segment(0)
+	old.Age = sec
+	if _, err := n.submit(old); !errors.Is(err, ledger.ErrOverdue) {
+		t.Errorf("it got %v", err)
+	}
+	if got, err := n.submit(segment(1)); err != nil || got.Seq != 1 {
+		t.Errorf("the next got %d, %v", got.Seq, err)
+	}
+}
+
+func TestANewLadderForgetsNothingAndOutlivesARestore(t *testing.T) {
+	f := format
+	f.Ladder = nil
+	w := newWorld(1, 1, f)
+	w.startAll()
+	n, old, next := w.nodes[0], segment(0), ledger.Handover{Feed: "other", Index: "0", Ladder: []int{700}, Layers: [][]byte{{1}}}
+	old.Ladder = format.Ladder
+	n.obey(t, w.order(programme.Start, "one"))
+	first, _ := n.submit(old)
+	backup := n.disk.Copy()
+	n.obey(t, w.order(programme.End, ""))
+	w.run(10 * sec)
+	n.obey(t, w.order(programme.Start, "two"))
+	got, err := n.submit(next)
+	if again, refusal := n.submit(old); err != nil || refusal != nil || again.Mark != first.Mark || !again.Format.Equal(first.Format) {
+		t.Errorf("a repeat got %+v, %v, %v", again, err, refusal)
+	}
+	if seg, err := n.ledger.History().Read(n.disk, first.Seq); err != nil || !slices.Equal(seg.Raw, w.audit.manifests[first.Seq].Raw) {
+		t.Errorf("the first match's video is not as it was: %v", err)
+	}
+
+	n.comeBack(backup, sec)
+	w.run(100 * ms)
+	next.Receipt, next.Again = got, true
+	if back, err := n.submit(next); err != nil || back.Mark != got.Mark || w.audit.broken != nil {
+		t.Errorf("after a restore, the second match's came back as %+v, %v, %v", back, err, w.audit.broken)
+	}
+}
+
+func TestAGroupWithMostDisksBlankOrCopiedReusesNoNumber(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		w := onAir(seed, 3+2*int(seed%2))
+		kept, whole := w.nodes[seed/2%3], seed >= 6
+		backup := kept.disk.Copy()
+		w.isolate(kept, whole) // then its disk is its own, but is as far behind
+		w.run(10 * sec)
+		w.encoders[0].stopped = true
+		for _, n := range w.nodes {
+			if n != kept {
+				n.kill()
+				n.swapDisk(&store.Mem{})
+			}
+		}
+		if w.isolate(kept, false); !whole {
+			kept.comeBack(backup, 0)
+		}
+		w.run(20 * sec)
+		w.startAll()
+		w.addEncoder(0)
+		w.run(10 * sec)
+		w.wantKept(t, true)
+	}
+}
+
+func TestARestoreOntoAClockThatIsSeenToBeSlowWaitsUntilThatIsPutRight(t *testing.T) {
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	backup := n.disk.Copy()
+	w.run(60 * sec)
+	w.encoders[0].stopped, n.wall = true, -time.Hour
+	n.cutPower()
+	n.comeBack(backup, 10*sec)
+	w.addEncoder(0)
+	w.run(20 * sec)
+	n.kill()
+	n.wall = 0
+	n.start()
+	w.run(5 * sec)
+	w.wantKept(t, true)
+}
+
+func TestARequestThatWasHeldUpIsNotAiredAgainAfterALostDisk(t *testing.T) {
+	w, n := quietOrigin()
+	got, _ := n.submit(segment(0))
+	n.submit(segment(1))
+	n.comeBack(&store.Mem{}, 20*sec)
+	w.run(100 * ms)
+	next := segment(20)
+	next.Receipt = got
+	n.submit(next)
+	w.run(3 * sec)
+	if _, err := n.submit(segment(1)); !errors.Is(err, ledger.ErrOverdue) {
+		t.Errorf("it got %v", err)
+	}
+}
+
+// A run's first due time is in the address of each of its segments in HLS.
+func TestANumberThatAnImageUsesAgainIsInAnotherRun(t *testing.T) {
+	w, n := quietOrigin()
+	first, _ := n.submit(segment(0))
+	n.comeBack(n.disk.Snapshot(), sec)
+	w.run(100 * ms)
+	if got, err := n.submit(segment(2)); err != nil || got.Seq != 2 || got.Run.Due == first.Run.Due {
+		t.Errorf("after %+v, it gave %+v, %v", first, got, err)
+	}
+}
+
+func TestAGroupThatIsRebuiltFromOldSecretsDoesNotTakeALaterBroadcastsFeed(t *testing.T) {
+	w := onAir(1, 3)
+	w.encoders[0].stopped = true
+	for _, n := range w.nodes {
+		n.kill()
+		n.swapDisk(&store.Mem{})
+	}
+	w.startAll()
+	w.run(5 * sec)
+	h := segment(0)
+	h.Receipt, h.Former = w.encoders[0].receipt, true
+	if _, err := w.follower().submit(h); !errors.Is(err, ledger.ErrLost) {
+		t.Errorf("it got %v", err)
+	}
+	wantProblem(t, w.leader(), ledger.ErrLost)
+}

@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+)
+
+// Catching up finds all that was committed only while a minority of the disks are old. A disk that is blank or a copy gives itself away,
+// so a majority of such disks can be noticed. The first of those members then puts the log that it takes in doubt, as one origin would its own.
+// It does so under a new epoch, to which the others yield, and the rest of them wait for it.
+
+// mayTake reports whether this member may go on to take the fullest log, and notes whether that is to be doubted.
+// One that has never run is blank of right, but only a log that is no copy can vouch for that.
+func (m *member) mayTake(answers map[string]*beacon, fullest *beacon) bool {
+	suspects := slices.DeleteFunc(slices.Clone(fullest.Members), func(address string) bool {
+		return answers[address] == nil || !answers[address].Suspect || !fullest.Suspect && slices.Contains(fullest.Novices, address)
+	})
+	m.catching.doubts = len(suspects) >= majority(fullest.Members)
+	return !m.catching.doubts || suspects[0] == m.self
+}
+
+// settled returns the members that are running, though the log has never seen them do so. The next entry says so.
+func (m *member) settled(now mesh.Time) (all []string) {
+	for _, address := range m.book.now.Novices {
+		if address == m.self || m.peers.running(now, []string{address}) > 0 {
+			all = append(all, address)
+		}
+	}
+	return all
+}
+
+// weighTaken puts the log that has been taken in doubt, if it is to be.
+func (m *member) weighTaken() {
+	if m.suspect = false; m.catching.doubts {
+		b, s := m.book, m.book.tip()
+		s.suspect()
+		s.Epoch++
+		b.restart(s, b.last()+1, b.lastTerm())
+	}
+}
