@@ -92,8 +92,8 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		if (s.Doubt || old.Seq < s.Jumped) && old.Due <= c.time(now) && l.signer.manifests[old.Seq] == nil {
 			return Receipt{}, nil, ErrOverdue
 		}
-		if _, held := b.videos[old.file()]; !held && i >= len(s.Recent)-len(s.live()) {
-			return Receipt{}, &entry{Segment: &old}, errWait // the disk has damaged it
+		if _, held := b.videos[old.file()]; !held && i >= len(s.Recent)-len(s.live()) || !h.Again && !b.vouches(old) {
+			return Receipt{}, &entry{Segment: &old}, errWait // a disk may have damaged it
 		}
 		if c.rename && !l.member.alone() { // a follower takes the time only once its name is in the log
 			return Receipt{}, &entry{Rename: new(c.name())}, errWait
