@@ -57,20 +57,20 @@ func (b Bulletin) replaced(now mesh.Time, body, memo []byte) *Bulletin {
 
 // amend returns the entry for an amendment, with errWait, or else the answer to it.
 func (l *Ledger) amend(now mesh.Time, a *Amendment) (e *entry, err error) {
-	s, operators := &l.member.book.now, a.Once != Once{}
+	s, t, operators := &l.member.book.now, l.member.clock.time(now), a.Once != Once{}
 	switch {
 	case slices.Contains(s.Done, a.Once):
 		return nil, nil
-	case operators && a.Once.Until <= max(l.member.clock.time(now), s.At):
+	case operators && a.Once.Until <= max(t, s.At):
 		return nil, ErrExpired
 	case operators && s.lost():
 		return nil, ErrLost
 	case a.Order != nil:
-		e, err = l.obey(now, *a.Order)
+		e, err = s.obey(t, *a.Order)
 	case a.Body != nil:
-		e, err = l.post(now, a)
+		e, err = s.post(t, a)
 	default:
-		e, err = l.regroup(now, a.Remove, a.Add)
+		e, err = regroup(now, &l.member, a.Remove, a.Add)
 	}
 	if err != nil || e == nil && !operators {
 		return nil, err
@@ -82,8 +82,7 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (e *entry, err error) {
 }
 
 // post returns the entry that replaces a bulletin, or nil if that is as it should be.
-func (l *Ledger) post(now mesh.Time, a *Amendment) (*entry, error) {
-	s := &l.member.book.now
+func (s *state) post(t mesh.Time, a *Amendment) (*entry, error) {
 	switch was := s.bulletin(a.Topic); {
 	case a.Add != "" || a.Remove != "" || a.Topic >= stream.Topics || len(a.Body) > stream.MaxBulletinLen:
 		return nil, fmt.Errorf("%w: change one thing at a time, and keep a bulletin to %d bytes", ErrInvalid, stream.MaxBulletinLen)
@@ -94,14 +93,13 @@ func (l *Ledger) post(now mesh.Time, a *Amendment) (*entry, error) {
 	case was.Version != a.Replaces:
 		return nil, ErrReplaced
 	default:
-		return &entry{Bulletin: was.replaced(l.member.clock.time(now), a.Body, a.Memo)}, nil
+		return &entry{Bulletin: was.replaced(t, a.Body, a.Memo)}, nil
 	}
 }
 
 // regroup returns the entry that changes the members, or nil if they are as they should be. A replacement takes one out before it brings
 // one in, so that a dead member never counts toward a larger majority. Both steps are checked first, and the first entry promises the second.
-func (l *Ledger) regroup(now mesh.Time, remove, add string) (*entry, error) {
-	m := &l.member
+func regroup(now mesh.Time, m *member, remove, add string) (*entry, error) {
 	s := m.book.now
 	var steps []*entry
 	if remove != "" && slices.Contains(s.Members, remove) {
@@ -113,7 +111,7 @@ func (l *Ledger) regroup(now mesh.Time, remove, add string) (*entry, error) {
 	for _, step := range steps {
 		before := s.Members
 		s = s.apply(step, m.book.keep)
-		if err := l.canBecome(now, before, s.Members, step.Add); err != nil {
+		if err := canBecome(now, m, before, s.Members, step.Add); err != nil {
 			return nil, err
 		}
 	}
@@ -138,8 +136,7 @@ func (s *state) owed() *entry {
 }
 
 // canBecome refuses a change of members after which the group could not go on.
-func (l *Ledger) canBecome(now mesh.Time, before, after []string, added string) error {
-	m := &l.member
+func canBecome(now mesh.Time, m *member, before, after []string, added string) error {
 	refuse := func(format string, a ...any) error {
 		return fmt.Errorf("%w: %s", ErrInvalid, fmt.Sprintf(format, a...))
 	}

@@ -99,7 +99,7 @@ func (m *member) catchUp(now mesh.Time) {
 	if !enough(answers, best.Members, term) || !enough(answers, best.Next, term) {
 		return
 	}
-	if len(best.Members) == 1 && (best.Log.Epoch < m.latestEpoch || !enough(answers, m.listed(), term)) || !m.mayTake(answers, best) {
+	if len(best.Members) == 1 && (best.Log.Epoch < m.latestEpoch || !enough(answers, m.listed(), term)) || !c.mayTake(m.self, answers, best) {
 		return
 	}
 	if who == m.self {
@@ -139,7 +139,9 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 // adopt ends the catching up, once the book is on the disk.
 func (m *member) adopt(now mesh.Time, term uint64) {
 	m.dirty = m.dirty || m.suspect || term > m.book.Term
-	m.weighTaken()
+	if m.suspect = false; m.catching.doubts {
+		m.book.putInDoubt()
+	}
 	m.book.Term, m.book.Vote = max(term, m.book.Term), raftID(m.self)
 	m.catching = catchUp{saving: true}
 	m.afterSaving(func(now mesh.Time) { m.run(now) })

@@ -52,8 +52,8 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if h.Former && s.lost() && !l.member.alone() {
 		return Receipt{}, nil, errOutdated
 	}
-	l.noteBill(h.Billed)
-	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), l.learnBill(now), l.learnMatch(now, h)); e != nil {
+	l.billed = later(l.billed, h.Billed)
+	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(h)); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt) {

@@ -40,9 +40,8 @@ type obeyed struct {
 
 // obey returns the entry for an order.
 // A disk that is in doubt obeys too: only a new segment ends the doubt, and between matches only an order lets one in.
-func (l *Ledger) obey(now mesh.Time, order programme.Order) (*entry, error) {
-	c := &l.member.clock
-	s, o := &l.member.book.now, &obeyed{Order: order, At: c.time(now)}
+func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
+	o := &obeyed{Order: order, At: t}
 	if s.Renumber && s.Last.Seq > 0 {
 		o.Used = s.lastID(o.At - idEvery)
 	}
@@ -50,8 +49,7 @@ func (l *Ledger) obey(now mesh.Time, order programme.Order) (*entry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	} else if !s.Renumber && s.Last.Seq > 0 && next.Count > max(s.Programme.Count, s.lastID(o.At)) {
-		l.nextLook = min(l.nextLook, now+idEvery)
-		return nil, errWait
+		return nil, errWait // for the next beacon, which is as soon as there is another ID
 	}
 	return &entry{Order: o, Bulletin: s.bulletin(stream.Programme).replaced(o.At, next.Bill().Encode(), nil)}, nil
 }

@@ -56,37 +56,38 @@ func (s *state) misgiving() error {
 
 // WitnessProgramme takes that bulletin as a viewer or tracker has shown it, already verified.
 func (l *Ledger) WitnessProgramme(now mesh.Time, b stream.Bulletin) {
-	l.noteBill(&Bulletin{Topic: b.Topic, Version: b.Version, Body: b.Body})
+	l.billed = later(l.billed, &Bulletin{Topic: b.Topic, Version: b.Version, Body: b.Body})
 	l.settle(now)
 }
 
-func (l *Ledger) noteBill(b *Bulletin) {
-	if b != nil && b.Topic == stream.Programme && (l.billed == nil || b.Version > l.billed.Version) {
-		l.billed = b
+// later returns whichever of two programmes is. Either may be nil.
+func later(had, shown *Bulletin) *Bulletin {
+	if shown != nil && shown.Topic == stream.Programme && (had == nil || shown.Version > had.Version) {
+		return shown
 	}
+	return had
 }
 
-// lacksBill reports whether a programme has been shown that is later than the log's.
-func (l *Ledger) lacksBill() bool {
-	return l.billed != nil && l.billed.Version > l.member.book.now.bulletin(stream.Programme).Version
+// lacksBill reports whether a programme that has been shown is later than the log's.
+func (s *state) lacksBill(shown *Bulletin) bool {
+	return shown != nil && shown.Version > s.bulletin(stream.Programme).Version
 }
 
 // learnBill returns the entry that takes such a one in, or nil.
-func (l *Ledger) learnBill(now mesh.Time) *entry {
-	s := &l.member.book.now
-	if !l.lacksBill() || s.Last.Seq == 0 {
+func (s *state) learnBill(shown *Bulletin) *entry {
+	if !s.lacksBill(shown) || s.Last.Seq == 0 {
 		return nil
 	}
-	bill, err := programme.Decode(l.billed.Body)
+	bill, err := programme.Decode(shown.Body)
 	if err != nil {
 		return nil
 	}
-	return learned(s.Programme.LearnBill(bill, s.air(l.member.clock.time(now))), *l.billed)
+	return learned(s.Programme.LearnBill(bill, s.air(s.At)), *shown)
 }
 
 // learnMatch returns the entry that takes in what an encoder shows of the programme, or nil.
-func (l *Ledger) learnMatch(now mesh.Time, h *Handover) *entry {
-	s, r := &l.member.book.now, h.Receipt
+func (s *state) learnMatch(h *Handover) *entry {
+	r := h.Receipt
 	if _, known := s.Programme.Find(r.Match); !s.Doubt || s.Ordered || r.Seq == 0 || r.Seq < s.Last.Seq && !known && s.Programme.Count > 0 {
 		return nil // nothing is in doubt, or the operator has spoken since, or the match is long past
 	}
@@ -99,7 +100,7 @@ func (l *Ledger) learnMatch(now mesh.Time, h *Handover) *entry {
 	if r.Match != 0 {
 		shown.Matches = []programme.Match{m}
 	}
-	if next := s.Programme.Learn(shown, s.air(l.member.clock.time(now))); next.Count != s.Programme.Count || !slices.Equal(next.Matches, s.Programme.Matches) {
+	if next := s.Programme.Learn(shown, s.air(s.At)); next.Count != s.Programme.Count || !slices.Equal(next.Matches, s.Programme.Matches) {
 		return learned(next, s.bulletin(stream.Programme))
 	}
 	return nil

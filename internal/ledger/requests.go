@@ -114,14 +114,14 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	m := &l.member
 	l.nextLook = mesh.Never
 	propose := func(e *entry, layers ...[]byte) {
-		if e.Settled = m.settled(now); m.clock.set {
+		if e.Settled = m.peers.settled(now, m.self, m.book.now.Novices); m.clock.set {
 			e.At = m.clock.time(now).Truncate(time.Millisecond)
 		}
 		proposed = m.propose(e, layers...)
 	}
 	canDecide := func() bool { return m.idle() && !proposed && !l.rival && now >= l.wary }
 	if canDecide() {
-		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), l.learnBill(now)); e != nil {
+		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), m.book.now.learnBill(l.billed)); e != nil {
 			propose(e)
 		}
 	} else if !m.leads() {

@@ -12,30 +12,28 @@ import (
 
 // mayTake reports whether this member may go on to take the fullest log, and notes whether that is to be doubted.
 // One that has never run is blank of right, but only a log that is no copy can vouch for that.
-func (m *member) mayTake(answers map[string]*beacon, fullest *beacon) bool {
+func (c *catchUp) mayTake(self string, answers map[string]*beacon, fullest *beacon) bool {
 	suspects := slices.DeleteFunc(slices.Clone(fullest.Members), func(address string) bool {
 		return answers[address] == nil || !answers[address].Suspect || !fullest.Suspect && slices.Contains(fullest.Novices, address)
 	})
-	m.catching.doubts = len(suspects) >= majority(fullest.Members)
-	return !m.catching.doubts || suspects[0] == m.self
+	c.doubts = len(suspects) >= majority(fullest.Members)
+	return !c.doubts || suspects[0] == self
 }
 
-// settled returns the members that are running, though the log has never seen them do so. The next entry says so.
-func (m *member) settled(now mesh.Time) (all []string) {
-	for _, address := range m.book.now.Novices {
-		if address == m.self || m.peers.running(now, []string{address}) > 0 {
+// settled returns the novices that are running. The next entry says so.
+func (ps peers) settled(now mesh.Time, self string, novices []string) (all []string) {
+	for _, address := range novices {
+		if address == self || ps.running(now, []string{address}) > 0 {
 			all = append(all, address)
 		}
 	}
 	return all
 }
 
-// weighTaken puts the log that has been taken in doubt, if it is to be.
-func (m *member) weighTaken() {
-	if m.suspect = false; m.catching.doubts {
-		b, s := m.book, m.book.tip()
-		s.suspect()
-		s.Epoch++
-		b.restart(s, b.last()+1, b.lastTerm())
-	}
+// putInDoubt does that to a log that has been taken.
+func (b *book) putInDoubt() {
+	s := b.tip()
+	s.suspect()
+	s.Epoch++
+	b.restart(s, b.last()+1, b.lastTerm())
 }

@@ -27,7 +27,7 @@ func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 func (l *Ledger) passOn(now mesh.Time) {
 	m := &l.member
 	overdue := m.book.now.Doubt || l.shown.Due < m.clock.time(now)
-	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || m.book.now.Doubt && l.lacksBill()) {
+	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || m.book.now.Doubt && m.book.now.lacksBill(l.billed)) {
 		l.nextShowing = now + LongestHold
 		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt, Billed: l.billed}}, ready: now, local: true, answer: func(Receipt, error) {}})
 	}
