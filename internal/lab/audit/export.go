@@ -78,7 +78,7 @@ func (w *world) export(x export) {
 		}
 		for seq := number(h[4]); seq <= max(number(h[4]), number(h[5])); seq++ {
 			missing[seq] = true
-			expect(h[6] == "never broadcast" && dues[seq] == 0 || h[6] == "not in the archive" && (x.diskLost || warned), "gave a cause for the lack of %d", seq)
+			expect((h[6] == "never broadcast" || h[6] == "skipped after a lost disk" && x.diskLost) && dues[seq] == 0 || h[6] == "not in the archive" && (x.diskLost || warned), "gave a cause for the lack of %d", seq)
 		}
 	}
 	var unnamed []int

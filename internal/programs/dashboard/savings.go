@@ -68,7 +68,7 @@ func (d *Dashboard) Keep(path string) func(context.Context) {
 	d.stored = new(d.savings)
 	var warn sync.Once
 	dir := store.Peek(filepath.Dir(path))
-	store := func() {
+	save := func() {
 		d.mu.Lock()
 		s, same := d.savings, d.savings == *d.stored || d.savings.Covers == 0
 		d.mu.Unlock()
@@ -77,15 +77,13 @@ func (d *Dashboard) Keep(path string) func(context.Context) {
 		}
 		if err := s.store(dir, filepath.Base(path)); err != nil {
 			warn.Do(func() { d.Log.Warn("the total of bandwidth saved will not outlive a restart", "error", err) })
+			return
 		}
 		d.mu.Lock()
 		d.stored = &s
 		d.mu.Unlock()
 	}
-	return func(ctx context.Context) {
-		every(ctx, Interval, store)
-		store()
-	}
+	return func(ctx context.Context) { store.Regularly(ctx, Interval, save) }
 }
 
 // savedTotal returns the counter. It is never ahead of the file, so that it does not fall after a crash.

@@ -1,9 +1,13 @@
 package dashboard
 
 import (
+	"context"
+	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"layermesh/internal/ledger/store"
 )
@@ -20,5 +24,17 @@ func TestAPowerCutDoesNotLowerTheTotalThatWasStored(t *testing.T) {
 		if got, _ := disk.Read("saved"); !strings.Contains(string(got), `"most":2`) {
 			t.Fatalf("seed %d: the file has %q", seed, got)
 		}
+	}
+}
+
+func TestATotalThatCouldNotBeStoredIsNotShown(t *testing.T) {
+	d := &Dashboard{}
+	d.Log = slog.New(slog.DiscardHandler)
+	keep := d.Keep(filepath.Join(t.TempDir(), "missing", "saved"))
+	d.savings.add(1000, time.Second)
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if keep(ended); d.savedTotal() != 0 {
+		t.Errorf("it shows %v, which a restart would lower", d.savedTotal())
 	}
 }

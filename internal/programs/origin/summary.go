@@ -8,12 +8,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"layermesh/internal/ledger"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
@@ -27,17 +31,43 @@ const (
 	summaryPath = "/summary"
 )
 
-func summariesOf(cfg Config, name string) summary.Folder {
-	return summary.Folder(filepath.Join(cfg.Data, summariesDir, name))
+func summariesIn(cfg Config) string { return filepath.Join(cfg.Data, summariesDir) }
+
+// countsOf returns the name of a broadcast's folder of counts. Until [labelCounts] has run, that lacks the key.
+func countsOf(cfg Config, id stream.Identity) string {
+	if _, err := os.Stat(filepath.Join(summariesIn(cfg), id.Name)); err == nil {
+		return id.Name
+	}
+	return string(archive.LabelOf(id))
 }
 
-func airOf(st ledger.Status) summary.Air {
-	return summary.Air{Now: st.Time, Format: st.Format, Last: st.Last, Programme: st.Programme}
+// labelCounts adds the key to the names of release 0.3's folders, since a name may be used again with another key.
+func labelCounts(cfg Config) (failure error) {
+	root := store.Peek(summariesIn(cfg))
+	names, _ := root.List() // there is none before the first viewer
+	for _, name := range names {
+		if !namePattern.MatchString(name) {
+			continue
+		} else if id, _, err := ReadCatalogue(cfg, name); err == nil {
+			failure = cmp.Or(failure, root.Rename(name, string(archive.LabelOf(id))), root.Sync())
+		}
+	}
+	return failure
 }
 
-// openClerk starts counting, once the ledger is open.
+// airOf goes by the catalogue, which has the matches that a lost or restored ledger has forgotten.
+func airOf(now mesh.Time, c archive.Catalogue) summary.Air {
+	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped()}
+}
+
+func airNow(s *Server) summary.Air { return airOf(s.keeper.Status().Time, s.library.catalogue()) }
+
+// openClerk starts counting, once the ledger and the library are open.
 func openClerk(s *Server) *summary.Clerk {
-	c := summary.NewClerk(summariesOf(s.cfg, s.broadcast.Name), s.cfg.Member, func() summary.Air { return airOf(s.keeper.Status()) })
+	if err := labelCounts(s.cfg); err != nil {
+		s.log.Warn("the summaries' folders cannot be renamed, so other members will not copy them; check the disk, and restart", "error", err)
+	}
+	c := summary.NewClerk(summariesIn(s.cfg), countsOf(s.cfg, s.broadcast.Identity()), func() summary.Air { return airNow(s) })
 	s.dashboard.OnRelay(func(before, after dashboard.Relay, heard time.Time) {
 		sent := summary.Relayed{
 			Span: time.Duration(after.UptimeMS-before.UptimeMS) * time.Millisecond, Age: time.Since(heard),
@@ -50,10 +80,11 @@ func openClerk(s *Server) *summary.Clerk {
 	})
 	s.tasks.Go(func() { c.Run(s.ctx, s.log) })
 	if s.group != nil {
-		s.membersMux.Handle("GET "+summary.SharePath, c.Shares())
+		s.membersMux.Handle("POST "+summary.SharePath, c.Shares())
 		s.membersMux.Handle("POST "+summary.LatePath, c.Late())
 		s.tasks.Go(func() { c.HandOver(s.ctx, s.group.Client(), func() []string { return otherMembers(s) }) })
-		s.tasks.Go(func() { c.Compare(s.ctx, s.group.Client(), func() []string { return otherMembers(s) }) })
+		compare := c.Comparer(s.group.Client(), func() []string { return otherMembers(s) })
+		s.tasks.Go(func() { compare(s.ctx) })
 	}
 	return c
 }
@@ -71,7 +102,7 @@ func summaryOf(a summary.Air, id uint32) (programme.Match, error) {
 // summaries serves the operator a page, or its figures as JSON.
 func summaries(s *Server) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		query, air := r.URL.Query(), airOf(s.keeper.Status())
+		query, air := r.URL.Query(), airNow(s)
 		id, err := strconv.ParseUint(cmp.Or(query.Get("match"), "0"), 10, 32)
 		if format := query.Get("format"); err != nil || format != "" && format != "json" {
 			http.Error(w, "give a match's number, as in ?match=3, and format=json if you want no page", http.StatusBadRequest)
@@ -82,10 +113,14 @@ func summaries(s *Server) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusNotFound)
 			return
 		}
+		var silent []string
 		if s.group != nil {
-			s.clerk.Gather(r.Context(), s.group.Client(), otherMembers(s), match.First, 0)
+			silent = s.clerk.Gather(r.Context(), s.group.Client(), otherMembers(s), match.First)
 		}
 		sum, err := s.clerk.Sum(match)
+		for _, member := range silent {
+			sum.Doubts = append(sum.Doubts, fmt.Sprintf("The member %s could not be asked, and may have counted more.", strings.TrimPrefix(member, "http://")))
+		}
 		switch w.Header().Set("Cache-Control", "no-store"); {
 		case err != nil:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -115,16 +150,22 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 			return sum, err
 		}
 	}
-	st, err := ledger.PeekStatus(store.Peek(filepath.Join(cfg.Data, broadcastsDir, name)))
-	if err != nil {
-		return sum, fmt.Errorf("cannot read the broadcast %q: %w", name, err)
-	}
-	st.Time = time.Duration(time.Now().UnixNano())
-	match, err := summaryOf(airOf(st), id)
+	broadcast, catalogue, err := ReadCatalogue(cfg, name)
 	if err != nil {
 		return sum, err
 	}
-	return summariesOf(cfg, name).Sum(airOf(st), match)
+	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
+	match, err := summaryOf(air, id)
+	if err == nil {
+		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)
+	}
+	if !catalogue.Shared && len(cfg.Members) < 2 {
+		return sum, err
+	} else if err != nil {
+		return sum, fmt.Errorf("%w; that is by this member's disk alone, so try another member", err)
+	}
+	sum.Doubts = append(sum.Doubts, "This is from one member's disk alone. The others may know of more viewers, and of later events.")
+	return sum, nil
 }
 
 func askForSummary(ctx context.Context, cfg Config, address string, id uint32) (sum summary.Summary, answered bool, err error) {

@@ -124,22 +124,8 @@ func deliver(ctx context.Context, client *http.Client, address string, reports [
 }
 
 func send(ctx context.Context, client *http.Client, address string, reports []tracker.Testimony) (taken bool) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
 	var body bytes.Buffer
-	if gob.NewEncoder(&body).Encode(reports) != nil {
-		return false
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, &body)
-	if err != nil {
-		return false
-	}
-	reply, err := client.Do(request)
-	if err != nil {
-		return false
-	}
-	defer reply.Body.Close()
-	return reply.StatusCode == http.StatusOK
+	return gob.NewEncoder(&body).Encode(reports) == nil && post(ctx, client, address, body.Bytes(), nil) == nil
 }
 
 // Late returns the handler for [LatePath]. The caller must keep strangers from it.

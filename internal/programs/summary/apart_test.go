@@ -76,7 +76,7 @@ func (p split) test(t *testing.T) {
 	for i := range group {
 		g := &group[i]
 		g.others = slices.Delete(slices.Clone(names), i, i+1)
-		g.Clerk = NewClerk(Folder(t.TempDir()), names[i], func() Air {
+		g.Clerk = NewClerk(t.TempDir(), final, func() Air {
 			return Air{Now: now(), Format: format, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
 		})
 		g.tracker = tracker.New(kickOff, tracker.Config{Stream: id, Share: func(tally []byte) {
@@ -126,7 +126,7 @@ func (p split) test(t *testing.T) {
 	}
 	for i := range group {
 		g := &group[i]
-		g.Gather(ctx, &g.client, g.others, m.First, 0)
+		g.Gather(ctx, &g.client, g.others, m.First)
 		got := must(g.Sum(m))
 		near(t, names[i]+"'s seconds", 60*got.Minutes, crowd*length.Seconds(), 1/(crowd*length.Seconds())) // to a second, since half of a late report may have been guessed
 		near(t, names[i]+"'s peak", float64(got.Peak), crowd, 0)
@@ -146,10 +146,10 @@ func encoded(reports ...tracker.Testimony) []byte {
 func TestALateReportIsNotCountedAgainAfterARestart(t *testing.T) {
 	m, folder, report := match(1, 0, 60*s), t.TempDir(), watched(7*s, 0, 7*s)
 	report.ID = 1
-	c := clerkOf(folder, "a", m)
+	c := clerkOf(folder, m)
 	c.Hear(report)
-	must(0, c.save())
-	c = clerkOf(folder, "a", m)
+	must(0, c.save(time.Minute))
+	c = clerkOf(folder, m)
 	late(c, encoded(report))
 	near(t, "seconds", 60*must(c.Sum(m)).Minutes, 7, 1e-9)
 }
@@ -159,7 +159,7 @@ func FuzzLate(f *testing.F) {
 	f.Add(encoded(watched(7*s, -time.Hour, 60*s)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		m := match(1, 0, 60*s)
-		c := clerkOf(t.TempDir(), "", m)
+		c := clerkOf(t.TempDir(), m)
 		late(c, body)
 		must(json.Marshal(must(c.Sum(m))))
 	})

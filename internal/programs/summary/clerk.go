@@ -15,13 +15,17 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 )
 
 const (
-	// Reports are added up and saved every saveEvery, which is what a crash can lose.
+	// Reports are added up and saved every saveEvery, which is well before their viewers forget them.
 	saveEvery = time.Second
+	// saveWaits is how long a save waits for the disk.
+	saveWaits = 10 * time.Second
 	// mostWaiting bounds those that wait for a disk that is stuck. It is a minute of a full panel's.
 	mostWaiting = 20_000
 	// A minute is kept in memory for as long as reports of it can come.
@@ -34,6 +38,7 @@ type Air struct {
 	Format    stream.Format
 	Last      stream.Mark
 	Programme programme.Programme
+	Skipped   archive.Spans // the numbers that were passed over
 }
 
 // Matches returns those that have had video, oldest first. A broadcast with no programme is one match, with no number.
@@ -59,31 +64,26 @@ func (a Air) onScreen(m programme.Match) span {
 type entry struct {
 	span
 	figures
-	id      uint64 // as in [tracker.Testimony]
-	guessed bool   // likewise
-	kind    byte
-	viewers float64 // for whom each of its own stands
-	most    float64 // of its own, at once
-	relayed float64
-}
-
-// sheet names a minute of a match. A match goes by its first segment, which is never used again, and which it has with or without a programme.
-type sheet struct {
-	match  uint32
-	minute int64
+	id       uint64 // as in [tracker.Testimony], or 0 for a relay's
+	guessed  bool   // likewise
+	repeated bool   // likewise
+	kind     byte
+	viewers  float64 // for whom each of its own stands
+	most     float64 // of its own, at once
+	relayed  float64
 }
 
 // Clerk keeps one member's count. It is safe for concurrent use.
 type Clerk struct {
-	folder Folder
-	self   string
-	air    func() Air
-	inbox  chan func(Air) entry
+	shelf     *shelf
+	broadcast string
+	air       func() Air
+	inbox     chan func(Air) entry
 
-	inGroup atomic.Bool
-	backlog backlog
+	inGroup, lacking atomic.Bool
+	backlog          backlog
 
-	mu    sync.Mutex // also of the folder
+	mu    sync.Mutex
 	own   map[sheet]*minute
 	dirty map[sheet]bool
 	// counted has the recent reports, so that none is counted again when another member hands it over.
@@ -91,10 +91,10 @@ type Clerk struct {
 	began, swept mesh.Time
 }
 
-// NewClerk returns that of the member with an address. It saves nothing until it is run.
-func NewClerk(folder Folder, self string, air func() Air) *Clerk {
+// NewClerk returns one that keeps a broadcast's counts in a folder under root, beside those of earlier broadcasts. It saves nothing until it is run.
+func NewClerk(root, broadcast string, air func() Air) *Clerk {
 	return &Clerk{
-		folder: folder, self: self, air: air, inbox: make(chan func(Air) entry, mostWaiting), backlog: backlog{met: map[string]time.Time{}},
+		shelf: newShelf(root), broadcast: broadcast, air: air, inbox: make(chan func(Air) entry, mostWaiting), backlog: backlog{met: map[string]time.Time{}},
 		own: map[sheet]*minute{}, dirty: map[sheet]bool{}, counted: map[uint64]receipt{},
 	}
 }
@@ -115,7 +115,7 @@ func (c *Clerk) Hear(t tracker.Testimony) {
 }
 
 func entryOf(t tracker.Testimony, a Air) entry {
-	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, kind: t.Kind, viewers: t.Viewers, most: 1}
+	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, repeated: t.Repeated, kind: t.Kind, viewers: t.Viewers, most: 1}
 }
 
 // Relayed is what a relay has sent between two of its reports.
@@ -142,19 +142,23 @@ func (c *Clerk) HearRelay(r Relayed) {
 // Run saves the count until the context ends.
 func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
 	var warn sync.Once
-	for ticks := time.Tick(saveEvery); ctx.Err() == nil; {
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
-		if err := c.save(); err != nil {
+	store.Regularly(ctx, saveEvery, func() {
+		if err := c.save(saveWaits); err != nil {
 			warn.Do(func() { log.Warn("the match's summary cannot be saved; check the disk", "error", err) })
 		}
-	}
+	})
 }
 
-// save adds up the reports that are waiting, and writes each minute that has changed, unless another member's count of it is fuller.
-func (c *Clerk) save() (failure error) {
+// save adds up the reports that are waiting, and waits so long for the disk to have them.
+func (c *Clerk) save(patience time.Duration) error {
+	c.shelve()
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return c.shelf.flush(ctx)
+}
+
+// shelve gives the shelf each minute that has changed.
+func (c *Clerk) shelve() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, _ := c.fileWaiting()
@@ -163,16 +167,14 @@ func (c *Clerk) save() (failure error) {
 		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
 	}
 	for s, m := range c.own {
-		if c.dirty[s] {
-			err := c.folder.improve(s, m)
-			c.dirty[s], failure = err != nil, cmp.Or(failure, err)
+		if m.Edge.advance(a.Now) || c.dirty[s] {
+			c.shelf.improve(s, m)
 		}
-		if mesh.Time(s.minute)*time.Minute < a.Now-openFor && !c.dirty[s] {
+		if mesh.Time(s.minute)*time.Minute < a.Now-openFor {
 			delete(c.own, s)
-			delete(c.dirty, s)
 		}
 	}
-	return failure
+	clear(c.dirty)
 }
 
 // fileWaiting adds up the reports that are waiting, and returns what it went by.
@@ -189,12 +191,12 @@ func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 // file divides an entry among the matches that were on screen in its time, since nothing is played live between them.
 // If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
 func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
-	if _, came := c.counted[e.id]; !e.guessed {
-		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
-	} else if came {
+	if was, came := c.counted[e.id]; came && e.id != 0 && (e.guessed || math.IsInf(was.seconds, 1)) {
 		return
-	} else {
+	} else if e.guessed {
 		c.counted[e.id] = receipt{a.Now, e.viewers * e.seconds()}
+	} else {
+		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
 	}
 	onScreen := 0.0
 	for _, m := range matches {
@@ -215,17 +217,25 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 	}
 }
 
+// open returns this member's own count of a minute, which goes on from what it had before a restart.
+func (c *Clerk) open(s sheet) *minute {
+	if c.own[s] == nil {
+		m := cmp.Or(c.shelf.get(s), &minute{Groups: map[string]*group{}})
+		c.own[s], m.resumed = m, edge{m.Edge.From, maps.Clone(m.Edge.Since)}
+	}
+	return c.own[s]
+}
+
 // write adds a share of an entry to the minute of a time, and so much audience to its slot.
 func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share, audience float64) {
-	s := sheet{match.First, int64(at / time.Minute)}
-	m := c.own[s]
-	if m == nil {
-		// A member goes on from its own count before a restart. Another's may have this very report in it.
-		if m = c.folder.read(s); m == nil || m.By != c.self {
-			m = &minute{By: c.self, Ladder: a.Format.Ladder, Groups: map[string]*group{}}
-		}
-		c.own[s] = m
+	s := sheet{book{c.broadcast, match.First}, int64(at / time.Minute)}
+	m := c.open(s)
+	if m.resumed.has(e) {
+		return
+	} else if m.Ladder == nil {
+		m.Ladder = a.Format.Ladder
 	}
+	m.Edge.add(e)
 	m.Relayed += share * e.relayed
 	if c.dirty[s] = true; e.present()+sum(e.Bytes[:]) == 0 {
 		return

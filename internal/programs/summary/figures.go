@@ -3,7 +3,7 @@
 //
 //	figures.go  what is added up
 //	clerk.go    putting each report in its match and its minutes
-//	files.go    the disk; members.go, what the other members have counted; apart.go, what they missed
+//	files.go    the disk; edge.go, what a crash lost; members.go, what the other members have counted; apart.go, what they missed
 //	summary.go  a whole match; words.go and page.go, that for people
 package summary
 
@@ -90,11 +90,13 @@ type group struct {
 
 // minute is all that one member has counted in one minute of one match.
 type minute struct {
-	By     string            `json:"by,omitzero"` // that member
 	Ladder []int             `json:"ladder"`
 	Groups map[string]*group `json:"groups"` // a viewer is in three: its device's, its network's and its route's
 	// Relayed is the bytes that relays have sent their neighbours in the mesh, who took those for a viewer's.
 	Relayed float64 `json:"relayed,omitzero"`
+
+	Edge    edge `json:"edge"`
+	resumed edge // as it was when this run of the member took the count from its disk
 }
 
 // weight says how much of the audience a minute has. Of two members' counts, the heavier has missed less.

@@ -1,17 +1,22 @@
 package summary
 
 // Every member hears every report while it is running and in touch with most of the group, if only late (see apart.go).
-// So one that was away takes each minute from whichever member counted most in it.
+// So each takes every minute, of every broadcast, from whichever member counted most in it. They compare what their disks hold,
+// an hour at a time, so nothing rests on knowing when a member was away.
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"hash/fnv"
+	"maps"
 	"net/http"
-	"os"
-	"strconv"
+	"regexp"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -19,85 +24,225 @@ const (
 	// SharePath is where members serve each other their minutes.
 	SharePath = "/minutes"
 
-	// The others are asked for their latest minutes every compareEvery, and have answerWithin.
-	compareEvery = 10 * time.Second
-	answerWithin = 5 * time.Second
-	// A minute is seldom added to once it is settled ago.
-	settled = 3 * time.Minute
+	// The others are asked for their latest minutes every compareEvery, and for all of them every compareAllEvery. They have answerWithin.
+	compareEvery    = 10 * time.Second
+	compareAllEvery = 10 * time.Minute
+	answerWithin    = 5 * time.Second
+
+	minutesAnHour = 60
 )
+
+// label matches the name of a broadcast's folder: NAME~KEY.
+var label = regexp.MustCompile(`^[\w.-]+~[0-9a-f]+$`)
+
+// hour names sixty minutes of a match.
+type hour struct {
+	book
+	Hour int64
+}
+
+func (s sheet) hour() hour       { return hour{s.book, s.minute / minutesAnHour} }
+func (h hour) sheet(i int) sheet { return sheet{h.book, h.Hour*minutesAnHour + int64(i)} }
+
+// A question asks for the digest of each hour in a scope, or else for those minutes of an hour that are over some weights.
+type question struct {
+	Scope *scope `json:",omitzero"`
+	Hour  hour
+	Over  [minutesAnHour]float64
+}
+
+type answer struct {
+	Digests []digest
+	Minutes [minutesAnHour]*minute
+}
+
+type digest struct {
+	hour
+	Digest uint64
+}
+
+// weigh reads an hour, and returns each minute's weight and a digest of those.
+func (f *shelf) weigh(h hour) (weights [minutesAnHour]float64, digest uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range weights {
+		weights[i] = f.read(h.sheet(i)).weight()
+	}
+	sum := fnv.New64a()
+	fmt.Fprint(sum, weights)
+	f.digests[h] = sum.Sum64()
+	return weights, f.digests[h]
+}
+
+// digest returns that of an hour. One match is read afresh, so that damage to it is found before it is summed.
+func (f *shelf) digest(h hour, c scope) uint64 {
+	f.mu.Lock()
+	digest, known := f.digests[h]
+	f.mu.Unlock()
+	if !known || c.book == h.book {
+		_, digest = f.weigh(h)
+	}
+	return digest
+}
+
+func (f *shelf) answer(q question) (a answer, err error) {
+	if q.Scope == nil {
+		for i, weight := range q.Over {
+			if m := f.get(q.Hour.sheet(i)); m.weight() > weight {
+				a.Minutes[i] = m
+			}
+		}
+		return a, nil
+	}
+	sheets, err := f.list(*q.Scope)
+	listed := map[hour]bool{}
+	for s := range maps.Keys(sheets) {
+		if h := s.hour(); !listed[h] {
+			listed[h], a.Digests = true, append(a.Digests, digest{h, f.digest(h, *q.Scope)})
+		}
+	}
+	return a, err
+}
 
 // Shares returns the handler for [SharePath]. The caller must keep strangers from it.
 func (c *Clerk) Shares() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		match, _ := strconv.ParseUint(r.FormValue("first"), 10, 32)
-		from, _ := strconv.ParseInt(r.FormValue("from"), 10, 64)
-		if all, err := c.folder.readFrom(uint32(match), from); err != nil {
+		var q question
+		stray := func(b book) bool { return b != book{} && !label.MatchString(b.Broadcast) }
+		if json.NewDecoder(r.Body).Decode(&q) != nil || stray(q.Hour.book) || q.Scope != nil && stray(q.Scope.book) {
+			http.Error(w, "that is no question about a summary", http.StatusBadRequest)
+		} else if a, err := c.shelf.answer(q); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
-			json.NewEncoder(w).Encode(all) // a member that misses it asks again
+			json.NewEncoder(w).Encode(a) // a member that misses it asks again
 		}
 	})
 }
 
-// Compare keeps the folder up with the other members' until the context ends. Their addresses are those for the client.
-func (c *Clerk) Compare(ctx context.Context, client *http.Client, others func() []string) {
-	var compared time.Duration // until when, on the broadcast's clock
-	for ticks := time.Tick(compareEvery); ctx.Err() == nil; {
-		a, answered := c.air(), true
-		matches := a.Matches()
-		for i, m := range matches {
-			// At a start, it may have been away for part of the last two that it has a folder for, or all of any.
-			_, missing := os.Stat(c.folder.of(matches[min(i+1, len(matches)-1)].First))
-			if compared == 0 && (i >= len(matches)-2 || missing != nil) || compared > 0 && (i == len(matches)-1 || m.End > compared) {
-				answered = answered && c.Gather(ctx, client, others(), m.First, compared)
+// Lacking reports whether this member has yet to save some minutes that the others have.
+// Those that do not answer are left out, if the rest are most of the group.
+func (c *Clerk) Lacking() bool { return c.lacking.Load() }
+
+// Comparer returns a function that keeps the disk up with the other members' until its context ends. Their addresses are those for the client.
+func (c *Clerk) Comparer(client *http.Client, others func() []string) func(context.Context) {
+	c.lacking.Store(true)
+	return func(ctx context.Context) {
+		whole := map[string]time.Time{} // when everything was last taken from each, if nothing has failed since
+		for ctx.Err() == nil {
+			members, recent := others(), int64((c.air().Now-openFor)/time.Minute)
+			partly := func(member string) bool { return time.Since(whole[member]) < compareAllEvery }
+			scopes := map[string]scope{}
+			for _, member := range members {
+				if partly(member) {
+					scopes[member] = scope{From: recent}
+				} else {
+					whole[member] = time.Now()
+				}
 			}
-		}
-		if answered && len(matches) > 0 {
-			compared = a.Now - settled
-		}
-		select {
-		case <-ticks:
-		case <-ctx.Done():
+			failed := each(members, func(member string) error {
+				return c.take(ctx, client, member, scopes[member], func() error { return c.shelf.flush(ctx) })
+			})
+			maps.DeleteFunc(whole, func(member string, _ time.Time) bool { return slices.Contains(failed, member) })
+			rest := compareEvery
+			if c.lacking.Store(2*len(failed) > len(members) || c.shelf.flush(ctx) != nil); c.Lacking() {
+				rest = outOfTouch / 4
+			}
+			select {
+			case <-time.After(rest):
+			case <-ctx.Done():
+			}
 		}
 	}
 }
 
-// Gather takes the others' minutes of a match, from a time on, where they are fuller. It reports whether any member answered.
-func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string, match uint32, from time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	var asking sync.WaitGroup
-	var answered atomic.Bool
-	for _, member := range others {
-		asking.Go(func() {
-			theirs, err := ask(ctx, client, fmt.Sprintf("%s%s?first=%d&from=%d", member, SharePath, match, from/time.Minute))
-			if err != nil {
-				return
-			}
-			answered.Store(true)
-			for n, m := range theirs {
-				c.mu.Lock()
-				if s := (sheet{match, n}); m.isSound() && m.weight() > c.folder.read(s).weight() {
-					c.folder.improve(s, m) // a disk that fails is reported by the next save
-				}
-				c.mu.Unlock()
+// each tries something with all members at once, and returns those with whom it failed.
+func each(members []string, try func(string) error) []string {
+	var trying sync.WaitGroup
+	failed := make([]string, len(members))
+	for i, member := range members {
+		trying.Go(func() {
+			if try(member) != nil {
+				failed[i] = member
 			}
 		})
 	}
-	asking.Wait()
-	return answered.Load()
+	trying.Wait()
+	return slices.DeleteFunc(failed, func(member string) bool { return member == "" })
 }
 
-func ask(ctx context.Context, client *http.Client, address string) (theirs minutes, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+// Gather takes the others' minutes of a match, where they are fuller. It returns the members that did not answer.
+func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string, match uint32) (silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	return each(others, func(member string) error {
+		return c.take(ctx, client, member, scope{book: book{c.broadcast, match}}, func() error { return nil })
+	})
+}
+
+// take copies a member's fuller minutes in a scope. It calls save after each hour, and stops if that fails.
+func (c *Clerk) take(ctx context.Context, client *http.Client, member string, within scope, save func() error) error {
+	theirs, err := ask(ctx, client, member, question{Scope: &within})
 	if err != nil {
-		return nil, err
+		return err
+	}
+	slices.SortFunc(theirs.Digests, func(a, b digest) int { return cmp.Compare(b.Hour, a.Hour) })
+	for _, d := range theirs.Digests {
+		if !label.MatchString(d.Broadcast) || c.shelf.digest(d.hour, within) == d.Digest {
+			continue
+		}
+		weights, _ := c.shelf.weigh(d.hour)
+		fuller, err := ask(ctx, client, member, question{Hour: d.hour, Over: weights})
+		if err != nil {
+			return err
+		}
+		for i, m := range fuller.Minutes {
+			if m.isSound() {
+				c.adopt(d.sheet(i), m)
+			}
+		}
+		if err := save(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adopt takes another member's count of a minute.
+func (c *Clerk) adopt(s sheet, m *minute) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.Broadcast == c.broadcast {
+		c.open(s) // this member must not go on from that count, which may have reports that it is about to hear
+	}
+	m.Edge = m.Edge.closed()
+	c.shelf.improve(s, m)
+}
+
+func ask(ctx context.Context, client *http.Client, member string, q question) (a answer, err error) {
+	body, err := json.Marshal(q)
+	if err == nil {
+		err = post(ctx, client, member+SharePath, body, &a)
+	}
+	return a, err
+}
+
+// post sends a member a request, and reads its answer into a value, unless that is nil.
+func post(ctx context.Context, client *http.Client, address string, body []byte, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
+	if err != nil {
+		return err
 	}
 	reply, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer reply.Body.Close()
-	err = json.NewDecoder(reply.Body).Decode(&theirs)
-	return theirs, err
+	if reply.StatusCode != http.StatusOK {
+		return errors.New(reply.Status)
+	} else if into == nil {
+		return nil
+	}
+	return json.NewDecoder(reply.Body).Decode(into)
 }

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -9,12 +10,17 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 )
 
-// mostPoints is as many as a chart of the audience has room for.
-const mostPoints = 240
+const (
+	// mostPoints is as many as a chart of the audience has room for.
+	mostPoints = 240
+	// sumWaits is how long a summary waits for the disk.
+	sumWaits = 3 * time.Second
+)
 
 // Summary is how a match went. docs/summary.md explains each figure.
 type Summary struct {
@@ -26,6 +32,8 @@ type Summary struct {
 	// FeedPausedS is the time between those two for which no video was made.
 	FeedPausedS float64 `json:"feed_paused_s"`
 	LayersKbps  []int   `json:"layers_kbps"`
+	// Doubts has a sentence for each reason why the figures may not be whole.
+	Doubts []string `json:"doubts,omitempty"`
 
 	Viewers
 	Devices  []Viewers `json:"devices"`
@@ -62,26 +70,44 @@ type Carried struct {
 	CDN     float64 `json:"cdn"`
 }
 
-// Sum returns how a match went, by all that has been reported so far.
+// Sum returns how a match went, by all that has been reported so far. It saves that first, so that a power cut lowers no figure.
 func (c *Clerk) Sum(m programme.Match) (Summary, error) {
-	c.save() // whatever is on the disk is still of use
-	return c.folder.Sum(c.air(), m)
+	c.shelve()
+	s, err := c.shelf.sum(c.broadcast, c.air(), m)
+	if unsaved := c.save(sumWaits); unsaved != nil {
+		s.Doubts = append(s.Doubts, "The latest figures are not saved yet, so a restart may lower them. Check the disk.")
+	}
+	return s, err
 }
 
-// Sum returns how a match went, by what has been saved.
-func (f Folder) Sum(a Air, m programme.Match) (Summary, error) {
-	all, err := f.readFrom(m.First, 0)
+// Saved returns how a match went, by what has been saved in a broadcast's folder under root.
+func Saved(root, broadcast string, a Air, m programme.Match) (Summary, error) {
+	return newShelf(root).sum(broadcast, a, m)
+}
+
+func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error) {
+	sheets, err := f.list(scope{book: book{broadcast, m.First}})
 	if err != nil {
 		return Summary{}, err
+	}
+	all := minutes{}
+	for s := range sheets {
+		if sound := f.get(s); sound != nil {
+			all[s.minute] = sound
+		}
 	}
 	newest := a.Last.Due + a.Format.Segment
 	shown, made := a.onScreen(m), span{m.Start + a.Format.Delay, cmp.Or(m.End, newest)}
 	shown.to = max(min(made.to, a.Now), shown.from)
 	s := Summary{Match: m.ID, Title: m.Title, Live: made.to > a.Now || m.ID > 0 && m.End == 0, Start: dated(shown.from), End: dated(shown.to)}
 	// A match is started and ended between two segments, and some last a thousandth longer.
-	video := float64(cmp.Or(m.Last, a.Last.Seq)-m.First+1) * a.Format.Segment.Seconds()
+	numbers := archive.Span{First: m.First, Last: cmp.Or(m.Last, a.Last.Seq)}
+	video := (float64(numbers.Last-numbers.First+1) - float64(a.Skipped.Within(numbers).Len())) * a.Format.Segment.Seconds()
 	if paused := made.seconds() - video; paused > 2*a.Format.Segment.Seconds()+video/1000 {
 		s.FeedPausedS = paused
+	}
+	if damaged := len(sheets) - len(all); damaged > 0 {
+		s.Doubts = append(s.Doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, len(sheets)))
 	}
 
 	t := add(all)

@@ -20,6 +20,8 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 )
@@ -43,8 +45,18 @@ func match(id uint32, from, to time.Duration) programme.Match {
 	return programme.Match{ID: id, Title: "Rovers v United", State: programme.Ended, Start: kickOff + from - format.Delay, End: kickOff + to, First: uint32(from/s) + 1, Last: uint32(to / s)}
 }
 
-func clerkOf(folder, self string, matches ...programme.Match) *Clerk {
-	return NewClerk(Folder(folder), self, func() Air {
+const final = "final~0a"
+
+// overwrite replaces the file of a match's first minute.
+func overwrite(folder string, m programme.Match, text string) {
+	first := sheet{book{final, m.First}, int64(kickOff / time.Minute)}
+	path := newShelf(folder).of(first.book)
+	must(0, os.MkdirAll(path, 0o700))
+	must(0, write(store.Peek(path), []sheet{first}, map[sheet][]byte{first: []byte(text)}))
+}
+
+func clerkOf(folder string, matches ...programme.Match) *Clerk {
+	return NewClerk(folder, final, func() Air {
 		return Air{Now: matches[len(matches)-1].End, Format: format, Programme: programme.Programme{Matches: matches, Count: 9}}
 	})
 }
@@ -81,7 +93,7 @@ func TestACrowdsSummaryAgreesWithWhatItsViewersSaw(t *testing.T) {
 		floor                      int
 	}
 	m, rng, net, id := match(1, 0, length), script.Rand(1, 0), new(answers), script.Final().Identity
-	clerk, census := clerkOf(t.TempDir(), "", m), tracker.New(kickOff, tracker.Config{Stream: id, PanelKey: [wire.PanelKeyLen]byte{byte(rng.Uint32())}}, net, script.Rand(2, 0))
+	clerk, census := clerkOf(t.TempDir(), m), tracker.New(kickOff, tracker.Config{Stream: id, PanelKey: [wire.PanelKeyLen]byte{byte(rng.Uint32())}}, net, script.Rand(2, 0))
 	census.Listen(clerk.Hear)
 	viewers := make([]viewer, crowd)
 	var waits []float64
@@ -120,7 +132,7 @@ func TestACrowdsSummaryAgreesWithWhatItsViewersSaw(t *testing.T) {
 		}
 		census.Census(kickOff + at)
 		peak = max(peak, present)
-		must(0, clerk.save())
+		must(0, clerk.save(time.Minute))
 	}
 
 	got := must(clerk.Sum(m))
@@ -142,7 +154,7 @@ func TestACrowdsSummaryAgreesWithWhatItsViewersSaw(t *testing.T) {
 
 func TestAReportIsDividedBetweenTheMatchesThatItSpans(t *testing.T) {
 	first, second := match(1, 0, 62*s), match(2, 66*s, 120*s)
-	c := clerkOf(t.TempDir(), "", first, second)
+	c := clerkOf(t.TempDir(), first, second)
 	c.Hear(watched(60*s, -30*s, 60*s)) // it waited for the kick-off
 	c.Hear(watched(6*s, 60*s, 70*s))
 	c.Hear(watched(50*s, 70*s, 125*s))
@@ -159,7 +171,7 @@ func TestAReportIsDividedBetweenTheMatchesThatItSpans(t *testing.T) {
 
 func TestALiarCountsForNoMoreThanFourViewers(t *testing.T) {
 	m := match(1, 0, 100*s)
-	c, id := clerkOf(t.TempDir(), "", m), script.Final().Identity
+	c, id := clerkOf(t.TempDir(), m), script.Final().Identity
 	census := tracker.New(kickOff, tracker.Config{Stream: id}, new(answers), script.Rand(1, 0))
 	census.Listen(c.Hear)
 	for i := range 1000 {
@@ -173,7 +185,7 @@ func TestALiarCountsForNoMoreThanFourViewers(t *testing.T) {
 
 func TestTelevisionsAndRelaysAreCounted(t *testing.T) {
 	m := match(1, 0, 60*s)
-	c := clerkOf(t.TempDir(), "", m)
+	c := clerkOf(t.TempDir(), m)
 	phone := watched(60*s, 0, 60*s)
 	phone.Bytes[wire.ByViewers] = 30e6
 	c.Hear(phone)
@@ -187,11 +199,11 @@ func TestTelevisionsAndRelaysAreCounted(t *testing.T) {
 
 func TestTheCountOutlivesARestartAndAMembersAbsence(t *testing.T) {
 	m, folders := match(1, 0, 240*s), []string{t.TempDir(), t.TempDir()}
-	a, b := clerkOf(folders[0], "a", m), clerkOf(folders[1], "b", m)
+	a, b := clerkOf(folders[0], m), clerkOf(folders[1], m)
 	for at := time.Duration(0); at < 240*s; at += 10 * s {
 		if at == 30*s || at == 150*s {
-			must(0, a.save())
-			a = clerkOf(folders[0], "a", m)
+			must(0, a.save(time.Minute))
+			a = clerkOf(folders[0], m)
 		}
 		if at < 80*s || at > 100*s {
 			a.Hear(watched(10*s, at, at+10*s))
@@ -201,11 +213,11 @@ func TestTheCountOutlivesARestartAndAMembersAbsence(t *testing.T) {
 		}
 	}
 	near(t, "its own count", 60*must(a.Sum(m)).Minutes, 210, 1e-9)
-	must(0, b.save())
-	for _, pair := range [][2]*Clerk{{a, b}, {b, a}, {a, b}, {clerkOf(t.TempDir(), "blank", m), b}} {
+	must(0, b.save(time.Minute))
+	for _, pair := range [][2]*Clerk{{a, b}, {b, a}, {a, b}, {clerkOf(t.TempDir(), m), b}} {
 		other := httptest.NewServer(pair[1].Shares())
 		defer other.Close()
-		pair[0].Gather(t.Context(), other.Client(), []string{other.URL}, m.First, 0)
+		pair[0].Gather(t.Context(), other.Client(), []string{other.URL}, m.First)
 		near(t, "with another's", 60*must(pair[0].Sum(m)).Minutes, 240, 1e-9)
 	}
 }
@@ -214,7 +226,7 @@ func TestATitleStaysText(t *testing.T) {
 	m := match(1, 0, 60*s)
 	m.Title = `</title><script>alert(1)</script> & "{{.}}"`
 	var page bytes.Buffer
-	must(0, must(clerkOf(t.TempDir(), "", m).Sum(m)).WritePage(&page, []programme.Match{m}))
+	must(0, must(clerkOf(t.TempDir(), m).Sum(m)).WritePage(&page, []programme.Match{m}))
 	if text := page.String(); strings.Contains(text, "<script") || strings.Count(text, "&lt;script&gt;") != 3 || !strings.Contains(text, Signature) {
 		t.Error(text)
 	}
@@ -233,10 +245,9 @@ func FuzzMinute(f *testing.F) {
 	f.Add(`{"groups":{"phone":null}}`)
 	f.Add(`{"groups":{"wifi":{"dark":1e308,"starts":{"99999":1}}}}`)
 	f.Fuzz(func(t *testing.T, text string) {
-		m, folder := match(1, 0, 60*s), Folder(t.TempDir())
-		must(0, os.Mkdir(folder.of(1), 0o700))
-		must(0, os.WriteFile(folder.file(sheet{1, int64(kickOff / time.Minute)}), []byte(text), 0o600))
-		got := must(clerkOf(string(folder), "", m).Sum(m))
+		m, folder := match(1, 0, 60*s), t.TempDir()
+		overwrite(folder, m, text)
+		got := must(clerkOf(folder, m).Sum(m))
 		must(json.Marshal(got))
 		must(0, got.WritePage(io.Discard, nil))
 	})
@@ -247,14 +258,14 @@ func BenchmarkSummary(b *testing.B) {
 	for _, hours := range []time.Duration{2, 20} {
 		b.Run(fmt.Sprint(int(hours), "h"), func(b *testing.B) {
 			m := match(1, 0, hours*time.Hour)
-			c := clerkOf(b.TempDir(), "", m)
+			c := clerkOf(b.TempDir(), m)
 			for at := time.Duration(0); at < hours*time.Hour; at += time.Minute {
 				for i := range 400 {
 					one := watched(time.Minute, at, at+time.Minute)
 					one.Kind, one.FirstPicture, one.Viewers = byte(i%80), time.Duration(i+5)*s/20, 500.0/3
 					c.Hear(one)
 				}
-				must(0, c.save())
+				must(0, c.save(time.Minute))
 			}
 			for b.Loop() {
 				got := must(c.Sum(m))
@@ -265,4 +276,11 @@ func BenchmarkSummary(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/1000/float64(b.N)/float64(hours), "ms/hour")
 		})
 	}
+}
+
+func TestNumbersThatWerePassedOverDoNotHideAnOutage(t *testing.T) {
+	m := match(1, 0, 60*s)
+	m.Last = m.First + 99
+	skipped := archive.Spans{{First: m.First + 10, Last: m.First + 74}}
+	near(t, "the pause", must(Saved(t.TempDir(), final, Air{Now: m.End, Format: format, Skipped: skipped}, m)).FeedPausedS, 25, 1e-9)
 }

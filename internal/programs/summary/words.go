@@ -35,7 +35,9 @@ func (s Summary) When() string {
 }
 
 // Sentences says how it went.
-func (s Summary) Sentences() []string {
+func (s Summary) Sentences() []string { return slices.Concat(s.Doubts, s.findings()) }
+
+func (s Summary) findings() []string {
 	if s.Minutes+s.MinutesDark == 0 {
 		return []string{"No viewer has been counted."}
 	}

@@ -1,0 +1,79 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/diary"
+	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/summary"
+)
+
+// playMatch airs a short match, which so many viewers watch for a second, and stops the origin.
+func playMatch(t *testing.T, cfg Config, viewers float64) {
+	cfg.Synthetic = true
+	s := start(t, cfg, true)
+	await(t, "it is on air", func() bool { return s.condition().seq > 2 })
+	must(must(NewClient(cfg, s.admin.url)).Order(t.Context(), Order{Action: programme.End}))
+	second := wire.Experience{Number: 1, Kind: diary.Kind("phone", "wifi", "mesh"), Span: time.Second}
+	second.Watched[0] = time.Second
+	s.clerk.Hear(tracker.Testimony{Experience: second, Until: s.keeper.Status().Time, Viewers: viewers})
+	must(0, s.stop())
+}
+
+func wantSecondsWatched(t *testing.T, cfg Config, want int) {
+	t.Helper()
+	if sum, err := Summarise(t.Context(), cfg, "", "", 1); err != nil || int(sum.Minutes*60+0.5) != want || sum.Doubts != nil {
+		t.Fatalf("got %v s with the doubts %q (%v), want %d s", sum.Minutes*60, sum.Doubts, err, want)
+	}
+}
+
+func TestASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Name, cfg.Key = "final", filepath.Join(t.TempDir(), "key")
+	must(CreateKey(cfg.Key))
+	playMatch(t, cfg, 3)
+	must(0, os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)))
+	wantSecondsWatched(t, cfg, 3)
+
+	cfg.Key = filepath.Join(t.TempDir(), "key")
+	must(CreateKey(cfg.Key))
+	playMatch(t, cfg, 1)
+	wantSecondsWatched(t, cfg, 1)
+}
+
+func TestSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Name = "final"
+	playMatch(t, cfg, 3)
+	labelled := must(filepath.Glob(filepath.Join(summariesIn(cfg), "*")))[0]
+	must(0, os.Rename(labelled, filepath.Join(summariesIn(cfg), cfg.Name)))
+	wantSecondsWatched(t, cfg, 3)
+	must(0, start(t, cfg, false).stop())
+	must(os.Stat(labelled))
+	wantSecondsWatched(t, cfg, 3)
+}
+
+func TestASummarySaysWhenMembersCouldNotBeAsked(t *testing.T) {
+	g := newTeam(t, 3)
+	g.encoder().more(t, 5)
+	stopped := (g.leader() + 1) % 3
+	g.members[stopped].awaitArchived(t, 2)
+	g.crash(stopped)
+	for member, want := range map[int]string{stopped: "one member's disk alone", (stopped + 1) % 3: g.cfgs[stopped].Member + " could not be asked"} {
+		var sum summary.Summary
+		await(t, "it gives a summary", func() bool {
+			var err error
+			sum, err = Summarise(t.Context(), g.cfgs[member], "", "", 0)
+			return err == nil
+		})
+		if !strings.Contains(strings.Join(sum.Sentences(), " "), want) {
+			t.Errorf("it says %q, and not %q", sum.Sentences(), want)
+		}
+	}
+}

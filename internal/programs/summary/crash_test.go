@@ -1,0 +1,96 @@
+package summary
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+	"layermesh/internal/network/diary"
+	"layermesh/internal/network/programme"
+)
+
+// Viewers report to one member, which passes their reports to a second. Both crash just before a save, and so with reports that they have answered.
+func TestEachReportCountsOnceThoughEveryMemberCrashes(t *testing.T) {
+	const crowd, length, step = 28, 26 * s, s / 4
+	for _, crash := range []struct{ start, at, down time.Duration }{{0, 18 * s, 2 * s}, {0, 18 * s, 0}, {45 * s, 16 * s, 2 * s}, {0, 4 * s, 9 * s}} {
+		t.Run(fmt.Sprint(crash.start, crash.at, crash.down), func(t *testing.T) {
+			t.Parallel()
+			m, id, began := match(1, crash.start, crash.start+length), script.Final().Identity, kickOff+crash.start
+			now, folders := began, []string{t.TempDir(), t.TempDir()}
+			var clerks [2]*Clerk
+			var trackers [2]*tracker.Tracker
+			start := func() {
+				for i, folder := range folders {
+					clerks[i] = NewClerk(folder, final, func() Air {
+						return Air{Now: now, Format: format, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
+					})
+					share := func(tally []byte) { trackers[1-i].Tally(now, mesh.Frame{Head: tally}, true) }
+					trackers[i] = tracker.New(now, tracker.Config{Stream: id, Share: share}, new(answers), script.Rand(1, 0))
+					trackers[i].Listen(clerks[i].Hear)
+				}
+			}
+			start()
+			var diaries []*diary.Diary
+			for range crowd {
+				diaries = append(diaries, diary.New(began))
+			}
+			for n := range int((length + 14*s) / step) {
+				at := time.Duration(n) * step
+				if now = began + at; at == crash.at+crash.down {
+					start()
+				}
+				for _, d := range diaries {
+					if at%s == 0 && at < length {
+						d.Shown(now, 3, s)
+					}
+				}
+				if at >= crash.at && at < crash.at+crash.down {
+					continue
+				}
+				d := diaries[n%crowd] // so each reports every 7 s
+				hello := wire.Hello{Stream: id.Tag(), State: mesh.Playing, Layers: 3, Experience: d.Report(now, peer.Stats{}), Previous: d.Previous(now)}
+				trackers[0].Receive(now, mesh.FirstViewer+mesh.Addr(n%crowd), mesh.Frame{Head: hello.Append(nil)})
+				trackers[0].Wake(now)
+				if d.Answered(now, now); at%saveEvery == 0 {
+					must(0, clerks[0].save(time.Minute))
+					must(0, clerks[1].save(time.Minute))
+				}
+			}
+			for _, c := range clerks {
+				got := must(c.Sum(m))
+				near(t, "seconds", 60*got.Minutes, crowd*length.Seconds(), 1e-9)
+				near(t, "the peak", float64(got.Peak), crowd, 0)
+				for sheet := range must(c.shelf.list(scope{})) {
+					if saved := c.shelf.get(sheet); len(saved.Edge.Since) > 0 {
+						t.Errorf("minute %d still names %d reports", sheet.minute, len(saved.Edge.Since))
+					}
+				}
+			}
+		})
+	}
+}
+
+// Members that have just started hand each other their reports, which the trackers may be about to pass on too.
+func TestAReportThatIsHandedOverBeforeItIsHeardCountsOnce(t *testing.T) {
+	m, report := match(1, 0, 60*s), watched(7*s, 53*s, 60*s)
+	report.ID = 1
+	c := clerkOf(t.TempDir(), m)
+	late(c, encoded(report))
+	c.Hear(report)
+	near(t, "seconds", 60*must(c.Sum(m)).Minutes, 7, 1e-9)
+}
+
+func TestARelaysReportsAreNotTakenForRepeatsAfterARestart(t *testing.T) {
+	m, folder := match(1, 0, 60*s), t.TempDir()
+	for run := range 2 {
+		c := clerkOf(folder, m)
+		c.HearRelay(Relayed{Span: 5 * s, Segments: [9]int64{1: 5}})
+		c.HearRelay(Relayed{Span: 5 * s, Segments: [9]int64{1: 5}})
+		near(t, "seconds", 60*must(c.Sum(m)).Minutes, float64(10*(run+1)), 1e-6)
+	}
+}
