@@ -23,7 +23,12 @@ const (
 type Reach struct {
 	First, Last uint32
 	Segment     time.Duration // the length of each
+	// Doubtful says that the server is not sure of this, so it denies nothing by it. It is not sent.
+	Doubtful bool
 }
+
+// Has reports whether a segment is within it.
+func (r Reach) Has(seq uint32) bool { return r.First > 0 && seq >= r.First && seq <= r.Last }
 
 // Encode returns it as it is sent.
 func (r Reach) Encode() []byte {
@@ -37,7 +42,7 @@ func DecodeReach(b []byte) Reach {
 		return Reach{}
 	}
 	be := binary.BigEndian
-	r := Reach{be.Uint32(b), be.Uint32(b[4:]), time.Duration(be.Uint32(b[8:])) * time.Millisecond}
+	r := Reach{First: be.Uint32(b), Last: be.Uint32(b[4:]), Segment: time.Duration(be.Uint32(b[8:])) * time.Millisecond}
 	if r.First == 0 || r.First > r.Last || r.Last > stream.MaxSeq || r.Segment == 0 || r.Segment > time.Minute {
 		return Reach{}
 	}

@@ -16,6 +16,9 @@ const (
 	forTheMatch = "public, max-age=14400, immutable"
 	// pastPasses is how many segments one request for passes covers.
 	pastPasses = 120
+
+	unsure = "this server cannot tell yet what has been kept"
+	spent  = "this server has no upload to spare for older video"
 )
 
 // Past is the older video that a server has, or can get. Its methods are called from any goroutine.
@@ -38,15 +41,26 @@ func (s *Server) ServePast(past Past) http.Handler {
 		s.mu.Unlock()
 		name, reach := strings.TrimPrefix(r.URL.Path, s.PastFolder()), past.Reach(r.Context())
 		o, named := names.Parse(s.folder + name)
+		deny := func(caching, why string) {
+			if reach.Doubtful {
+				Later(w, unsure)
+			} else {
+				refuse(w, caching, why, http.StatusNotFound)
+			}
+		}
 		switch wanted, forPasses := strings.CutPrefix(name, objects.PassesName); {
 		case r.URL.RawPath != "" || r.URL.RawQuery != "" || r.URL.ForceQuery: // another spelling, to get past a cache
 			refuse(w, never, "there is no such object", http.StatusNotFound)
+		case name == objects.ReachName && reach.Doubtful && reach.First == 0:
+			Later(w, unsure)
+		case name == objects.ReachName && reach.Doubtful: // it can still serve some of that
+			s.send(w, r, never, reach.Encode())
 		case name == objects.ReachName:
 			s.send(w, r, briefly, reach.Encode())
 		case forPasses:
 			number, proof, _ := strings.Cut(wanted, "/")
-			if from, err := strconv.ParseUint(number, 10, 31); err != nil || uint32(from) < reach.First || uint32(from) > reach.Last {
-				refuse(w, never, "there are no passes for that segment", http.StatusNotFound)
+			if from, err := strconv.ParseUint(number, 10, 31); err != nil || !reach.Has(uint32(from)) {
+				deny(never, "there are no passes for that segment")
 			} else if _, admitted := s.admit(w, names, proof); admitted {
 				s.send(w, r, never, names.Passes(uint32(from), min(uint32(from)+pastPasses, reach.Last)))
 			}
@@ -54,8 +68,8 @@ func (s *Server) ServePast(past Past) http.Handler {
 			refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
 		case o.Kind != objects.Manifest && o.Kind != objects.Layer:
 			refuse(w, never, "there is no such object", http.StatusNotFound)
-		case o.Seq < reach.First || o.Seq > reach.Last:
-			refuse(w, briefly, "that segment is out of reach", http.StatusNotFound)
+		case !reach.Has(o.Seq):
+			deny(briefly, "that segment is out of reach")
 		default:
 			s.serveOlder(w, r, past, o)
 		}
@@ -63,17 +77,28 @@ func (s *Server) ServePast(past Past) http.Handler {
 }
 
 func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o objects.Object) {
-	layer := max(o.Layer, 1)
-	if !past.Allow(r, layer, 0) {
-		Full(w)
+	if !past.Allow(r, max(o.Layer, 1), 0) {
+		Later(w, spent)
 		return
 	}
 	switch body, err := past.Find(r.Context(), o); {
 	case errors.Is(err, os.ErrNotExist):
 		refuse(w, briefly, "that object is not here", http.StatusNotFound)
-	case err != nil || !past.Allow(r, 1, len(body)): // it has been fetched, so its layer no longer matters
-		Full(w)
+	case err != nil:
+		Later(w, unsure)
+	case r.Method != http.MethodHead && !past.Allow(r, 1, len(body)): // it has been fetched, so its layer no longer matters
+		Later(w, spent)
 	default:
 		s.send(w, r, forTheMatch, body)
 	}
 }
+
+// Later refuses a request for older video that may yet succeed. A cache would take a 503 for the server's
+// failure, and stop asking it for live video too.
+func Later(w http.ResponseWriter, why string) {
+	w.Header().Set("Retry-After", "1")
+	refuse(w, never, why, StatusLater)
+}
+
+// StatusLater is the status of [Later].
+const StatusLater = http.StatusServiceUnavailable

@@ -183,3 +183,11 @@ func (r *roster) sells(now mesh.Time) bool {
 	failing := func(l standing) bool { return l.strikes > 0 && now-l.at < distrust }
 	return !r.shut && slices.ContainsFunc(r.all, func(s *source) bool { return !s.Relay && !slices.ContainsFunc(s.lanes[:], failing) })
 }
+
+// Voter returns a source's name to the clock, or 0 if there is no such source.
+func (p *Parent) Voter(address string) mesh.Addr {
+	if s := p.roster.find(address); s != nil {
+		return s.voter
+	}
+	return 0
+}
