@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -17,6 +16,8 @@ type Status struct {
 	// Serving says that the member has caught up, and has no reason to think that the broadcast is elsewhere.
 	// One that is not serving must take no viewers from one that is.
 	Serving bool
+	// Lost says that the log has no trace of the broadcast, whatever else is wrong.
+	Lost bool
 	// Damage lists what the disk was found to have damaged, at the start.
 	Damage error
 
@@ -41,11 +42,6 @@ type Status struct {
 	Members []Member // in order of address, this one included
 }
 
-// OutOfTouch reports whether the group may have decided things that this member does not know of.
-func (s Status) OutOfTouch() bool {
-	return errors.Is(s.Problem, ErrCatchingUp) || errors.Is(s.Problem, ErrOutside) || errors.Is(s.Problem, ErrNoMajority)
-}
-
 // Feed is one run of one encoder.
 type Feed struct {
 	Name  string
@@ -68,7 +64,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	m := &l.member
 	s := &m.book.now
 	st := Status{
-		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Damage: l.damage,
+		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Lost: s.lost(), Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
 		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),

@@ -90,8 +90,8 @@ func status(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-// describe says what the broadcast's segments must be like. A member that could take none refuses, so that the encoder asks another.
-// An encoder that has nothing to hand over shows its receipt this way. Without one, the answer comes at once.
+// describe says what the broadcast's segments must be like. Whoever serves the handler must first confirm that the member is up to date.
+// An encoder that has nothing to hand over shows its receipt this way.
 func (h *Handler) describe(r *http.Request) (description, error) {
 	var shown ledger.Handover
 	if _, err := h.readPast(r, &shown); err != nil {
@@ -102,11 +102,7 @@ func (h *Handler) describe(r *http.Request) (description, error) {
 			return description{}, err
 		}
 	}
-	st := h.Ledger.Status()
-	if st.OutOfTouch() {
-		return description{}, st.Problem
-	}
-	f := st.Format
+	f := h.Ledger.Status().Format
 	return description{Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder}, nil
 }
 

@@ -150,14 +150,6 @@ type stub struct {
 func (s *stub) Status() ledger.Status                            { return s.status }
 func (s *stub) Submit(h ledger.Handover) (ledger.Receipt, error) { return s.take(h), nil }
 
-func TestAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
-	for problem, want := range map[error]int{nil: 200, ledger.ErrLost: 200, ledger.ErrDoubt: 200, ledger.ErrCatchingUp: 503, ledger.ErrOutside: 503, ledger.ErrNoMajority: 503} {
-		if _, status := call(&Handler{Token: token, Ledger: &stub{status: ledger.Status{Problem: problem}}}, "", ""); status != want {
-			t.Errorf("with the problem %v, it answers %d", problem, status)
-		}
-	}
-}
-
 // Whichever encoder's request comes first out of a frozen origin's buffers, its age is out of date.
 func TestARequestThatMayHaveBeenHeldUpIsAskedForAgain(t *testing.T) {
 	t.Parallel()

@@ -138,6 +138,14 @@ type Dashboard struct {
 	unplayed time.Duration
 }
 
+// Page serves the page's own files, which hold nothing of a broadcast.
+func Page() http.Handler {
+	files, _ := fs.Sub(page, "page") // fails only for a malformed name
+	mux := http.NewServeMux()
+	mux.Handle("GET /", http.FileServerFS(files))
+	return mux
+}
+
 // New returns a dashboard with a button for each action.
 func New(actions ...Action) *Dashboard {
 	d := &Dashboard{
@@ -145,9 +153,8 @@ func New(actions ...Action) *Dashboard {
 		refresh: func(*Snapshot) {}, offAir: time.Now(), logged: map[topic]logged{}, others: map[string]*member{},
 		encoders: encoders{runs: map[string]*encoder{}}, relays: relays{listed: map[string]*listing{}, runs: map[string]*run{}},
 	}
-	files, _ := fs.Sub(page, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
-	mux.Handle("GET /", http.FileServerFS(files))
+	mux.Handle("GET /", Page())
 	mux.Handle("GET /metrics", d.metrics())
 	mux.HandleFunc("GET /state", d.state)
 	for i, a := range actions {

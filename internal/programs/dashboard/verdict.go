@@ -77,7 +77,7 @@ const (
 var Causes = []Cause{
 	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, ArchiveFailing, AudienceUnknown, NoMatch, Starting, NoAudience,
+	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -117,9 +117,12 @@ type facts struct {
 	Audience   audience
 }
 
-// onAir reports whether any member is. One that is catching up says nothing of the broadcast.
+// unwell reports whether a member with this status says nothing of the broadcast.
+func (s Status) unwell() bool { return s == Failing || s == Recovering }
+
+// onAir reports whether the broadcast is. The others' word is seconds old, so it counts only if this member cannot tell.
 func (f facts) onAir() bool {
-	return f.Status == OnAir || slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
+	return f.Status == OnAir || f.Status.unwell() && slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
 }
 
 // judge decides what the operator is told.
@@ -218,7 +221,7 @@ func judgeGroup(f facts) (found []Finding) {
 		case m.Status == "":
 			found = append(found, quoting(MemberDown, Warn, "Member down", "", strings.TrimSuffix("the member at "+m.Address+" does not answer: "+m.Problem, ": ")).
 				about(m.Address).or("Start it again, or replace it, before another fails."))
-		case f.onAir() && (m.Status == Failing || m.Status == Recovering):
+		case m.Status.unwell() && (f.onAir() || !f.Status.unwell()):
 			found = append(found, quoting(MemberUnwell, Warn, "Member "+string(m.Status), "the member at "+m.Address+" is "+string(m.Status)+": ", m.Problem).about(m.Address))
 		}
 	}

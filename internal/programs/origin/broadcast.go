@@ -91,7 +91,7 @@ func (s *Server) openLedger(o Options) error {
 	defer close(opened)
 	send := func(string, int, []byte) {}
 	if s.cfg.Member != "" {
-		if err := s.joinGroup(opened); err != nil {
+		if err := s.joinGroup(opened, o.line); err != nil {
 			return err
 		}
 		send = s.group.Send
@@ -139,7 +139,10 @@ func (s *Server) openLedger(o Options) error {
 }
 
 // joinGroup opens the port for the other members. What they send waits until the ledger has been opened, or has failed to be.
-func (s *Server) joinGroup(opened <-chan struct{}) error {
+func (s *Server) joinGroup(opened <-chan struct{}, line func(deliver func())) error {
+	if line == nil {
+		line = func(deliver func()) { deliver() }
+	}
 	l, err := net.Listen("tcp", s.cfg.MemberListen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --member or member_listen", err)
@@ -150,7 +153,7 @@ func (s *Server) joinGroup(opened <-chan struct{}) error {
 		Key: s.broadcast.Key, Name: s.broadcast.Name, Self: s.cfg.Member, Handler: s.membersMux, Log: s.log,
 		Receive: func(from string, lane int, message []byte) {
 			if <-opened; s.keeper != nil && lane != censusLane {
-				s.keeper.Receive(from, message)
+				line(func() { s.keeper.Receive(from, message) })
 			} else if g := s.seeding.Load(); g != nil {
 				s.clerk.Met("http://" + from)
 				g.loop.Do(func(now mesh.Time) { g.Shared(now, message) })

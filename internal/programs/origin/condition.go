@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -21,14 +22,22 @@ type condition struct {
 	cause   string // a word for programs, if the status is recovering or failing. It gives nothing away, so it needs no token.
 	problem string // a sentence for the operator
 	seq     uint32
+	current bool // the member is known to be up to date
 }
 
 // ledgerStatus returns the ledger's own account. It never waits for the disk.
 func (s *Server) ledgerStatus() ledger.Status { return s.keeper.Status() }
 
 func (s *Server) condition() condition {
+	doubt := s.fresh.doubt() // first, so that the status is no older
 	st := s.ledgerStatus()
-	c := condition{status: dashboard.Recovering, seq: st.Last.Seq}
+	st.Problem = cmp.Or(st.Problem, doubt)
+	// Once it has the others' archives and summaries, it keeps up by itself. A member that comes later must not make this one seem unwell.
+	if st.Problem != nil || !s.copied.Load() {
+		st.Problem = cmp.Or(st.Problem, copying(s))
+		s.copied.Store(st.Problem == nil)
+	}
+	c := condition{status: dashboard.Recovering, seq: st.Last.Seq, current: doubt == nil}
 	if st.Problem != nil {
 		c.problem = st.Problem.Error()
 	}
@@ -72,6 +81,17 @@ func (s *Server) condition() condition {
 		c.status, c.problem = dashboard.NoFeed, "no segments are arriving; start the encoder, or see its log"
 	}
 	return c
+}
+
+// copying says what this member has yet to copy from the others, apart from the log, or returns nil.
+func copying(s *Server) error {
+	lack := s.library.lacks()
+	if lack == nil && s.clerk.Lacking() {
+		lack = errors.New("it has yet to copy their summaries")
+	} else if lack == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w; replace no other member until it has", ledger.ErrCatchingUp, lack)
 }
 
 // missing ends a sentence with the members that cannot help, and why.

@@ -38,10 +38,15 @@ type follower struct {
 func (f *follower) run() {
 	s := f.server
 	defer s.leaveMesh()
-	for ticks := time.Tick(followEvery); ; f.step() {
+	for ticks := time.Tick(followEvery); ; {
 		select {
 		case <-ticks:
+			f.step()
 		case <-s.keeper.News():
+			f.step()
+		case made := <-s.fresh.steps:
+			f.step()
+			close(made)
 		case <-s.ctx.Done():
 			return
 		}
@@ -72,6 +77,7 @@ func (f *follower) step() {
 	// A lone tracker that knows of any segment sends it none. A member whose disk fails signs nothing, so its children must go to another.
 	serving := st.Serving && time.Since(f.majority) < cutOffAfter && (s.isAlone(st) || !errors.Is(st.Problem, ledger.ErrDisk)) || errors.Is(st.Problem, ledger.ErrLost)
 	s.serving.Store(serving)
+	s.lost.Store(st.Lost)
 	if g == nil && f.mayJoin(st) {
 		g, news = s.joinMesh(st, ahead, serving), f.live
 		news.Bulletins = slices.Collect(maps.Values(f.bulletins))

@@ -28,10 +28,17 @@ type team struct {
 	cfgs    []Config
 	members []running
 	secrets []byte
+	options func(i int) Options
 }
 
 func newTeam(t *testing.T, size int) *team {
-	g, base := &team{T: t}, testConfig(t)
+	g := &team{T: t}
+	g.begin(testConfig(t), size, nil)
+	return g
+}
+
+func (g *team) begin(base Config, size int, options func(i int) Options) {
+	g.options = options
 	for range size {
 		base.Members = append(base.Members, ports.Loopback())
 	}
@@ -42,9 +49,8 @@ func newTeam(t *testing.T, size int) *team {
 		g.start(i)
 	}
 	for _, m := range g.members {
-		await(t, "each member has the link", func() bool { return m.linkText() != "" })
+		await(g.T, "each member has the link", func() bool { return m.linkText() != "" })
 	}
-	return g
 }
 
 // add makes a machine ready, and returns its index.
@@ -73,7 +79,13 @@ func (g *team) recruit() int {
 	return i
 }
 
-func (g *team) start(i int) { g.members[i] = start(g.T, g.cfgs[i], false) }
+func (g *team) start(i int) {
+	var o Options
+	if g.options != nil {
+		o = g.options(i)
+	}
+	g.members[i] = startWith(g.T, g.cfgs[i], o)
+}
 
 // crash ends a member with no handing over.
 func (g *team) crash(i int) {

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
@@ -28,6 +29,7 @@ type port struct {
 	loopback bool
 	gate     *httpd.Gate
 	guard    *httpd.Guard // if others can reach it, and it has no gate
+	routes   *router
 }
 
 // listen opens the address of a setting. With limits it has a gate, and otherwise a guard.
@@ -66,46 +68,80 @@ func (s *Server) serve(p port, h http.Handler) {
 	s.tasks.Go(func() { s.fail(httpd.Serve(s.ctx, p, h, s.log)) })
 }
 
-// publicHandler serves what viewers need, and nothing else.
-func (s *Server) publicHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("/", web.Handler())
-	mux.Handle("POST "+dashboard.ReportPath, s.dashboard.Reports())
-	mux.HandleFunc("GET "+streamlink.LinkPath, channel{s}.serveLink)
-	s.mountObjects(mux)
-	if s.cfg.OwnTracker {
-		mux.HandleFunc(streamlink.TrackerPath, func(w http.ResponseWriter, r *http.Request) {
+// publicRoutes serves what viewers need, and nothing else.
+func (s *Server) publicRoutes() *router {
+	rt := newRouter(s.fresh)
+	rt.handle("/", anyone, ageless, web.Handler())
+	rt.handle("POST "+dashboard.ReportPath, anyone, current, s.dashboard.Reports())
+	// An old link leads to the present servers, and is a newcomer's only way to them from a member that is cut off.
+	rt.handle("GET "+streamlink.LinkPath, anyone, ageless, http.HandlerFunc(channel{s}.serveLink))
+	mountObjects(s, rt)
+	if s.cfg.OwnTracker { // what it says of the broadcast is signed
+		rt.handle(streamlink.TrackerPath, anyone, ageless, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if g := s.seeding.Load(); g != nil {
 				g.socket.ServeHTTP(w, r)
 			} else {
-				http.Error(w, notServing, http.StatusServiceUnavailable)
+				unavailable(w, notServing)
 			}
-		})
+		}))
 	}
-	return mux
+	return rt
 }
 
-// adminHandler serves the encoder and the operator.
-func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
+// adminRoutes serves the encoder and the operator.
+func adminRoutes(s *Server, ingestToken, adminToken string) *router {
 	var feed http.Handler = &ingest.Handler{Stream: s.broadcast.Identity(), Token: ingestToken, Ledger: s.intake}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
 		})
 	}
-	mux := http.NewServeMux()
-	mux.Handle(ingest.Path, s.dashboard.WatchIngest(feed))
-	mux.HandleFunc("GET /healthz", s.health)
-	mux.Handle(controlPath, operatorsOnly(adminToken, s.controls()))
-	mux.Handle(archive.Path, operatorsOnly(adminToken, upToDate(s, s.library.exports())))
-	mux.Handle(programmePath, operatorsOnly(adminToken, upToDate(s, channel{s}.programmeControls())))
-	mux.Handle("GET "+previewPath, operatorsOnly(adminToken, channel{s}.previewHandler()))
-	mux.Handle("GET "+summaryPath, operatorsOnly(adminToken, upToDate(s, summaries(s))))
-	mux.Handle("/", operatorsOnly(adminToken, s.dashboard))
-	if s.admin.guard == nil {
-		return mux
+	feed = s.dashboard.WatchIngest(feed)
+	operator := func(next http.Handler) http.Handler { return operatorsOnly(adminToken, next) }
+	encoder := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if hasToken(r, ingestToken) {
+				next.ServeHTTP(w, r)
+			} else {
+				feed.ServeHTTP(w, r) // which refuses it
+			}
+		})
 	}
-	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, mux)
+	rt, servers, matches := newRouter(s.fresh), s.controls(), channel{s}.programmeControls()
+	rt.handle(ingest.Path, encoder, current, feed)
+	rt.handle("PUT "+ingest.Path, encoder, referred, feed)
+	rt.handle("GET /healthz", anyone, candid, http.HandlerFunc(s.health))
+	rt.handle(controlPath, operator, candid, servers)
+	rt.handle("PATCH "+controlPath, operator, referred, servers)
+	rt.handle(programmePath, operator, current, unlessLost(s, matches))
+	rt.handle("PATCH "+programmePath, operator, referred, matches)
+	rt.handle(archive.Path, operator, referred, s.library.exports()) // with no majority, it lists what it has, and says that there may be more
+	rt.handle("GET "+previewPath, operator, current, channel{s}.previewHandler())
+	rt.handle("GET "+summaryPath, operator, current, summaries(s))
+	rt.handle("GET /state", operator, candid, s.dashboard)
+	rt.handle("GET /metrics", operator, candid, s.dashboard)
+	rt.handle("/", operator, ageless, dashboard.Page())
+	return rt
+}
+
+// adminHandler has strangers wait their turn for the admin port.
+func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
+	s.admin.routes = adminRoutes(s, ingestToken, adminToken)
+	if s.admin.guard == nil {
+		return s.admin.routes
+	}
+	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, s.admin.routes)
+}
+
+// unlessLost refuses while no member has a trace of the broadcast. Their log is then empty, and the broadcast may not be.
+func unlessLost(s *Server, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.lost.Load() {
+			unavailable(w, ledger.ErrLost.Error())
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
 }
 
 // health answers 200 if the origin would announce what it was handed. Having no

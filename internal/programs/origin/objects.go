@@ -67,22 +67,49 @@ func (s *Server) shelve(news keeper.Signed) {
 }
 
 // mountObjects gives anyone the time, and the rest only to those who know the secret path.
-func (s *Server) mountObjects(mux *http.ServeMux) {
+func mountObjects(s *Server, rt *router) {
 	path := s.access().Pull
-	serve, past := http.StripPrefix(path, s.objects), http.StripPrefix(path, s.objects.ServePast(newRewinder(s)))
-	mux.HandleFunc("GET "+s.objects.Folder()+objects.NowName, s.objects.ServeNow)
-	mux.HandleFunc("GET "+pullFolder+"{secret}/", func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case !hmac.Equal([]byte(pullFolder+r.PathValue("secret")), []byte(path)):
-			http.NotFound(w, r)
-		case !s.serving.Load(): // so that a cache asks another member
-			w.Header().Set("Cache-Control", "no-store")
-			http.Error(w, notServing, http.StatusServiceUnavailable)
-		case strings.HasPrefix(r.URL.Path, path+s.objects.PastFolder()):
+	names := objects.Names{Tag: s.broadcast.Identity().Tag(), Secret: s.access().Secret}
+	live, past := http.StripPrefix(path, s.objects), http.StripPrefix(path, servePast(s))
+	whileServing := func(serve http.HandlerFunc) http.Handler {
+		return unlessLost(s, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.serving.Load() && s.seeding.Load() != nil {
+				serve(w, r)
+			} else {
+				unavailable(w, notServing)
+			}
+		}))
+	}
+	serve := whileServing(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, path+s.objects.PastFolder()) {
 			past.ServeHTTP(w, r)
-		default:
+		} else {
 			httpd.Prefer(r, stream.MaxSegmentBytes)
-			serve.ServeHTTP(w, r)
+			live.ServeHTTP(w, r)
 		}
 	})
+	door := func(confirmed http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch o, named := names.Parse(strings.TrimPrefix(r.URL.Path, path)); {
+			case !hmac.Equal([]byte(pullFolder+r.PathValue("secret")), []byte(path)):
+				http.NotFound(w, r)
+			case named && holds(s.objects, o): // it is signed, and never changes
+				serve.ServeHTTP(w, r)
+			default:
+				confirmed.ServeHTTP(w, r)
+			}
+		})
+	}
+	rt.handle("GET "+s.objects.Folder()+objects.NowName, anyone, current, whileServing(s.objects.ServeNow))
+	rt.handle("GET "+pullFolder+"{secret}/", door, current, serve)
+}
+
+// holds reports whether an object is part of a segment that is here.
+func holds(store *objectserver.Server, o objects.Object) bool {
+	for m := range store.Held {
+		if m.Seq == o.Seq {
+			return o.Kind != objects.News
+		}
+	}
+	return false
 }

@@ -27,6 +27,7 @@ func (s *Server) watch() {
 	var was dashboard.Status
 	machine, settings := machineName(), s.sharedSettings()
 	look := func() {
+		_ = s.fresh.confirm(s.ctx) // the condition has the outcome
 		c, st := s.condition(), s.ledgerStatus()
 		list, _ := s.roster.current()
 		snap := dashboard.Snapshot{
@@ -55,7 +56,10 @@ func (s *Server) watch() {
 	s.dashboard.Log, s.dashboard.Access = s.log, s.access()
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
 		c := s.condition()
-		snap.Status, snap.Problem, snap.Seq, snap.Programme = c.status, c.problem, c.seq, new(s.ledgerStatus().Programme)
+		snap.Status, snap.Problem, snap.Seq, snap.Programme = c.status, c.problem, c.seq, nil
+		if c.current && !s.lost.Load() {
+			snap.Programme = new(s.ledgerStatus().Programme)
+		}
 	})
 	keep := s.dashboard.Keep(filepath.Join(s.cfg.Data, savedFile))
 	look()

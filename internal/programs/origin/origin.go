@@ -38,6 +38,7 @@ type Options struct {
 	Log   *slog.Logger
 
 	machine func(*ledger.Config) // lets a test reboot the machine, or set its clock
+	line    func(deliver func()) // and hold up or lose what the other members' ledgers say
 }
 
 // Server is a running origin.
@@ -58,6 +59,9 @@ type Server struct {
 	roster     *roster
 	seeding    atomic.Pointer[seeding] // nil while it has no part in the mesh
 	serving    atomic.Bool             // it has the broadcast as it stands
+	lost       atomic.Bool             // no member has a trace of it
+	copied     atomic.Bool             // it has had all of the others' archives, and has been well since
+	fresh      *freshness
 	objects    *objectserver.Server
 	library    *library
 	clerk      *summary.Clerk
@@ -136,6 +140,7 @@ func (s *Server) start(o Options) error {
 		return err
 	}
 	s.roster.keeper = s.keeper
+	s.fresh = &freshness{keeper: s.keeper, server: s.ctx, steps: make(chan chan struct{})}
 	s.openObjects()
 	s.library.open()
 	s.clerk = openClerk(s)
@@ -167,7 +172,8 @@ func (s *Server) start(o Options) error {
 	if cfg.Synthetic {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })
 	}
-	s.serve(s.public, s.publicHandler())
+	s.public.routes = s.publicRoutes()
+	s.serve(s.public, s.public.routes)
 	s.serve(s.admin, s.adminHandler(ingestToken, adminToken))
 	if manager != nil {
 		s.tasks.Go(func() { manager.Run(s.ctx) })

@@ -24,17 +24,6 @@ func (c channel) programmeControls() http.Handler {
 	})
 }
 
-// upToDate refuses to read the programme, or what rests on it, at a member whose copy may be out of date.
-func upToDate(s *Server, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if st := s.keeper.Status(); r.Method == http.MethodGet && st.OutOfTouch() {
-			http.Error(w, st.Problem.Error()+"; ask another member", http.StatusServiceUnavailable)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
 // serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
 // elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
 func (c channel) serveLink(w http.ResponseWriter, _ *http.Request) {
