@@ -75,6 +75,7 @@ func newLaggard(t *testing.T, leads bool) *laggard {
 // moveOn has the others make the changes.
 func (g *laggard) moveOn() {
 	other := (g.i + 1) % 3
+	await(g.T, "the others have a leader", func() bool { return g.members[other].keeper.Confirm() == nil })
 	must(g.client(other).Order(g.Context(), Order{Action: programme.End}))
 	must(g.client(other).Order(g.Context(), Order{Action: programme.Start, Title: "New"}))
 	must(g.client(other).Change(g.Context(), Change{Role: RoleRelay, Add: newRelay}))
