@@ -1,5 +1,7 @@
 # The archive pulls what it lacks
 
+*What this says of a full disk and of the ledger's history is superseded by [a later design](the-archive-loses-nothing.md).*
+
 **Decided:** each member keeps a file for every segment. One loop asks its sources what they hold, and copies what is missing. The sources are the ledger's own
 two minutes of history and the other members' archives. An export is an ordinary MP4 with 64-bit offsets, which we write ourselves.
 
