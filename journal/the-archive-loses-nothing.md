@@ -41,4 +41,4 @@ By then `archive_failing` has shown for as long as the last gigabyte took to fil
 ## What failed
 
 - At first, the ledger looked for a segment only among its recent ones and its slips. For up to one save, a segment is in neither. The test with power cuts found that, and the book's base now covers the gap.
-- At first, the archive rested for three times as long as a batch had taken, up to 2 s. On a real run with a flush of 150 ms it lost nothing, but took so much of the disk that the feed was late for 52 s of 100. It now rests for fifteen times as long, and takes larger batches.
+- A wrong guess: on a drive with a flush of 150 ms, the feed was often late, and the archive's batches were blamed. Its rest was raised from three times a batch's length to fifteen, and the feed was still late. A trace showed that the dashboard's total was being synced every second. With that left out, eight runs side by side had 101 to 115 segments acknowledged, against 101 to 113 before the redesign. The ledger alone needs nearly all of that drive. The archive lost none, where it had lost 23 to 33.

@@ -16,8 +16,8 @@ const (
 	lull = 50 * time.Millisecond
 	// Up to batchLen segments are synced together, so a disk that is slow to answer delays the archive, but does not leave it ever further behind.
 	batchLen = 32
-	// After each batch, the disk is left to the ledger for easyRatio times as long as that took, up to longestRest. A disk whose flush
-	// takes 150 ms has no more to spare. With a backlog, and between checks, the rest is busyRatio times as long.
+	// After each batch, the disk is left to the ledger for easyRatio times as long as that took, up to longestRest. The ledger needs
+	// nearly all of a disk whose flush takes 150 ms. With a backlog, and between checks, the rest is busyRatio times as long.
 	easyRatio   = 15
 	busyRatio   = 3
 	longestRest = 15 * time.Second

@@ -124,6 +124,7 @@ func TestAPartIsChosenByTheMatchsTimeOrTheClocks(t *testing.T) {
 		{"0:00:05", "", "{7 14}"},
 		{"9s", "1h", "{10 14}"},
 		{"2027-03-06T16:00:04+01:00", "2027-03-06T15:00:09Z", "{5 7}"},
+		{"2027-03-06 16:00:04 +0100", "2027-03-06 15:01 UTC", "{5 14}"},
 		{"1h", "", ErrEmpty.Error()},
 		{"", "0:00", ErrEmpty.Error()},
 		{"7s", "2s", ErrEmpty.Error()},

@@ -1,12 +1,14 @@
 package export
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/programs/when"
 )
 
 // Moment is a time as an operator gives it: so long into a match, or by the clock. The zero Moment stands for none.
@@ -24,11 +26,11 @@ func (m *Moment) UnmarshalText(text []byte) error {
 		*m = Moment{given: true, into: into}
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", "2006-01-02T15:04:05", "2006-01-02T15:04"} {
-		if at, err := time.ParseInLocation(layout, string(text), time.Local); err == nil && at.Year() > 1970 && at.Year() < 2200 {
-			*m = Moment{given: true, at: at}
-			return nil
-		}
+	if at, err := when.Parse(string(text), time.Local); err == nil && at.Year() > 1970 && at.Year() < 2200 {
+		*m = Moment{given: true, at: at}
+		return nil
+	} else if err != nil && !errors.Is(err, when.ErrSyntax) {
+		return err
 	}
 	return fmt.Errorf(`%.40q is not a time; use minutes and seconds into the match, like 45:30, or a date and time, like "2027-03-06 15:45"`, text)
 }
