@@ -104,17 +104,3 @@ func (h History) Read(fs store.FS, seq uint32) (_ stream.Segment, err error) {
 	heading.Extras = r.Extras
 	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
 }
-
-// PeekStatus returns the format, the last place and the programme in a folder, which may be that of a running origin. It needs no key.
-func PeekStatus(fs store.FS) (Status, error) {
-	var h head
-	data, err := fs.Read(HeadFile)
-	if err != nil {
-		return Status{}, err
-	} else if _, err := unpack(data, &h); err != nil || h.Version > headVersion || !h.Book.valid() {
-		return Status{}, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
-	}
-	h.Book.open(1, nil)
-	s := h.Book.tip()
-	return Status{Format: s.Format, Last: s.Last, Programme: s.Programme}, nil
-}
