@@ -3,12 +3,15 @@ package hls
 import (
 	"slices"
 
-	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
 )
 
 // Each match is a presentation of its own, at the same address. Its variants end with EXT-X-ENDLIST, and stay
 // so until the next match has enough segments to be listed. Meanwhile there is no master playlist.
+
+// mostLacked is as many as a playlist of usual segments lists.
+const mostLacked = 2 * leastListed
 
 // endings is the matches that are known to have ended, oldest first. A bulletin has only the last.
 type endings []programme.Match
@@ -19,27 +22,58 @@ func (s *Server) Post(p programme.Programme) {
 	defer s.mu.Unlock()
 	s.offAir = !p.OnAir()
 	if m, _ := p.Latest(); m.Last > 0 && (len(s.endings) == 0 || m.Last > s.endings[len(s.endings)-1].Last) {
+		s.hear(stream.Mark{Seq: m.Last, Due: m.End})
 		s.endings = append(s.endings[max(len(s.endings)+1-mostRuns, 0):], m)
 	}
 }
 
-// around returns the number that the match of a segment comes after, or 0, and whether that match has nothing more to list.
-// A server that has missed a match's last manifests goes by the time.
-func (e endings) around(seq uint32, now mesh.Time) (after uint32, over bool) {
+// Hear takes the origin's signed word that a segment has been made, and is due by some time.
+func (s *Server) Hear(m stream.Mark) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hear(m)
+}
+
+func (s *Server) hear(m stream.Mark) {
+	if m.Seq > s.made.Seq || m.Seq == s.made.Seq && m.Due < s.made.Due {
+		s.made = m
+	}
+}
+
+// behind reports whether a segment is due that is later than any of which the server has had a manifest. The caller holds the lock.
+func (s *Server) behind() bool { return s.learnt < s.made.Seq && s.now() >= s.made.Due }
+
+// Lacks returns the numbers that its playlists should end with, and that it knows nothing of.
+func (s *Server) Lacks() (numbers []uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for seq := max(s.learnt, s.made.Seq-min(s.made.Seq, mostLacked)) + 1; seq <= s.made.Seq && s.behind(); seq++ {
+		numbers = append(numbers, seq)
+	}
+	return numbers
+}
+
+// around returns the number that the match of a segment comes after, or 0, and that match if it has ended.
+func (e endings) around(seq uint32) (after uint32, ended programme.Match) {
 	for _, m := range slices.Backward(e) {
 		if m.Last < seq {
-			return m.Last, over
+			return m.Last, ended
 		}
-		over = seq == m.Last || now >= m.End
+		ended = m
 	}
-	return 0, over
+	return 0, ended
+}
+
+// lapsed reports whether the playlists end a match that another may have followed, unseen. They would end that one too. The caller holds the lock.
+func (s *Server) lapsed() bool {
+	return s.over && (s.behind() || s.now() > max(s.endedAt, s.touched)+leastListed*s.format.Segment)
 }
 
 // excuse says why a playlist is not ready.
 func (s *Server) excuse() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.offAir {
+	if s.offAir && s.inTouch {
 		return "no match is live; try again once the next has started"
 	}
 	return "this relay has too little of the broadcast; try again in a moment"

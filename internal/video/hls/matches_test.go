@@ -1,8 +1,11 @@
 package hls
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
@@ -33,14 +36,52 @@ func TestEachMatchHasAPlaylistOfItsOwnWhichEnds(t *testing.T) {
 	}
 }
 
-func TestAPlaylistEndsIfTheFeedStoppedFirstOrItsEndWasMissed(t *testing.T) {
-	all := steady(10)
-	for had, last := range map[int]int{3: 3, 10: 10, 8: 10} {
-		s := newSite(all[:had], nil)
-		s.Post(endedWith(all[last-1]))
-		s.SetTime(all[last-1].Due+2*all[0].Format.Segment, true)
-		if text := s.asCache("2.m3u8").Body.String(); !strings.HasSuffix(text, endList) {
-			t.Errorf("with %d segments of %d, the playlist is\n%s", had, last, text)
+func TestAPlaylistEndsIfTheFeedStoppedFirstButNeverEarly(t *testing.T) {
+	for _, c := range []struct {
+		story string
+		had   int
+	}{{"vvv", 3}, {"vvvvvvvvvv", 10}, {"vvvvvvvvee", 10}, {"vvvvvvvvvv", 8}, {"vvvvvvvvve", 8}} {
+		all := broadcast(0, c.story)
+		s, last := newSite(all[:c.had], nil), all[len(all)-1]
+		s.Post(endedWith(last))
+		s.SetTime(last.Due+2*last.Format.Segment, true)
+		if lacks := s.Lacks(); c.had < len(all) {
+			if text := s.ask("2.m3u8").Body.String(); strings.Contains(text, endList) || s.asCache("2.m3u8").Code != 503 || !slices.Equal(lacks, []uint32{9, 10}) {
+				t.Errorf("with %d segments of %s, it lacks %v, and the playlist is\n%s", c.had, c.story, lacks, text)
+			}
+			for _, seg := range all[c.had:] {
+				must(0, s.Add(seg, 1))
+			}
 		}
+		if text := s.asCache("2.m3u8").Body.String(); !strings.HasSuffix(text, endList) || strings.Count(text, "#EXTINF") != strings.Count(c.story, "v") || s.Lacks() != nil {
+			t.Errorf("with all of %s, the playlist is\n%s", c.story, text)
+		}
+	}
+}
+
+func TestAServerThatMayHaveMissedTheNextMatchDoesNotEndIt(t *testing.T) {
+	all := steady(30)
+	for fault, later := range map[string]func(site){
+		"cut off":           func(s site) { s.SetTime(all[29].Due, false) },
+		"frozen":            func(site) { time.Sleep(20 * time.Second) },
+		"back in half-time": func(s site) { s.Hear(all[20].Mark()); s.SetTime(all[29].Due, true) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSite(all[:10], nil)
+			if s.Post(endedWith(all[9])); !strings.HasSuffix(s.asCache("1.m3u8").Body.String(), endList) {
+				t.Fatal("the first match has not ended")
+			}
+			if later(s); s.asCache("1.m3u8").Code != 503 || s.ask("1.m3u8").Code != 503 {
+				t.Errorf("%s, it still gives the last match's playlist", fault)
+			}
+		})
+	}
+}
+
+func TestALaterRunReplacesOneWhoseNumbersItUsesAgain(t *testing.T) {
+	lost, again := broadcast(0, "vvvvvvvvpvv"), broadcast(0, "vvvvppvvvvvvvvvv")
+	s := newSite(lost, nil).play(again[4:], nil)
+	if text := s.ask("1.m3u8").Body.String(); !strings.Contains(text, "/16-") {
+		t.Errorf("the playlist is\n%s", text)
 	}
 }

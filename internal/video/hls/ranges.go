@@ -57,7 +57,11 @@ func (all *ranges) add(e entry, event timed.Event) {
 			(*all)[i].end = r.end
 		}
 	}
-	*all = append((*all)[max(len(*all)+1-mostRanges, 0):], r)
+	if len(*all) == mostRanges { // the one that ends first makes room, so an open break outlasts any number of short ranges
+		first := slices.MinFunc(*all, func(a, b dateRange) int { return cmp.Compare(a.end, b.end) })
+		*all = slices.DeleteFunc(*all, func(old dateRange) bool { return old.id == first.id })
+	}
+	*all = append(*all, r)
 }
 
 // amended returns the last tag of a name, and whether some attributes add to its range without changing any that it has.

@@ -112,6 +112,9 @@ func (s *Server) playlist(name string) (list *playlist, doubt resort, exists boo
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.advance()
+	if s.lapsed() {
+		return nil, evenStale, true
+	}
 	list = s.playlists[name]
 	return list, s.doubt(), list != nil || len(s.playlists) == 0 || name == streamlink.MasterPlaylist
 }

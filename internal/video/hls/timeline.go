@@ -44,6 +44,14 @@ func (t *timeline) learn(h stream.Heading) {
 		return
 	}
 	h.Extras = nil
+	// A restored origin may use numbers again. The later run then replaces the earlier.
+	clashes := func(g stream.Heading) bool {
+		return g.Run.Due != h.Run.Due && firstOf(g) <= h.Seq && firstOf(h) <= g.Seq
+	}
+	if slices.ContainsFunc(*t, func(g stream.Heading) bool { return clashes(g) && g.Run.Due > h.Run.Due }) {
+		return
+	}
+	*t = slices.DeleteFunc(*t, clashes)
 	switch i, found := slices.BinarySearchFunc(*t, firstOf(h), func(g stream.Heading, first uint32) int { return cmp.Compare(firstOf(g), first) }); {
 	case !found:
 		*t = slices.Insert(*t, i, h)
