@@ -283,3 +283,45 @@ func FuzzDecodeNews(f *testing.F) {
 		}
 	})
 }
+
+// freeze has a source go on giving the news of this moment, and lack all that comes later. The others forget what is past due.
+func (o *office) freeze(stale cdn.Source) {
+	then := o.news
+	o.tamper = func(r cdn.Request, a *answer) {
+		if r.Kind == cdn.News && r.Source == stale.Address {
+			*a = answer{body: then.Encode()}
+		} else if r.Kind < cdn.News && (o.segments[r.Seq].Manifest == nil || o.segments[r.Seq].Due < o.now-2*s || r.Source == stale.Address && r.Seq >= then.Next) {
+			*a = answer{outcome: cdn.NotYet}
+		}
+	}
+}
+
+func TestOldNewsKeepsNoNewcomerFromASourceThatIsWell(t *testing.T) {
+	o := newOffice(t)
+	o.freeze(paid)
+	o.run(15 * s)
+	for o.seed = range 10 {
+		joined := o.now
+		if o.join(paid, relay).run(10 * s); o.first == 0 || o.first-joined > 3*s {
+			t.Errorf("with seed %d, the first picture came after %v", o.seed, o.first-joined)
+		}
+		o.Leave(o.now)
+		o.run(1100 * ms)
+		o.plays, o.first = nil, 0
+	}
+}
+
+func TestOldNewsDoesNotInterruptAPause(t *testing.T) {
+	o := newOffice(t).join(paid, relay)
+	o.run(40 * s)
+	o.paused, o.trackerDown = true, true
+	o.run(15 * s)
+	for _, stale := range []cdn.Source{paid, relay} {
+		o.freeze(stale)
+		for i := range 700 {
+			if o.run(100 * ms); o.reason != status.Paused {
+				t.Fatalf("%d ms after %s went stale, it is told %v", 100*i, stale.Address, o.reason)
+			}
+		}
+	}
+}

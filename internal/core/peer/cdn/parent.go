@@ -79,6 +79,7 @@ type Parent struct {
 	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
 	allowance          float64   // for upper layers, as the audience's mean
 	named              uint32    // the number after the newest, by the news
+	namer              *source   // whose that was
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
 	manifestAt         mesh.Time // when a source last gave the newest
 	heedUntil          mesh.Time

@@ -70,10 +70,14 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 		return false
 	}
 	r := p.describe(o)
-	from := p.roster.best(now, r.lane, func(s *source) bool {
+	willDo := func(s *source) bool {
 		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor && (p.pace == 0 || s.Address == p.lastBase)) // one place is enough
 		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
-	})
+	}
+	from := p.roster.best(now, r.lane, willDo)
+	if o.Kind == News {
+		from = p.roster.informant(now, willDo)
+	}
 	if from == nil || from.lanes[r.lane].full && slices.ContainsFunc(p.open, func(other request) bool { return other.from == from && other.lane == r.lane }) {
 		return false // one request at a time will show whether it has room
 	}
@@ -82,7 +86,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	case Manifest:
 		limit = stream.MaxManifestLen
 	case News:
-		limit = MaxNewsLen
+		limit, from.vain = MaxNewsLen, now
 	case Time:
 		limit = MaxReadingLen
 	default:
@@ -257,7 +261,9 @@ func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
 	}
 	if why == NotYet {
 		p.holds = append(p.holds, hold{r.Request, now + lackWait})
-		if r.Kind == News && p.guessed || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
+		if r.Kind == Manifest && !p.Window.IsOpen() && r.from != p.namer {
+			return // only another source says that there is such a segment
+		} else if r.Kind == News && p.guessed || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
 			return // it may be right
 		}
 	}
@@ -310,7 +316,7 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 		return true
 	case News:
 		e, err := DecodeNews(body)
-		return err == nil && p.takeNews(now, e)
+		return err == nil && r.from != nil && p.takeNews(now, r.from, e)
 	case Time:
 		t, err := DecodeReading(body)
 		if err != nil || r.from == nil {
@@ -318,7 +324,7 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 		}
 		p.Clock.ObserveRange(r.from.voter, r.at, now, t.Clock, t.Earliest, t.Latest)
 		p.Timetable.Hear(now, t.Newest)
-		return p.takeNews(now, t.News)
+		return p.takeNews(now, r.from, t.News)
 	}
 	slot := p.Window.Slot(r.Seq)
 	if slot == nil || len(body) != r.size {
@@ -338,10 +344,21 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
 	return true
 }
 
-func (p *Parent) takeNews(now mesh.Time, e Edition) bool {
+func (p *Parent) takeNews(now mesh.Time, from *source, e Edition) bool {
 	if e.Next > stream.MaxSeq || p.Read(now, e) != nil {
 		return false
 	}
-	p.named, p.newsAt = e.Next, now
+	if p.named, p.namer, p.newsAt = e.Next, from, now; p.current(now, e) {
+		from.vain = 0
+	} else if other := p.roster.informant(now, func(s *source) bool { return s != from }); other != nil && other.vain <= now-distrust && p.Clock.Known() {
+		p.newsDue = now // there may be only just time to renew a notice
+	}
 	return true
+}
+
+// current reports whether the news accounts for the present: by a notice that is not yet due for renewal, or by a segment that is not overdue.
+func (p *Parent) current(now mesh.Time, e Edition) bool {
+	newest := p.Window.Newest()
+	return p.Clock.Known() && e.Notice.At/2+e.Notice.Until/2 > p.Clock.Earliest(now) ||
+		newest != nil && e.Next >= newest.Seq && now-p.manifestAt < 3*newest.Format.Segment/2
 }

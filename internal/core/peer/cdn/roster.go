@@ -43,6 +43,7 @@ type source struct {
 	onTrial  bool      // the last request to end came to nothing
 	relapses int
 	heard    mesh.Time
+	vain     mesh.Time     // when it was last asked for the news, unless that was up to date
 	took     time.Duration // its last answer, or the wait for one that did not come
 }
 
@@ -163,6 +164,19 @@ func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *s
 		best.timed(0) // it has earned no patience by being slow
 	}
 	return best
+}
+
+// informant returns the source to ask for the news. That is unsigned, and may be old, so any which has lately been asked in vain waits its turn.
+func (r *roster) informant(now mesh.Time, willDo func(*source) bool) *source {
+	var chosen *source
+	for since := mesh.Never; since > now-distrust; since = chosen.vain {
+		next := r.best(now, signedLane, func(s *source) bool { return s.vain < since && willDo(s) })
+		if next == nil {
+			break
+		}
+		chosen = next
+	}
+	return chosen
 }
 
 // outlook reports whether some source can be expected to give the base, and if not, whether that is for want of room.
