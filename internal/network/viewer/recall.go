@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -19,10 +20,14 @@ import (
 // A server has recallWithin, and twice a segment's length, to send a part of it.
 const recallWithin = 3 * time.Second
 
+// Once a server has said how far back it goes, the others have secondOpinion to do so.
+const secondOpinion = 300 * time.Millisecond
+
 // The reasons that a segment cannot be recalled.
 var (
 	ErrGone        = errors.New("no relay or CDN has that segment")
 	ErrUnavailable = errors.New("no relay or CDN has sent that segment")
+	ErrDamaged     = errors.New("the relays and the CDN have only wrong copies of that segment")
 )
 
 // Recaller fetches older video from the CDN or a relay, for a viewer who has rewound. It checks that as the peer would, and the
@@ -48,11 +53,11 @@ type server struct {
 	allowance               servers.Allowance
 }
 
-// ask tries each server until one answers: the last that did, then the CDN, and then the relays. A CDN that the broadcaster limits comes last.
-func (r *Recaller) ask(try func(server) error) error {
-	var all []server
+// servers returns those to try, in order: the last that answered, then the CDN, and then the relays. A CDN that the broadcaster limits comes last.
+// Until the signed list has come, there may be others.
+func (r *Recaller) servers() (all []server, signed bool) {
 	r.c.v.loop.Do(func(mesh.Time) {
-		_, signed := r.c.v.site.List()
+		_, signed = r.c.v.site.List()
 		var last, caches, relays, limited []server
 		for _, s := range r.c.sources {
 			folder := strings.TrimSuffix(s.base, "/") + r.c.names.Folder(objects.Layer) + objects.PastName
@@ -74,16 +79,16 @@ func (r *Recaller) ask(try func(server) error) error {
 		turn := int(r.c.id[0]) % max(len(relays), 1) // so that viewers spread over them
 		all = slices.Concat(last, caches, relays[turn:], relays[:turn], limited)
 	})
-	gone, busy := len(all) == 0, false
-	for _, s := range all {
-		err := try(s)
-		if err == nil {
-			r.c.v.loop.Do(func(mesh.Time) { r.last = s.address })
-			return nil
-		}
-		gone, busy = gone || err == ErrGone, busy || err == errBusy
-	}
-	if gone && !busy {
+	return all, signed
+}
+
+// verdict returns what the failures of all the servers amount to. One that does not answer has no say, unless none does.
+func verdict(failures []error, listed bool) error {
+	switch {
+	case slices.Contains(failures, errBusy), !listed:
+	case slices.Contains(failures, ErrDamaged):
+		return ErrDamaged
+	case slices.Contains(failures, ErrGone), len(failures) == 0:
 		return ErrGone
 	}
 	return ErrUnavailable
@@ -91,27 +96,57 @@ func (r *Recaller) ask(try func(server) error) error {
 
 var unlimited = servers.Allowance{Upper: servers.Unlimited}
 
-var errBusy = errors.New("the server is full")
+var errBusy = errors.New("the server is full, or cannot tell yet")
 
-// Reach returns how far back the servers go.
+// Reach returns the furthest back that any server goes, and the least far forward. Nobody signs that, so they are all asked.
 func (r *Recaller) Reach(stop <-chan struct{}) (reach objects.Reach, err error) {
-	err = r.ask(func(s server) error {
-		body, err := r.get(stop, s, objects.ReachName, objects.ReachLen, 0)()
-		if reach = objects.DecodeReach(body); err == nil && reach.First == 0 {
-			return ErrGone
+	type answer struct {
+		objects.Reach
+		err error
+	}
+	all, listed := r.servers()
+	answers := make(chan answer, len(all))
+	for _, s := range all {
+		go func() {
+			body, err := r.get(stop, s, objects.ReachName, objects.ReachLen, 0)()
+			answers <- answer{objects.DecodeReach(body), cmp.Or(err, ErrGone)}
+		}()
+	}
+	var failures []error
+	var enough <-chan time.Time
+	for range all {
+		select {
+		case <-enough:
+			return reach, nil
+		case a := <-answers:
+			if a.First == 0 {
+				failures = append(failures, a.err)
+			} else if reach.First == 0 {
+				reach, enough = a.Reach, time.After(secondOpinion)
+			} else {
+				reach.First, reach.Last = min(reach.First, a.First), min(reach.Last, a.Last)
+			}
 		}
-		return err
-	})
+	}
+	if reach.First == 0 {
+		err = verdict(failures, listed)
+	}
 	return reach, err
 }
 
 // Segment returns one with up to so many of its layers, and how many those are.
-func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (seg stream.Segment, layers int, err error) {
-	err = r.ask(func(s server) (err error) {
-		seg, layers, err = r.segmentFrom(stop, s, seq, most)
-		return err
-	})
-	return seg, layers, err
+func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (stream.Segment, int, error) {
+	all, listed := r.servers()
+	var failures []error
+	for _, s := range all {
+		seg, layers, err := r.segmentFrom(stop, s, seq, most)
+		if err == nil {
+			r.c.v.loop.Do(func(mesh.Time) { r.last = s.address })
+			return seg, layers, nil
+		}
+		failures = append(failures, err)
+	}
+	return stream.Segment{}, 0, verdict(failures, listed)
 }
 
 func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
@@ -128,7 +163,7 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 		return seg, 0, err
 	}
 	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
-		return seg, 0, ErrUnavailable
+		return seg, 0, ErrDamaged
 	}
 	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
 		most--
@@ -139,7 +174,6 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 		answers = append(answers, r.get(stop, s, pass.Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: j + 1}), size, seg.Format.Segment))
 	}
 	seg.Pieces = make([][]byte, seg.Manifest.Pieces())
-	have := stream.Only(stream.ManifestPiece)
 	for j, answer := range answers {
 		body, failure := answer()
 		if j == 0 {
@@ -147,19 +181,15 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 		} else {
 			drawn.Upper += uint64(len(body))
 		}
-		for piece := range (seg.Upto(j+1) &^ seg.Upto(j)).All() {
-			n := min(seg.Len(piece), len(body))
-			if id.Check(seg.Manifest, piece, body[:n]) {
-				seg.Pieces[piece], have = body[:n], have|stream.Only(piece)
-			}
-			body = body[n:]
+		if layers == j && objects.Fill(id, seg, j+1, body) {
+			layers++
 		}
 	}
 	if s.carrier == wire.ByCDN {
 		r.c.v.loop.Do(func(mesh.Time) { r.c.v.peer.Sources.Charge(drawn) })
 	}
-	if layers = seg.Playable(have); layers == 0 && err == nil {
-		err = ErrUnavailable
+	if layers == 0 && err == nil {
+		err = ErrDamaged
 	}
 	return seg, layers, err
 }

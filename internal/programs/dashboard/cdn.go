@@ -22,6 +22,8 @@ type CDN struct {
 type Access struct {
 	Pull   string `json:"pull"`             // the secret path, on the origin's public port
 	Secret []byte `json:"secret,omitempty"` // from which the objects' addresses are made, if there are tickets
+	// Invitation is what the origin shows the relays that it visits: see [Invite].
+	Invitation string `json:"-"`
 }
 
 // cdnRate returns the bytes a second that viewers have lately taken from the CDN.

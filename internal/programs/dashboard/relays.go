@@ -30,6 +30,8 @@ const (
 	visitLasts = 2*visitEvery + Interval
 	// A relay that has stopped is remembered for runMemory, so that its last report cannot be posted again.
 	runMemory = time.Hour
+	// A report draws the secrets of paid video, so one that has leaked is of no use after reportLife, even at an origin that has restarted.
+	reportLife = 30 * time.Second
 	// mostServers bounds the addresses of a name, and the keys behind it. mostRuns bounds all the relays' processes.
 	mostServers = 64
 	mostRuns    = 4096
@@ -146,12 +148,15 @@ func (d *Dashboard) believes(key string) bool {
 func (d *Dashboard) Reports() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		d.mu.Lock()
-		tag := d.latest.Tag
+		tag, now := d.latest.Tag, d.latest.At
 		d.mu.Unlock()
 		body, _ := io.ReadAll(http.MaxBytesReader(w, req.Body, longestReport)) // one that is cut short has no signature
 		r, err := openReport(body, tag)
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		} else if (now - time.Duration(r.TimeMS)*time.Millisecond).Abs() > reportLife {
+			http.Error(w, "this report is not of the present", http.StatusBadRequest)
 			return
 		}
 		d.mu.Lock()
@@ -225,7 +230,7 @@ func (d *Dashboard) visit(ctx context.Context, address string, asks int, found f
 	for _, ip := range ips[:min(len(ips), mostServers)] {
 		asking.Go(func() {
 			for range asks {
-				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String()))
+				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String(), d.Access.Invitation))
 			}
 		})
 	}
@@ -247,11 +252,12 @@ func clientAt(host, ip string) *http.Client {
 }
 
 // askRelay returns nothing if there is no answer.
-func askRelay(ctx context.Context, client *http.Client, health string) (r Relay) {
+func askRelay(ctx context.Context, client *http.Client, health, invitation string) (r Relay) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, health, nil)
 	if err != nil {
 		return r
 	}
+	request.Header.Set(InvitationHeader, invitation)
 	reply, err := client.Do(request)
 	if err != nil {
 		return r

@@ -41,7 +41,7 @@ func (o *origin) post(body []byte) int {
 }
 
 func (r *relay) reportTo(o *origin) int {
-	r.UptimeMS = max(time.Since(r.began).Milliseconds(), r.UptimeMS+1)
+	r.UptimeMS, r.TimeMS = max(time.Since(r.began).Milliseconds(), r.UptimeMS+1), o.At.Milliseconds()
 	return o.post(r.Sign(r.key))
 }
 
@@ -221,4 +221,14 @@ func FuzzReport(f *testing.F) {
 			t.Errorf("%s gives %+v", text, o.now())
 		}
 	})
+}
+
+func TestAnOldReportDrawsNoSecret(t *testing.T) {
+	o, r := newOrigin(), newRelay(5)
+	o.At += time.Hour
+	o.trust(r)
+	r.TimeMS = (o.At - time.Minute).Milliseconds()
+	if old, fresh := o.post(r.Sign(r.key)), r.reportTo(o); old != http.StatusBadRequest || fresh != http.StatusOK {
+		t.Errorf("an old report is answered %d, and a fresh one %d", old, fresh)
+	}
 }

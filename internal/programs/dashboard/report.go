@@ -32,7 +32,8 @@ type Relay struct {
 	Server   string `json:"server"` // tells this process from others with that key
 	Name     string `json:"name,omitempty"`
 	UptimeMS int64  `json:"uptime_ms"`
-	OK       bool   `json:"ok"` // it has the base, or word of a pause
+	TimeMS   int64  `json:"time_ms"` // on the broadcast's clock
+	OK       bool   `json:"ok"`      // it has the base, or word of a pause
 
 	Children int `json:"children"` // places that are held
 	Queued   int `json:"queued"`

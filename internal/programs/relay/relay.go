@@ -6,6 +6,7 @@
 //	budget.go   how its upload is divided; ration.go holds HLS and caches to their part
 //	objects.go  serving the video over HTTPS
 //	places.go   which viewers are served so, and which wait
+//	rewind.go   older video, for viewers who rewind and for catchup.go
 //	link.go     how much its link really carries
 //
 // The viewers' side is in package cdn, and docs/relays.md explains the whole.
@@ -27,6 +28,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objectserver"
@@ -61,6 +63,9 @@ type Config struct {
 	Key  ed25519.PrivateKey
 	Name string
 
+	// TrackersFile, if set, is where it remembers the broadcast's latest trackers.
+	TrackersFile string
+
 	// If the link has an issuer, the relay needs Tickets of its own, and signs the sessions of HLS players with HLSSecret.
 	Tickets   ticket.Source
 	HLSSecret []byte
@@ -84,6 +89,7 @@ type Relay struct {
 	running       sync.WaitGroup
 	places        *places
 	memory        *memory
+	visitors      visitors
 	source        *source // which belongs to the viewer's loop
 }
 
@@ -101,7 +107,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	if cfg.Key == nil {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 	}
-	link, mux := cfg.Link, http.NewServeMux()
+	link, mux := recalled(cfg.Link, cfg.TrackersFile), http.NewServeMux()
 	names := namesOf(link, cfg.HLSSecret)
 	r := &Relay{
 		Handler: mux, tag: link.TagText(), id: rand.Text(), name: cfg.Name, key: cfg.Key, upload: cfg.Upload, log: log, stack: stack,
@@ -111,10 +117,11 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
-	r.memory = &memory{limit: cfg.Memory, allow: r.allow}
+	r.visitors.came = map[string]time.Time{}
+	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.allow}
 	r.hls.Allow, r.hls.Refund = r.televisions.counting(names, r.ration.allow), r.ration.refund
 	own := peer.Config{
-		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.source.noticed, Posted: r.posted, Clock: &r.source.clock,
+		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,
 	}
 	q := quality{source: r.source, upload: cfg.Upload}
 	own.Rules.Layers = func(s peer.Stats) int {
@@ -135,9 +142,16 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
 	r.running.Go(func() { r.replan(ctx) })
-	r.running.Go(func() { r.report(ctx, func() []string { return link.With(r.viewer.Servers()).Trackers }) })
+	r.running.Go(func() { r.report(ctx, cfg.TrackersFile) })
+	r.running.Go(func() { catchUp(ctx, r.hls, r.memory) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
+}
+
+// noticed takes a notice of a pause from the relay's own peer.
+func (r *Relay) noticed(now mesh.Time, n wire.Notice) {
+	r.source.noticed(now, n)
+	r.hls.Hear(n.Newest)
 }
 
 // posted takes a bulletin from the relay's own peer.

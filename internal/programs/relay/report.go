@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/servers"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
 )
@@ -45,7 +44,7 @@ func (r *Relay) Health() Health {
 		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message, Parents: s.Parents, MeshChildren: s.Children,
 	}
-	r.viewer.Do(func(now mesh.Time) { h.OK = r.source.well(now) })
+	r.viewer.Do(func(now mesh.Time) { h.OK, h.TimeMS = r.source.well(now), r.source.clock.Earliest(now).Milliseconds() })
 	var p plan
 	h.Children, h.Queued, p = r.places.count()
 	h.Addr, h.Places, h.ChildLayers, h.SocketBytes = r.viewer.Addr(), p.places, p.layers, r.source.objects.Sent()
@@ -56,7 +55,10 @@ func (r *Relay) Health() Health {
 	return h
 }
 
-func (r *Relay) health(w http.ResponseWriter, _ *http.Request) {
+func (r *Relay) health(w http.ResponseWriter, req *http.Request) {
+	if address, ok := dashboard.OpenInvitation(r.source.Key, r.tag, req.Header.Get(dashboard.InvitationHeader)); ok {
+		r.visitors.add(address)
+	}
 	h := r.Health()
 	h.Addr, h.Name = 0, "" // anyone can read this
 	w.Header().Set("Content-Type", "application/json")
@@ -70,7 +72,7 @@ func (r *Relay) health(w http.ResponseWriter, _ *http.Request) {
 var errUnknownKey = errors.New("the origin does not know this relay's key")
 
 // report tells the origin how the relay is faring, until the context ends. Any member will do, since they tell each other.
-func (r *Relay) report(ctx context.Context, members func() []string) {
+func (r *Relay) report(ctx context.Context, trackersFile string) {
 	var took string // the last report
 	taken, warned := time.Now(), false
 	for wait := time.Duration(0); ; {
@@ -79,7 +81,8 @@ func (r *Relay) report(ctx context.Context, members func() []string) {
 		case <-ctx.Done():
 			return
 		}
-		began, addresses, err := time.Now(), members(), errors.New("no origin is listed")
+		r.remember(trackersFile)
+		began, addresses, err := time.Now(), r.origins(), errors.New("no origin is listed")
 		first := max(slices.Index(addresses, took), 0)
 		for _, address := range slices.Concat(addresses[first:], addresses[:first]) {
 			failure := r.post(ctx, address)
@@ -90,7 +93,10 @@ func (r *Relay) report(ctx context.Context, members func() []string) {
 				err = failure
 			}
 		}
-		if wait = dashboard.ReportEvery - time.Since(began); time.Since(taken) < reportPatience {
+		if wait = dashboard.ReportEvery - time.Since(began); len(addresses) == 0 {
+			wait = reviewEvery // the list is usually a moment away
+		}
+		if time.Since(taken) < reportPatience {
 			continue
 		}
 		switch wait = dashboard.RetryEvery; {
@@ -140,7 +146,7 @@ func (r *Relay) gainAccess(answer io.Reader) error {
 		r.source.objects.SetSecret(access.Secret)
 	}
 	var origins []string
-	for _, member := range r.viewer.Servers().Addresses(servers.Member) {
+	for _, member := range r.origins() {
 		if address, err := url.JoinPath(member, access.Pull); err == nil {
 			origins = append(origins, address)
 		}

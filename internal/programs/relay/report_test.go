@@ -6,13 +6,17 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
 )
@@ -63,5 +67,45 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	var h Health
 	if json.Unmarshal([]byte(get(c.Relays[0]+"/healthz")), &h); h.Key == "" || h.Addr != 0 {
 		t.Errorf("/healthz must give the key, and no address in the mesh: %+v", h)
+	}
+}
+
+// The origin has no tracker of its own, so the signed list does not say where it is.
+func TestARelayReportsToTheOriginAndNeverToALoneTracker(t *testing.T) {
+	t.Parallel()
+	lone := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if http.NotFound(w, r); r.Method == http.MethodPost {
+			t.Error("the tracker was sent a report")
+		}
+	}))
+	defer lone.Close()
+	var reports atomic.Int32
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == dashboard.ReportPath {
+			reports.Add(1)
+		}
+		http.NotFound(w, r)
+	}))
+	defer member.Close()
+	link := streamlink.Link{Stream: archiveID, Trackers: []string{lone.URL}, Lone: true}
+	r := must(Start(Config{Link: link, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
+	defer r.Close()
+	_, stranger, _ := ed25519.GenerateKey(nil)
+	for _, invitation := range []string{dashboard.Invite(stranger, link.TagText(), lone.URL), dashboard.Invite(archiveKey, link.TagText(), member.URL)} {
+		visit := httptest.NewRequest(http.MethodGet, "/healthz", nil)
+		visit.Header.Set(dashboard.InvitationHeader, invitation)
+		r.ServeHTTP(httptest.NewRecorder(), visit)
+	}
+	await(t, "two rounds of reports", func() bool { return reports.Load() >= 2 })
+}
+
+func TestARelayRestartsAfterEveryServerInItsLinkHasBeenReplaced(t *testing.T) {
+	link, file := broadcast(t), filepath.Join(t.TempDir(), "trackers")
+	for _, tracker := range []string{link.Trackers[0], "http://" + ports.Loopback()} {
+		old := link
+		old.Trackers = []string{tracker}
+		r := must(Start(Config{Link: old, TrackersFile: file, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
+		await(t, "the relay to have the stream", func() bool { return r.Health().OK })
+		r.Close()
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/objectserver"
 )
 
 const (
@@ -31,6 +32,7 @@ var errNoOrigin = errors.New("no origin has room, or answers")
 // memory serves viewers who rewind. It keeps what the relay has carried, asks the origin once for anything else, and
 // forgets what has gone longest unused. It implements [objectserver.Past].
 type memory struct {
+	id      stream.Identity
 	limit   int
 	allow   func(r *http.Request, layer, bytes int) bool
 	flights singleflight.Group
@@ -40,6 +42,7 @@ type memory struct {
 	names   objects.Names
 	reach   objects.Reach
 	reached time.Time // when the origin was last asked for that
+	sure    bool      // it answered then
 	kept    map[objects.Object]*list.Element
 	order   list.List // of kept, most lately used first
 	size    int
@@ -55,7 +58,7 @@ func (m *memory) pullFrom(origins []string, names objects.Names) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.names = names; !slices.Equal(slices.Sorted(slices.Values(origins)), slices.Sorted(slices.Values(m.origins))) {
-		m.origins = origins
+		m.origins, m.reached = origins, time.Time{}
 	}
 }
 
@@ -77,15 +80,19 @@ func (m *memory) keep(o objects.Object, body []byte) {
 	defer m.mu.Unlock()
 	if m.kept == nil {
 		m.kept = map[objects.Object]*list.Element{}
-	} else if m.kept[o] != nil {
-		return
+	} else if old := m.kept[o]; old != nil { // a restored origin may have used the number again
+		m.forget(old)
 	}
 	m.kept[o] = m.order.PushFront(keepsake{o, body})
 	for m.size += cap(body) + keptCost; m.size > m.limit; {
-		oldest := m.order.Remove(m.order.Back()).(keepsake)
-		delete(m.kept, oldest.Object)
-		m.size -= cap(oldest.body) + keptCost
+		m.forget(m.order.Back())
 	}
+}
+
+func (m *memory) forget(e *list.Element) {
+	old := m.order.Remove(e).(keepsake)
+	delete(m.kept, old.Object)
+	m.size -= cap(old.body) + keptCost
 }
 
 func (m *memory) Allow(r *http.Request, layer, bytes int) bool { return m.allow(r, layer, bytes) }
@@ -97,10 +104,10 @@ func (m *memory) Reach(ctx context.Context) objects.Reach {
 			if m.reachAge() <= reachEvery { // another has just asked
 				return nil, nil
 			}
-			body, err := m.pull(objects.ReachName)
+			body, err := m.pull(objects.ReachName, func(body []byte) bool { return len(body) == objects.ReachLen })
 			m.mu.Lock()
 			defer m.mu.Unlock()
-			if m.reached = time.Now(); err == nil {
+			if m.reached, m.sure = time.Now(), err == nil; m.sure {
 				m.reach = objects.DecodeReach(body)
 			}
 			return nil, err
@@ -114,7 +121,9 @@ func (m *memory) Reach(ctx context.Context) objects.Reach {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.reach
+	reach := m.reach
+	reach.Doubtful = !m.sure
+	return reach
 }
 
 func (m *memory) reachAge() time.Duration {
@@ -123,7 +132,7 @@ func (m *memory) reachAge() time.Duration {
 	return time.Since(m.reached)
 }
 
-func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
+func (m *memory) Find(ctx context.Context, o objects.Object) ([]byte, error) {
 	body, err, _ := m.flights.Do(objects.Pass(nil).Name(o), func() (any, error) {
 		m.mu.Lock()
 		if held := m.kept[o]; held != nil {
@@ -133,7 +142,11 @@ func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
 		}
 		name := m.names.Name(o)
 		m.mu.Unlock()
-		body, err := m.pull(name)
+		sound, err := m.test(ctx, o)
+		if err != nil {
+			return []byte(nil), err
+		}
+		body, err := m.pull(name, sound)
 		if err == nil {
 			m.keep(o, body)
 		}
@@ -142,22 +155,60 @@ func (m *memory) Find(_ context.Context, o objects.Object) ([]byte, error) {
 	return body.([]byte), err
 }
 
-// pull asks each origin in turn. An object does not exist if one says so, and none is only too busy to say.
-func (m *memory) pull(name string) ([]byte, error) {
+// test returns the way to tell that an object is what was signed. Caches keep it for hours, so nothing else may be passed on.
+func (m *memory) test(ctx context.Context, o objects.Object) (sound func([]byte) bool, err error) {
+	if o.Kind == objects.Manifest {
+		return func(body []byte) bool {
+			signed, err := m.id.Open(body)
+			return err == nil && signed.Seq == o.Seq
+		}, nil
+	}
+	seg, err := m.manifest(ctx, o.Seq)
+	return func(body []byte) bool { return objects.Fill(m.id, seg, o.Layer, body) }, err
+}
+
+// manifest returns a segment with none of its blocks.
+func (m *memory) manifest(ctx context.Context, seq uint32) (seg stream.Segment, err error) {
+	raw, err := m.Find(ctx, objects.Object{Kind: objects.Manifest, Seq: seq})
+	if err != nil {
+		return seg, err
+	}
+	if seg.Manifest, err = m.id.Open(raw); err == nil {
+		seg.Pieces = make([][]byte, seg.Manifest.Pieces())
+	}
+	return seg, err
+}
+
+// base returns a segment with its lowest layer.
+func (m *memory) base(ctx context.Context, seq uint32) (stream.Segment, error) {
+	seg, err := m.manifest(ctx, seq)
+	if err != nil {
+		return seg, err
+	}
+	body, err := m.Find(ctx, objects.Object{Kind: objects.Layer, Seq: seq, Layer: 1})
+	if err == nil && !objects.Fill(m.id, seg, 1, body) {
+		err = stream.ErrForged
+	}
+	return seg, err
+}
+
+// pull asks each origin in turn for an answer that is sound. An object does not exist if one says so, and none may have it.
+func (m *memory) pull(name string, sound func([]byte) bool) ([]byte, error) {
 	m.mu.Lock()
 	origins, path := m.origins, m.names.Folder(objects.Layer)+objects.PastName+name
 	m.mu.Unlock()
-	var statuses []int
+	denied, unsure := false, false
 	for i, origin := range origins {
 		status, body := get(origin + path)
-		if statuses = append(statuses, status); status == http.StatusOK {
+		denied, unsure = denied || status == http.StatusNotFound, unsure || status == objectserver.StatusLater || status == http.StatusOK
+		if status == http.StatusOK && sound(body) {
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			m.origins = slices.Concat(origins[i:], origins[:i])
 			return body, nil
 		}
 	}
-	if slices.Contains(statuses, http.StatusNotFound) && !slices.Contains(statuses, http.StatusServiceUnavailable) {
+	if denied && !unsure {
 		return nil, os.ErrNotExist
 	}
 	return nil, errNoOrigin
