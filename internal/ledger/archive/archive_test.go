@@ -329,6 +329,26 @@ func TestABlankMemberSaysWhatItLacksUntilItHasEveryBroadcast(t *testing.T) {
 	})
 }
 
+// hung is a member that lists what it has, and takes for ever to read it.
+type hung struct{ Source }
+
+func (hung) Read(ctx context.Context, _ Label, _ uint32) (stream.Segment, error) {
+	pause(ctx, answerWithin, nil)
+	return stream.Segment{}, ErrAway
+}
+
+func TestAMemberWhoseDiskHasHungIsWaitedForOnlyOnce(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		other := fill(t, config(t.TempDir(), "final", 100), Span{1, 90})
+		k := run(t, config(t.TempDir(), "final", 100), Union{}, hung{other}, other)
+		time.Sleep(answerWithin + 5*time.Second)
+		wantHeld(t, k, final, Span{1, 90})
+		if began := time.Now(); must(k.from.Members.Read(t.Context(), final, 1)).Seq != 1 || time.Since(began) > 0 {
+			t.Errorf("a later read took %v", time.Since(began))
+		}
+	})
+}
+
 func served(t *testing.T, h http.Handler) Remote {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)

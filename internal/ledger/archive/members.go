@@ -43,6 +43,7 @@ type answer struct {
 	holds   Inventory // nil if it has never said
 	answers bool      // it did when it was last asked
 	problem error     // why it may have more
+	failed  time.Time // when it last did not send a segment
 	asked   time.Time
 	inTouch time.Time // since when it has been
 }
@@ -136,8 +137,10 @@ func (m *Members) List(context.Context) (all Inventory, err error) {
 
 // Read implements [Source].
 func (m *Members) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
-	worst := os.ErrNotExist
-	for _, member := range m.Now() {
+	worst, members := os.ErrNotExist, m.Now()
+	// One whose disk has hung still says what it holds, so whoever failed last is asked last.
+	slices.SortStableFunc(members, func(a, b Member) int { return m.last(a.Address).failed.Compare(m.last(b.Address).failed) })
+	for _, member := range members {
 		a := m.last(member.Address)
 		if a.holds != nil && !a.holds[label].Held.Has(seq) {
 			continue
@@ -146,17 +149,19 @@ func (m *Members) Read(ctx context.Context, label Label, seq uint32) (stream.Seg
 			continue
 		}
 		seg, err := member.Read(ctx, label, seq)
-		if err == nil || ctx.Err() != nil {
+		if err == nil || errors.Is(ctx.Err(), context.Canceled) {
 			return seg, err
 		}
 		m.note(member.Address, func(a *answer) {
 			if errors.Is(err, ErrAway) {
-				a.answers = false
+				a.answers, a.failed = false, time.Now()
 				return
 			}
 			a.holds = a.holds.without(func(l Label) Spans { return map[Label]Spans{label: {{seq, seq}}}[l] })
 		})
-		worst = worse(worst, err)
+		if worst = worse(worst, err); ctx.Err() != nil {
+			break
+		}
 	}
 	return stream.Segment{}, worst
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -26,7 +27,8 @@ const (
 	requestCost = 2 << 10
 	// reachFor is how long the reach is remembered, so that requests do not reach the ledger's loop.
 	reachFor = 250 * time.Millisecond
-	// searchWithin is how long the search for the oldest segment within reach may take.
+	// Other members have searchWithin to show the oldest segment within reach, and findWithin to send one. A cache takes 5 s of silence for a failure.
+	findWithin   = 2500 * time.Millisecond
 	searchWithin = time.Second
 )
 
@@ -35,6 +37,7 @@ type rewinder struct {
 	folder    archive.Folder
 	known     func() (archive.Stock, error)
 	read      func(context.Context, uint32) (stream.Segment, error)
+	silent    func(context.Context) bool // any other member is
 	catalogue func() archive.Catalogue
 	status    func() ledger.Status
 	furthest  time.Duration
@@ -56,29 +59,24 @@ func newRewinder(s *Server) *rewinder {
 		},
 		upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
 	}
+	p.silent = func(ctx context.Context) bool {
+		_, err := l.members.List(ctx)
+		return err != nil
+	}
 	if l.limits.Limit > 0 {
 		p.furthest = time.Duration(s.cfg.RewindS) * time.Second
 	}
 	return p
 }
 
-// servePast returns the handler for older video. A member that does not yet know what the group has sends the request elsewhere.
-func servePast(s *Server) http.Handler {
-	p := newRewinder(s)
-	serve := s.objects.ServePast(p)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if _, err := p.current(r.Context()); err != nil {
-			w.Header().Set("Cache-Control", "no-store")
-			http.Error(w, "this origin does not yet know what has been kept", http.StatusServiceUnavailable)
-			return
-		}
-		serve.ServeHTTP(w, r)
-	})
-}
+// servePast returns the handler for older video.
+func servePast(s *Server) http.Handler { return s.objects.ServePast(newRewinder(s)) }
 
 func (p *rewinder) Reach(ctx context.Context) objects.Reach {
-	reach, _ := p.current(ctx) // the request has been refused unless there was one a moment ago
-	return reach
+	if reach, err := p.current(ctx); err == nil {
+		return reach
+	}
+	return objects.Reach{Doubtful: true}
 }
 
 func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
@@ -93,7 +91,8 @@ func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
 	}
 	st := p.status()
 	st.Programme = stock.Merge(p.catalogue()).Programme() // a ledger that was lost has forgotten where the match began
-	held := stock.Held.Within(reachable(st, p.furthest))
+	span := reachable(st, p.furthest)
+	held := stock.Held.Within(span)
 	if since := st.Time - p.furthest; st.Format.Began <= since {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchWithin) // other requests share the answer
 		defer cancel()
@@ -104,6 +103,9 @@ func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
 	if p.reach, p.expires = (objects.Reach{}), time.Now().Add(reachFor); len(held) > 0 {
 		p.reach = objects.Reach{First: held[0].First, Last: held.Last(), Segment: st.Format.Segment}
 	}
+	// A member that is silent may have what should have come first.
+	missing := archive.Spans{span}.Within(archive.Span{First: p.tooOld + 1, Last: cmp.Or(p.reach.First, span.Last+1) - 1})
+	p.reach.Doubtful = len(missing.Without(stock.Dropped)) > 0 && p.silent(ctx)
 	return p.reach, nil
 }
 
@@ -143,6 +145,8 @@ func (p *rewinder) Find(ctx context.Context, o objects.Object) ([]byte, error) {
 	if part, sound := p.folder.Part(o.Seq, o.Layer); sound {
 		return part, nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, findWithin)
+	defer cancel()
 	switch seg, err := p.read(ctx, o.Seq); {
 	case errors.Is(err, archive.ErrAway):
 		return nil, archive.ErrAway

@@ -12,6 +12,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/programme"
 )
 
@@ -43,17 +44,22 @@ func TestAPauseBringsNoOlderVideoWithinReach(t *testing.T) {
 	due := func(seq uint32) time.Duration { return time.Duration(seq)*s + time.Duration(min(seq/10, 1))*time.Hour } // a rehearsal, and an hour later the match
 	st := ledger.Status{Format: stream.Format{Segment: s, Delay: 8 * s, Began: s}, Last: stream.Mark{Seq: 15, Due: due(15)}}
 	c := archive.NewCatalogue(st.Format, st.Last, s, programme.Programme{})
+	held := archive.Spans{{First: 1, Last: 15}}
 	p := &rewinder{
+		silent:   func(context.Context) bool { return true },
 		furthest: 20 * s, status: func() ledger.Status { return st }, catalogue: func() archive.Catalogue { return c },
-		known: func() (archive.Stock, error) { return archive.Stock{Held: archive.Spans{{First: 1, Last: 15}}}, nil },
+		known: func() (archive.Stock, error) { return archive.Stock{Held: held}, nil },
 		read: func(_ context.Context, seq uint32) (stream.Segment, error) {
 			return stream.Segment{Manifest: &stream.Manifest{Heading: stream.Heading{Seq: seq, Due: due(seq)}}}, nil
 		},
 	}
 	for _, c := range []struct{ now, first uint32 }{{15, 10}, {29, 10}, {30, 11}, {33, 14}, {35, 0}} {
-		if st.Time, p.expires = due(c.now), (time.Time{}); p.Reach(t.Context()).First != c.first {
+		if st.Time, p.expires = due(c.now), (time.Time{}); p.Reach(t.Context()).First != c.first || p.Reach(t.Context()).Doubtful {
 			t.Errorf("%+v gives %+v", c, p.Reach(t.Context()))
 		}
+	}
+	if st.Time, p.expires, p.tooOld, held[0].First = due(15), (time.Time{}), 0, 12; !p.Reach(t.Context()).Doubtful {
+		t.Error("it is sure that a silent member does not have the start")
 	}
 }
 
@@ -75,7 +81,7 @@ func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
 	}
 	for began, sent := time.Now(), 0; ; sent += len(layers[1]) {
 		status, body := get(http.DefaultClient, past+"2/1.layer")
-		if status == http.StatusServiceUnavailable && sent > 0 {
+		if status == objectserver.StatusLater && sent > 0 {
 			break
 		} else if body != string(layers[1]) || float64(sent) > 50e3*(time.Since(began)+rewindBurst).Seconds() {
 			t.Fatalf("after %d bytes it answers %d", sent, status)
