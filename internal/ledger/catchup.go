@@ -82,6 +82,7 @@ func (m *member) catchUp(now mesh.Time) {
 		}
 	}
 	answers[m.self] = new(m.beacon(now))
+	keepToLineage(answers, slices.Concat(m.listed(), m.book.now.Members))
 	who, term := fullest(answers, m.self)
 	best := answers[who]
 	if best.Log.Last == 0 {
@@ -131,7 +132,7 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 		return
 	}
 	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
-	m.book.restart(state{Members: m.seeds, Novices: m.seeds, Doubt: !isNew}, 1, 1)
+	m.book.restart(state{Lineage: m.boot, Members: m.seeds, Novices: m.seeds, Doubt: !isNew}, 1, 1)
 	m.book.Term, m.dirty, m.suspect = max(m.book.Term, 1), true, false
 	m.catchUp(now)
 }

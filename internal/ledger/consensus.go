@@ -157,7 +157,7 @@ func (m *member) send(msg *pb.Message) {
 // step takes a message of raft's from another member.
 func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	be, msg := binary.BigEndian, &pb.Message{}
-	if m.raft == nil || len(data) < raftHeaderSize || be.Uint32(data) != m.book.now.Epoch || proto.Unmarshal(data[raftHeaderSize:], msg) != nil || !sound(msg, from.id) {
+	if m.raft == nil || from.Log.Lineage != m.book.now.Lineage || len(data) < raftHeaderSize || be.Uint32(data) != m.book.now.Epoch || proto.Unmarshal(data[raftHeaderSize:], msg) != nil || !sound(msg, from.id) {
 		return
 	}
 	switch kind := msg.GetType(); {

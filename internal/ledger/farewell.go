@@ -25,7 +25,7 @@ type farewell struct {
 func (f farewell) vouched(answers map[string]*beacon, own *beacon) bool {
 	return f.Number != 0 && own.Next == nil && 1+len(f.Witnesses) >= majority(own.Members) && !slices.ContainsFunc(f.Witnesses, func(address string) bool {
 		a := answers[address]
-		return a == nil || a.Vouch != f.Number || a.Log.Epoch != own.Log.Epoch || a.Next != nil || !slices.Equal(a.Members, own.Members)
+		return a == nil || a.Vouch != f.Number || own.Log.Last == 0 || a.Log.Epoch != own.Log.Epoch || a.Next != nil || !slices.Equal(a.Members, own.Members)
 	})
 }
 

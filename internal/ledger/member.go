@@ -126,11 +126,14 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 	p, own := m.peers[from], m.book.position()
 	restarted := b.Boot != p.Boot
 	p.hear(now, b)
-	m.latestEpoch = max(m.latestEpoch, b.Log.Epoch)
+	akin := !b.Log.foreign(own)
+	if akin && own.Last > 0 {
+		m.latestEpoch = max(m.latestEpoch, b.Log.Epoch)
+	}
 	if b.Echo.Boot == m.boot {
 		p.roundTrip = max(now-b.Echo.Sent-b.Held, 0)
 	}
-	fellow := b.Log.Epoch == own.Epoch && slices.Contains(m.book.now.Members, from)
+	fellow := akin && b.Log.Epoch == own.Epoch && slices.Contains(m.book.now.Members, from)
 	if fellow {
 		m.lag.heard(now, b.Log.Applied)
 	}
@@ -142,7 +145,8 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
-	if m.raft != nil && (m.book.outgrownBy(b, m.self) || removed || b.Log.Epoch > own.Epoch || m.wants.misfit(timingOf(m.book.now.Format), m.book.now.Members, m.peers, true) != nil) {
+	if m.raft != nil && (m.book.outgrownBy(b, m.self) || akin && (removed || b.Log.Epoch > own.Epoch) ||
+		m.peers.supplanted(own, m.book.now.Members) || m.wants.misfit(timingOf(m.book.now.Format), m.book.now.Members, m.peers, true) != nil) {
 		m.begin(now)
 	}
 	if restarted {

@@ -62,6 +62,7 @@ type echo struct {
 type position struct {
 	Epoch                   uint32 `json:",omitzero"`
 	LastTerm, Last, Applied uint64
+	Lineage                 uint64 `json:",omitzero"`
 }
 
 // compare orders logs as raft's elections do.
@@ -69,7 +70,9 @@ func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.Epoch, q.Epoch), cmp.Compare(p.LastTerm, q.LastTerm), cmp.Compare(p.Last, q.Last))
 }
 
-func (b *book) position() position { return position{b.now.Epoch, b.lastTerm(), b.last(), b.at} }
+func (b *book) position() position {
+	return position{b.now.Epoch, b.lastTerm(), b.last(), b.at, b.now.Lineage}
+}
 
 // fetch asks for a copy of a member's log.
 type fetch struct {

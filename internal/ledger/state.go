@@ -18,6 +18,7 @@ type state struct {
 	// Epoch counts the times that one origin has gone on alone, or has ceased to be alone. A disk from
 	// before either may hold a log that no majority of today's members has seen, so it yields to any of a later epoch.
 	Epoch   uint32
+	Lineage uint64 `json:",omitzero"` // see lineage.go
 	Members []string
 	Former  []string      `json:",omitzero"` // members that have been removed, or given up for lost
 	Novices []string      `json:",omitzero"` // members that have not yet been seen running

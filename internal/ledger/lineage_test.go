@@ -1,0 +1,74 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+)
+
+// afterLoss returns a group that has had some elections, has replaced a member, and has then lost every disk, and that member's machine.
+func afterLoss(t *testing.T) (w *world, retired *node, members []*node) {
+	w = onAir(1, 3)
+	w.audit.quorum = 0
+	for range 5 {
+		n := w.leader()
+		n.stop()
+		n.start()
+		w.run(sec)
+	}
+	retired, members = w.nodes[2], []*node{w.nodes[0], w.nodes[1], w.addNode([]string{"member0", "member1", "member3"})}
+	members[2].start()
+	for _, a := range []ledger.Amendment{{Remove: "member2"}, {Add: "member3"}} {
+		if err := members[0].amend(a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, n := range members {
+		n.kill()
+		n.swapDisk(&store.Mem{})
+		n.cfg.Members = members[2].cfg.Members
+	}
+	return w, retired, members
+}
+
+func TestARetiredMembersLogDoesNotRefillDisksThatWereLost(t *testing.T) {
+	t.Parallel()
+	w, _, members := afterLoss(t)
+	w.encoders[0].stopped = true
+	w.addEncoder(sec)
+	w.startAll()
+	w.run(5 * sec)
+	for _, n := range members {
+		wantProblem(t, n, ledger.ErrLost)
+	}
+}
+
+func TestALogFromBeforeEveryDiskWasLostReplacesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, restored := range []bool{false, true} {
+		w, retired, members := afterLoss(t)
+		retired.kill()
+		for _, n := range members {
+			n.start()
+		}
+		w.run(15 * sec)
+		jumped := members[0].status().Jumped
+		retired.start()
+		w.run(2 * sec)
+		for _, n := range members {
+			n.cutPower()
+		}
+		if restored {
+			members[0].swapDisk(retired.disk.Snapshot())
+		}
+		w.startAll()
+		w.run(3 * sec)
+		w.wantKept(t, true)
+		for _, n := range members {
+			if wantProblem(t, n, nil); n.status().Jumped != jumped || jumped == 0 {
+				t.Errorf("%s has a log that jumped to %d, and not to %d", n.cfg.Self, n.status().Jumped, jumped)
+			}
+		}
+	}
+}
