@@ -141,23 +141,32 @@ func (c *matchScheduleCmd) Run(ctx context.Context, match *matchCmd, stdout io.W
 	return match.order(ctx, stdout, origin.Order{Action: programme.Schedule, Title: c.Title, Planned: planned})
 }
 
+// errNoMatchZero is for the number that in an order stands for none.
+var errNoMatchZero = errors.New("there is no match 0")
+
 type matchStartCmd struct {
 	Which string `arg:"" optional:"" help:"The number or title of a scheduled match, or the title of a new one."`
 }
 
 func (c *matchStartCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
-	if number, err := strconv.ParseUint(c.Which, 10, 32); err == nil && number > 0 {
+	if number, err := strconv.ParseUint(c.Which, 10, 32); err == nil && number == 0 {
+		return errNoMatchZero
+	} else if err == nil {
 		return match.order(ctx, stdout, origin.Order{Action: programme.Start, Match: uint32(number)})
 	}
 	return match.order(ctx, stdout, origin.Order{Action: programme.Start, Title: c.Which})
 }
 
 type matchEndCmd struct {
-	Number uint32 `arg:"" optional:"" help:"End it only if it has this number."`
+	Number *uint32 `arg:"" optional:"" help:"End it only if it has this number."`
 }
 
 func (c *matchEndCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
-	return match.order(ctx, stdout, origin.Order{Action: programme.End, Match: c.Number})
+	o := origin.Order{Action: programme.End}
+	if override(&o.Match, c.Number); c.Number != nil && o.Match == 0 {
+		return errNoMatchZero
+	}
+	return match.order(ctx, stdout, o)
 }
 
 type matchChangeCmd struct {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
 )
@@ -81,5 +82,5 @@ func Peek(fs store.FS, cfg Config) (stream.Format, stream.Mark, error) {
 	}
 	c.Book.open(1, nil)
 	s := c.Book.tip()
-	return s.format(cfg.Format), s.Last, c.damage
+	return s.format(mesh.Never, cfg.Format), s.Last, c.damage
 }

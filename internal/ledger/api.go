@@ -125,6 +125,7 @@ type Handover struct {
 	Length      time.Duration // of the segment, if it says
 	Long        bool          // as in [stream.Run]
 	Age         time.Duration // how long ago the segment was ready
+	Source      Source        `json:",omitzero"`
 	Skipped     int           // segments just before this one that the encoder has dropped
 
 	Receipt  Receipt   // the last that the encoder has of this broadcast

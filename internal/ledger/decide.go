@@ -63,7 +63,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	// A repeat is judged by its own ladder, and not by the present one.
 	i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID })
-	f := s.format(l.cfg.Format)
+	f := s.format(l.member.clock.time(now), l.cfg.Format)
 	if i >= 0 {
 		f.Ladder = s.Recent[i].receipt(s.Format).Format.Ladder
 	} else if h.Again {
@@ -144,7 +144,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	m, h := &l.member, r.Handover
 	s := &m.book.now
 	t := m.clock.time(now)
-	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t}
+	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t, Source: h.Source}
 	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
 		next.Index = int64(n)
 	}
@@ -163,14 +163,16 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	case s.Doubt && next.Index >= 0 && next.Index < p.index: // it was held up, and may have gone out from the disk that was lost
 		err = fmt.Errorf("%w: a later one of its feed has been offered", ErrOverdue)
 	case s.Doubt:
-		at, err = s.jump(m.clock.time(l.opened), natural)
+		// A feed that is faster than real time would otherwise spend all that it has in the moment that it must wait.
+		if at, err = s.jump(m.clock.time(l.opened), natural); err != nil && p.hasty && now < r.ready+f.Segment {
+			err = ErrEarly
+		}
 	case own && next.Index >= 0 && next.Index <= s.Turn.Index:
 		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
 	case own:
 		at, err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)))
-	case s.Turn.Feed != "" && next.Handed-next.Late <= min(s.Turn.Handed-s.Turn.Late, s.Last.Due-f.Delay)+f.Segment/10:
-		// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
-		// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
+		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.until-LongestHold-l.turnSeen)
+	case s.covers(f, next, p.hasty):
 		err = ErrCovered
 	case now < l.turnEnds(f, natural):
 		l.nextLook = min(l.nextLook, l.turnEnds(f, natural))
@@ -199,8 +201,8 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 // it is has fallen silent, or at once if that has fallen behind and this has not, since that costs viewers some of the delay.
 func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time) mesh.Time {
 	s := &l.member.book.now
-	behind := s.Last.Due + max(Patience(f)/2, leastGrace)
-	if s.Turn.Feed == "" || s.Turn.Handed+f.Delay > behind && natural <= behind+f.Segment {
+	behind := s.Last.Due + behindBy(f)
+	if s.Turn.Feed == "" || (s.Turn.Handed+f.Delay > behind || s.Turn.Lags > 1) && natural <= behind+f.Segment {
 		return 0
 	}
 	return max(l.turnSeen+f.Segment, l.member.raft.ledSince) + max(f.Segment/2, leastGrace)
@@ -226,10 +228,10 @@ func (l *Ledger) noteFeed(t mesh.Time, name string) {
 func (l *Ledger) pause(now mesh.Time) *entry {
 	m := &l.member
 	s := &m.book.now
-	if s.Doubt {
+	if s.unclaimed() || s.Doubt && m.clock.sure() {
 		return nil
 	}
-	f := s.format(l.cfg.Format)
+	f := s.format(m.clock.time(now), l.cfg.Format)
 	at := s.Paused + f.NoticeEvery() - m.clock.offset
 	if s.Paused == 0 {
 		at = max(s.Turn.Taken-m.clock.offset, l.turnSeen) + f.NoticeAfter() // a slow disk is no silence of the feed's
@@ -243,5 +245,11 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 		return nil
 	}
 	m.clock.guess(now, s.At)
-	return &entry{Rename: new(m.clock.name()), Pause: (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)}
+	until := (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)
+	if next := s.Last.Due + f.Segment; s.Doubt {
+		until = 0 // it cannot say which segment is the newest, but viewers need the time
+	} else if until < next+f.NoticeEvery()/2 {
+		until = min(until, next) // an encoder that is only just back must not lose a segment for the sake of a moment
+	}
+	return &entry{Rename: new(m.clock.name()), Pause: until}
 }

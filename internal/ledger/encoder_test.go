@@ -18,6 +18,8 @@ type encoder struct {
 	stopped bool
 	plain   bool          // it sends no optional header, and repeats each segment until it is answered
 	stalled time.Duration // its feed is held up until then, and then comes whole
+	line    time.Duration // how long each request takes to send
+	source  string        // the name of its input's clock
 	offAir  bool          // it has been told so since its last receipt
 	target  int           // the member that it sends to
 
@@ -68,6 +70,7 @@ func (e *encoder) handover(m made) ledger.Handover {
 	if e.receipt.Seq > 0 && !e.plain {
 		h.Clock, h.Air = e.w.now+e.ahead, map[bool]ledger.Air{false: ledger.OnAir, true: ledger.OffAir}[e.offAir]
 	}
+	h.Source = ledger.Source{Name: e.source, Ticks: (1<<33 + int64(m.index-12)*90_000) % (1 << 33)}
 	if e.plain {
 		h.Skipped = 0
 	}
@@ -77,6 +80,15 @@ func (e *encoder) handover(m made) ledger.Handover {
 // ask makes one request. One that is not answered soon is made again of the next member, and may still be taken by the first.
 func (e *encoder) ask(h ledger.Handover, then func(ledger.Receipt, error)) {
 	w := e.w
+	if line := e.line; line > 0 {
+		h.Age, h.Clock = h.Age+line, 0
+		w.after(line, func() {
+			e.line = 0
+			e.ask(h, then)
+			e.line = line
+		})
+		return
+	}
 	e.attempt++
 	n, attempt, sent := w.nodes[e.target%len(w.nodes)], e.attempt, w.now
 	process, dialled := n.ledger, !w.cut[[2]string{e.name, n.cfg.Self}]

@@ -82,7 +82,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 }
 
 func sameSettings(s state, want stream.Format) error {
-	f := s.format(want)
+	f := s.format(mesh.Never, want) // the last match may not have left the screens yet
 	if len(want.Ladder) == 0 {
 		want.Ladder = f.Ladder
 	}

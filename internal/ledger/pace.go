@@ -13,18 +13,68 @@ type pace struct {
 	index  int64         // of its last segment
 	ready  mesh.Time     // when that was
 	late   time.Duration // and how long it had been held up
+	hasty  bool          // it came much sooner after the one before than it lasts
 	steady mesh.Time     // when the feed was last keeping time
 }
 
 // after returns the pace once there has been another segment.
 func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
-	if p != (pace{}) && index >= 0 && index <= p.index {
+	if p == (pace{}) {
+		return pace{index: index, ready: ready, steady: ready}
+	} else if index >= 0 && index <= p.index {
 		return p
 	}
+	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready}
 	slip := ready - p.ready - time.Duration(min(index-p.index, mostVoids))*f.Segment
 	// One that keeps time again, or never makes the time up, has left that much out.
-	if late := p.late + slip; p != (pace{}) && index >= 0 && late > 0 && slip.Abs() > f.Segment/4 && ready < p.steady+f.Delay+f.Segment {
-		return pace{index, ready, late, p.steady}
+	if late := p.late + slip; index >= 0 && late > 0 && slip.Abs() > f.Segment/4 && ready < p.steady+f.Delay+f.Segment {
+		next.late, next.steady = late, p.steady
 	}
-	return pace{index, ready, 0, ready}
+	return next
 }
+
+// Source places a segment on the clock of an encoder's input, which other encoders may share. Its zero value says nothing.
+type Source struct {
+	Name  string // of that clock
+	Ticks int64  // of its first picture, as in MPEG-TS
+}
+
+const (
+	ticksPerSecond = 90_000
+	tickBits       = 33
+	// furthestApart is how far two encoders of one source may be from each other. Beyond that, its clock has jumped.
+	furthestApart = 30 * time.Second
+)
+
+// since returns how much later in the source one segment is than another, if that is known.
+func (s Source) since(other Source) (time.Duration, bool) {
+	ticks := (s.Ticks - other.Ticks) << (64 - tickBits) >> (64 - tickBits)
+	d := time.Duration(ticks) * time.Second / ticksPerSecond
+	return d, s.Name != "" && s.Name == other.Name && d.Abs() <= furthestApart
+}
+
+// covers reports whether the broadcast has already had the moment that another feed's segment shows. Hasty is as in [pace].
+func (s *state) covers(f stream.Format, other turn, hasty bool) bool {
+	if d, known := other.Source.since(s.Turn.Source); known {
+		return d <= f.Segment/10
+	}
+	// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
+	// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
+	reached := min(s.Turn.Handed-s.Turn.Late, s.Last.Due-f.Delay)
+	if !hasty { // a whole file can be handed over in that time
+		reached += f.Segment / 10
+	}
+	return s.Turn.Feed != "" && other.Handed-other.Late <= reached
+}
+
+// lagsAfter returns Lags once the feed's next segment is taken, at a time, and given a due time. It counts if it is late, and has made up
+// none of that, and was on its way for most of the time since the last. So neither a backlog that drains nor a slow disk is blamed on the line.
+func (last turn) lagsAfter(f stream.Format, taken, due mesh.Time, onItsWay time.Duration) int {
+	if gap := taken - last.Taken; taken+f.Delay > due+behindBy(f) && gap >= step(f) && onItsWay > gap/2 {
+		return last.Lags + 1
+	}
+	return 0
+}
+
+// behindBy is how much of the delay a feed may cost before it has fallen behind.
+func behindBy(f stream.Format) time.Duration { return max(Patience(f)/2, leastGrace) }

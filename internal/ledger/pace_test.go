@@ -1,9 +1,12 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
+
+	"layermesh/internal/ledger"
 )
 
 // twins returns one origin with two encoders of the same feed, so that their indexes agree. The second has it later.
@@ -16,7 +19,9 @@ func twins(lag time.Duration) (w *world, first, second *encoder) {
 }
 
 // wantWholeMatch requires that none of the feed was left out, and at most one segment was shown twice.
-func (w *world) wantWholeMatch(t *testing.T) {
+func (w *world) wantWholeMatch(t *testing.T) { w.wantShownTwice(t, 1) }
+
+func (w *world) wantShownTwice(t *testing.T, most int) {
 	t.Helper()
 	w.wantKept(t, false)
 	var shown []int
@@ -27,7 +32,7 @@ func (w *world) wantWholeMatch(t *testing.T) {
 		if shown = append(shown, index); seq > 1 && index == shown[seq-2] {
 			twice++
 		}
-		if index != int(seq)-1-twice || twice > 1 {
+		if index != int(seq)-1-twice || twice > most {
 			t.Fatalf("the feed's segments went out as %v", shown)
 		}
 	}
@@ -55,5 +60,70 @@ func TestAStallOfTheFeedDoesNotInterleaveTwoEncoders(t *testing.T) {
 			w.run(25 * sec)
 			t.Run(fmt.Sprint(stall, lag), w.wantWholeMatch)
 		}
+	}
+}
+
+func TestEncodersOfOneSourceTakeOverExactlyHoweverFarApart(t *testing.T) {
+	for lag := 300 * ms; lag < 5*sec; lag += sec {
+		w, first, second := twins(lag)
+		first.source, second.source = "playlist", "playlist"
+		w.run(2 * sec)
+		first.stalled = w.now + 7*sec
+		if w.run(20 * sec); second.receipt.Seq == 0 {
+			t.Fatal("the standby has not taken over")
+		}
+		second.stopped = true
+		w.run(10 * sec)
+		w.wantShownTwice(t, 0)
+	}
+}
+
+func TestAStandbyTakesOverFromAnEncoderWhoseLineIsALittleTooSlow(t *testing.T) {
+	w, first, _ := twins(300 * ms)
+	for line := 200 * ms; line <= 1100*ms; line += 300 * ms {
+		first.line = line
+		w.run(3 * sec)
+	}
+	w.run(100 * sec)
+	if w.wantWholeMatch(t); w.leastLead(1) < format.Delay*3/4-sec {
+		t.Errorf("a segment had only %v to spread", w.leastLead(1))
+	}
+}
+
+func TestAFileAtFullSpeedIsNotSpentInTheMomentThatItMustWait(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		w, n := quietOrigin()
+		send := func(feed string) (dropped int) {
+			for i := 0; i < 20; w.run(2 * ms) {
+				h := ledger.Handover{Feed: feed, Index: fmt.Sprint(i), Layers: video(feed, i)}
+				if _, err := n.submit(h); errors.Is(err, ledger.ErrCovered) || errors.Is(err, ledger.ErrOverdue) {
+					i, dropped = i+1, dropped+1
+				} else if err == nil {
+					i++
+				} else {
+					w.run(100 * ms)
+				}
+			}
+			return dropped
+		}
+		most := send("first")
+		if w.run(200*ms); restored {
+			most = 3
+			n.comeBack(n.disk.Copy(), 0)
+		}
+		if dropped := send("second"); dropped > most {
+			t.Errorf("with a restore %v, %d of 20 were dropped", restored, dropped)
+		}
+	}
+}
+
+func TestAnEncoderThatIsBackAMomentAfterFiveEighthsOfTheDelayLosesNothing(t *testing.T) {
+	w, n := quietOrigin()
+	n.submit(segment(0))
+	next := segment(1)
+	next.Age = format.Delay*5/8 + 400*ms // for which it waits to redial
+	w.run(format.Segment + next.Age)
+	if got, err := n.submit(next); err != nil || got.Breaks > 0 {
+		t.Errorf("it got %+v, %v", got, err)
 	}
 }

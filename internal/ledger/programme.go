@@ -108,6 +108,6 @@ func (l *Ledger) admit(now mesh.Time, r *request) (*entry, error) {
 
 // isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.
 // So may one that a log in doubt has not heard of.
-func (s *state) isAtRest() bool {
-	return s.Programme.Between() && (s.Doubt || s.At > s.Last.Due+s.Format.Segment) || s.Programme.Held
+func (s *state) isAtRest(t mesh.Time) bool {
+	return s.Programme.Between() && (s.Doubt || t > s.Last.Due+s.Format.Segment) || s.Programme.Held
 }

@@ -37,3 +37,13 @@ func (b *book) putInDoubt() {
 	s.Epoch++
 	b.restart(s, b.last()+1, b.lastTerm())
 }
+
+// fuller returns the address of one that is in touch, and whose log is further on than a position, or "".
+func (ps peers) fuller(now mesh.Time, than position) string {
+	for _, address := range ps.addresses() {
+		if ps.inTouch(now, address) && ps[address].Log.compare(than) > 0 {
+			return address
+		}
+	}
+	return ""
+}

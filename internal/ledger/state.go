@@ -54,6 +54,8 @@ type turn struct {
 	Index  int64         // or -1 if it does not count its segments
 	Handed mesh.Time     // when that segment was ready
 	Late   time.Duration `json:",omitzero"` // as in [pace]
+	Lags   int           `json:",omitzero"` // for how many segments in a row its line has not kept up
+	Source Source        `json:",omitzero"`
 	Taken  mesh.Time     // when it was taken
 }
 
@@ -222,12 +224,12 @@ func (s *state) bulletin(topic stream.Topic) Bulletin {
 	return Bulletin{Topic: topic}
 }
 
-// format returns the broadcast's, or before its first segment that of the settings. Between matches it has their ladder.
-func (s *state) format(settings stream.Format) stream.Format {
+// format returns the broadcast's at a time, or before its first segment that of the settings. Between matches it has their ladder.
+func (s *state) format(t mesh.Time, settings stream.Format) stream.Format {
 	f := s.Format
 	if s.Last.Seq == 0 {
 		return settings
-	} else if s.isAtRest() {
+	} else if s.isAtRest(t) {
 		f.Ladder = settings.Ladder
 	}
 	return f

@@ -27,6 +27,7 @@ type Status struct {
 	Timed bool
 
 	Format stream.Format // with no ladder while the broadcast has none
+	Ladder []int         // that of the last segment
 	Last   stream.Mark   // the furthest place that the broadcast is known to have reached
 	Fed    mesh.Time     // when the last new segment was taken, or 0
 	Paused bool          // a notice has been signed since
@@ -39,6 +40,7 @@ type Status struct {
 	Feeds []Feed // those that have lately called on the leader, most recent last
 
 	Leads   bool     // this member does
+	Fuller  string   // a machine that is in touch, member or not, and has more of the log
 	Members []Member // in order of address, this one included
 }
 
@@ -66,8 +68,8 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	st := Status{
 		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Lost: s.lost(), Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
-		Format: s.format(l.cfg.Format), Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
-		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(),
+		Format: s.format(m.clock.time(now), l.cfg.Format), Ladder: s.Format.Ladder, Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
+		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(), Fuller: m.peers.fuller(now, m.book.position()),
 	}
 	leader, led := m.leader()
 	if p := m.peers[leader]; led && p != nil {

@@ -53,6 +53,17 @@ func (b *Bulletins) Post(id stream.Identity, m stream.Bulletin) (news bool, err 
 	return true, nil
 }
 
+// Of yields the one on a topic, if that is held.
+func (b *Bulletins) Of(topic stream.Topic) iter.Seq[*wire.Bulletin] {
+	return func(yield func(*wire.Bulletin) bool) {
+		for i := range b.held {
+			if b.held[i].Topic == topic {
+				yield(&b.held[i].Bulletin)
+			}
+		}
+	}
+}
+
 // Digest tells what is held from any other set of bulletins. It is 0 for none.
 func (b *Bulletins) Digest() uint32 { return b.digest }
 

@@ -53,6 +53,7 @@ type Segment struct {
 	Index  int    // within the feed
 	Ready  time.Time
 	Layers [][]byte
+	Source ledger.Source
 }
 
 func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }
@@ -65,6 +66,8 @@ type Client struct {
 	Ladder []int
 	// Length, if set, is how long they last. The origin refuses any but the broadcast's.
 	Length time.Duration
+	// LastLadder is set by [Client.Format] to that of the broadcast's last segment, which between matches need not be kept.
+	LastLadder []int
 
 	members []string     // the address of each one's ingest
 	current atomic.Int32 // the one that is asked first
@@ -77,6 +80,7 @@ func NewClient(addresses, token string) (*Client, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
 	transport.Protocols.SetHTTP1(true)
+	transport.DialContext = dialer(transport.DialContext).staggered
 	c := &Client{HTTP: &http.Client{Timeout: requestTimeout, Transport: transport}, token: token}
 	for address := range strings.SplitSeq(addresses, ",") {
 		address = strings.TrimSpace(address)
@@ -95,6 +99,7 @@ func (c *Client) Format(ctx context.Context) (stream.Format, error) {
 	if err != nil {
 		return stream.Format{}, err
 	}
+	c.LastLadder = d.LastLayersKbps
 	f := stream.Format{Segment: time.Duration(d.SegmentMs) * time.Millisecond, Delay: time.Duration(d.DelayMs) * time.Millisecond, Ladder: d.LayersKbps}
 	return f, ledger.WithLadder(f).Validate()
 }
@@ -177,6 +182,9 @@ func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras
 		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
 		header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
 		header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
+		if s.Source.Name != "" { // which may have a secret in it
+			header.Set(sourceHeader, fmt.Sprintf("%d %x", s.Source.Ticks, digest(s.Source.Name)))
+		}
 		if c.Length > 0 {
 			header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))
 		}

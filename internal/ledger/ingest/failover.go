@@ -3,7 +3,9 @@ package ingest
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -95,4 +97,36 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
+}
+
+const (
+	// The system repeats a call that is not answered only after a second. So many calls, spread over that, find at once that a line is back.
+	calls     = 4
+	callEvery = time.Second / calls
+)
+
+type dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+// staggered returns the outcome of the first of several calls to end.
+func (dial dialer) staggered(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var conn net.Conn
+	var err error
+	var first sync.Once
+	var all sync.WaitGroup
+	for i := range time.Duration(calls) {
+		all.Go(func() {
+			if i > 0 && !sleep(ctx, i*callEvery) {
+				return
+			}
+			c, failure := dial(ctx, network, address)
+			first.Do(func() { conn, err, c = c, failure, nil })
+			if cancel(); c != nil {
+				c.Close()
+			}
+		})
+	}
+	all.Wait()
+	return conn, err
 }

@@ -68,9 +68,12 @@ func NewFeed(c *Client, log *slog.Logger) *Feed {
 }
 
 // Add queues a segment that has just become ready. It never blocks. The layers must not be written to again.
-func (f *Feed) Add(layers [][]byte) {
+func (f *Feed) Add(layers [][]byte) { f.AddFrom(layers, ledger.Source{}) }
+
+// AddFrom is Add for a segment whose place in its source is known. A standby that reads the same source then takes over exactly.
+func (f *Feed) AddFrom(layers [][]byte, source ledger.Source) {
 	f.update(func() {
-		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], Segment{f.name, f.next, time.Now(), layers})
+		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], Segment{f.name, f.next, time.Now(), layers, source})
 		f.next++
 	})
 }

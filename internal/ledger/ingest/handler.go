@@ -102,8 +102,9 @@ func (h *Handler) describe(r *http.Request) (description, error) {
 			return description{}, err
 		}
 	}
-	f := h.Ledger.Status().Format
-	return description{Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder}, nil
+	st := h.Ledger.Status()
+	f := st.Format
+	return description{Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder, LastLayersKbps: st.Ladder}, nil
 }
 
 func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
@@ -171,6 +172,7 @@ func readSegment(r *http.Request, out *ledger.Handover) error {
 	}
 	out.Age, out.Length, out.Skipped = time.Duration(age)*time.Millisecond, time.Duration(length)*time.Millisecond, int(skipped)
 
+	out.Source = parseSource(r.Header.Get(sourceHeader))
 	if text := r.Header.Get(ladderHeader); text != "" {
 		if out.Ladder = split(text); out.Ladder == nil {
 			return badHeader(r, ladderHeader, "each layer's rate")

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/network/textfile"
 )
 
@@ -27,6 +28,7 @@ const (
 	lengthHeader   = "Layermesh-Segment-Ms"
 	clockHeader    = "Layermesh-Clock-Ms"
 	airHeader      = "Layermesh-Air"
+	sourceHeader   = "Layermesh-Source"
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
 	skippedHeader  = "Layermesh-Skipped"
@@ -34,10 +36,11 @@ const (
 
 // description answers a GET of Path.
 type description struct {
-	Name       string `json:"name"`
-	SegmentMs  int64  `json:"segment_ms"`
-	DelayMs    int64  `json:"delay_ms"`
-	LayersKbps []int  `json:"layers_kbps,omitempty"` // once it is fixed
+	Name           string `json:"name"`
+	SegmentMs      int64  `json:"segment_ms"`
+	DelayMs        int64  `json:"delay_ms"`
+	LayersKbps     []int  `json:"layers_kbps,omitempty"`      // once it is fixed
+	LastLayersKbps []int  `json:"last_layers_kbps,omitempty"` // those of the last segment
 }
 
 // Ack is the origin's word that a segment is on its disk, or a majority of its group's, and signed.
@@ -69,6 +72,17 @@ func ReadToken(path string) (string, error) {
 		return "", fmt.Errorf("%s is not a token; put one word of at least %d random characters in it", path, shortestToken)
 	}
 	return token, nil
+}
+
+// A source is sent as its ticks, and the name of its clock.
+const sourceFormat = "%d %64s"
+
+// parseSource returns the zero one for a header that is absent or malformed. Feeds are then matched by time.
+func parseSource(header string) (s ledger.Source) {
+	if _, err := fmt.Sscanf(header, sourceFormat, &s.Ticks, &s.Name); err != nil {
+		return ledger.Source{}
+	}
+	return s
 }
 
 // join writes a header that lists a number for each item.

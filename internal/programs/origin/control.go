@@ -146,10 +146,17 @@ func (o orders) change(ctx context.Context, c Change) error {
 	} else {
 		err = o.changeServer(e, role, c)
 	}
-	if err == nil {
-		o.server.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
+	if err != nil {
+		return err
 	}
-	return err
+	s := o.server
+	s.log.Info("the operator has changed the servers", "role", c.Role, "retired", c.Retire, "added", c.Add)
+	return e.await(func() error {
+		if retired := role == servers.Member && c.Retire == s.cfg.Member; !retired && s.linkText() != s.describe().Link {
+			return errors.New("the link is still the old one")
+		}
+		return nil
+	})
 }
 
 // changeServer changes a tracker or relay, in one bulletin.
@@ -244,6 +251,10 @@ func (o orders) goAlone(ctx context.Context, gone []string) error {
 		st := s.keeper.Status()
 		if i := slices.IndexFunc(st.Members, func(m ledger.Member) bool { return m.InTouch && m.Address != s.cfg.Member }); i >= 0 {
 			return invalid("%s is still running; stop it first, or if a majority is running, retire the others one by one", st.Members[i].Address)
+		} else if errors.Is(st.Problem, ledger.ErrOutside) {
+			return invalid("this origin is not a member; run this on one that is")
+		} else if st.Fuller != "" {
+			return invalid("%s is still running, and knows more of the broadcast; run this there", st.Fuller)
 		}
 	}
 	if ctx.Err() != nil {

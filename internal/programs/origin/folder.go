@@ -25,11 +25,13 @@ const (
 	ingestTokenFile = "ingest.token"
 	adminTokenFile  = "admin.token"
 	linkFile        = "link"
-	currentFile     = "current"    // the name of the last broadcast
-	usedFile        = "used"       // every broadcast that the folder has had
-	beginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
-	unlistedFile    = "unlisted"   // is there if the link was once given only to those who had it, and does what that setting does
-	broadcastsDir   = "broadcasts" // a folder for each name, with its ledger
+	currentFile     = "current"     // the name of the last broadcast
+	usedFile        = "used"        // every broadcast that the folder has had
+	beginFile       = "begin"       // the name of a group's broadcast that the operator has said is new, until it has begun
+	beginBirthFile  = "begin.birth" // by which a copy of that gives itself away
+	commandedFile   = "commanded"   // what commands have done to the trackers and relays, for the next broadcast
+	unlistedFile    = "unlisted"    // is there if the link was once given only to those who had it, and does what that setting does
+	broadcastsDir   = "broadcasts"  // a folder for each name, with its ledger
 )
 
 const beginAnew = "begin a new broadcast, which has a new link, with --new and a name never used before (or none)"
@@ -74,11 +76,12 @@ func (f folder) tokens() (ingestToken, adminToken string, err error) {
 
 // dropTokens removes them if a broadcast is the first under a new key, since whoever had the old key had those too.
 func (f folder) dropTokens(b ledger.Config) error {
-	text, _ := f.Read(usedFile) // with none, there has been no other key
-	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
-	last := lines[len(lines)-1]
-	if _, b.Name, _ = strings.Cut(last, " "); last == "" || last == usedLine(b) {
-		return nil
+	lines, err := f.usedLines()
+	if len(lines) == 0 || slices.ContainsFunc(lines, func(line string) bool {
+		_, b.Name, _ = strings.Cut(line, " ")
+		return line == usedLine(b)
+	}) {
+		return err
 	}
 	for _, name := range []string{ingestTokenFile, adminTokenFile} {
 		if err := f.Remove(name); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -163,9 +166,7 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 		if b.Name == "" || f.needsKey(cfg) || !f.has(ingestTokenFile) || !f.has(adminTokenFile) { // each member would make up its own
 			return b, fmt.Errorf("%s does not have the group's key, tokens and name; %s", f.path, shareSecrets)
 		}
-		// Unlike a lone origin's, this word is safe in a backup: it counts only while every member's disk is blank.
-		name, _ := textfile.Value(filepath.Join(f.path, beginFile))
-		b.New = name == b.Name
+		b.New = f.begins(b.Name)
 	}
 	if b.Name == "" {
 		// With a name that nobody has used, it does not matter what the disk forgot.
@@ -183,29 +184,57 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 
 // adopt makes a broadcast the folder's own, and one that is never to be begun again.
 func (f folder) adopt(b ledger.Config) error {
-	if err := cmp.Or(f.use(b), f.note(currentFile, b.Name)); err != nil || !f.has(beginFile) {
+	if err := cmp.Or(f.use(usedLine(b)), f.note(currentFile, b.Name)); err != nil || !f.has(beginFile) {
 		return err
 	}
+	_ = f.Remove(beginBirthFile) // a folder of release 0.3 has none
 	return f.Remove(beginFile)
 }
 
 // usedLine names a broadcast in the usedFile. The tag stands for the key too.
 func usedLine(b ledger.Config) string { return fmt.Sprintf("%016x %s", b.Identity().Tag(), b.Name) }
 
-// used reports whether the folder has ever had a broadcast.
-func (f folder) used(b ledger.Config) (bool, error) {
-	text, err := f.Read(usedFile)
+// usedLines returns those of the usedFile, which the operator may have edited.
+func (f folder) usedLines() (lines []string, err error) {
+	text, err := textfile.Read(filepath.Join(f.path, usedFile))
 	if errors.Is(err, os.ErrNotExist) {
-		return false, nil
+		return nil, nil
 	}
-	return slices.Contains(strings.Split(string(text), "\n"), usedLine(b)), err
+	for line := range strings.Lines(string(text)) {
+		if words := strings.Fields(line); len(words) > 0 {
+			lines = append(lines, strings.Join(words, " "))
+		}
+	}
+	return lines, err
 }
 
-// use notes that it has.
-func (f folder) use(b ledger.Config) error {
-	if used, err := f.used(b); used || err != nil {
+// used reports whether the folder has ever had a broadcast.
+func (f folder) used(b ledger.Config) (bool, error) {
+	lines, err := f.usedLines()
+	return slices.Contains(lines, usedLine(b)), err
+}
+
+// use adds lines to the usedFile, unless it has them.
+func (f folder) use(more ...string) error {
+	lines, err := f.usedLines()
+	more = slices.DeleteFunc(more, func(line string) bool { return slices.Contains(lines, line) })
+	if len(more) == 0 || err != nil {
 		return err
 	}
-	text, _ := f.Read(usedFile) // it has just been read, unless there is none
-	return f.note(usedFile, string(text)+usedLine(b))
+	return f.note(usedFile, strings.Join(append(lines, more...), "\n"))
+}
+
+// begin saves the operator's word that a group's broadcast is new.
+func (f folder) begin(name string) error {
+	if err := f.note(beginFile, name); err != nil {
+		return err
+	}
+	return f.note(beginBirthFile, f.Birth(beginFile))
+}
+
+// begins reports whether that word was given here. One that comes from a backup may be from before the broadcast.
+func (f folder) begins(name string) bool {
+	given, _ := textfile.Value(filepath.Join(f.path, beginFile))
+	birth, _ := f.Read(beginBirthFile)
+	return given == name && string(birth) == f.Birth(beginFile)+"\n"
 }

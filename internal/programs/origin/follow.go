@@ -85,7 +85,11 @@ func (f *follower) step() {
 	if g == nil {
 		return
 	}
-	for _, m := range g.follow(news, st, ahead, serving) {
+	shown, billed := g.follow(news, st, ahead, serving)
+	if billed.Version > f.bulletins[stream.Programme].Version {
+		s.keeper.WitnessProgramme(billed)
+	}
+	for _, m := range shown {
 		s.keeper.Witness(m)
 	}
 	s.reckonReserve(g, st.Format)

@@ -6,10 +6,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 )
@@ -101,4 +105,88 @@ func TestALinkThatWasSecretBeforeAnUpgradeStaysSo(t *testing.T) {
 	cfg.Data = t.TempDir()
 	must(Import(cfg, &secrets))
 	wantSecret(cfg)
+}
+
+func TestAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
+	g := newTeam(t, 3)
+	first := g.members[0].broadcast.Name
+	for _, m := range g.members {
+		m.stop()
+	}
+	old, spare := g.cfgs[0], g.cfgs[1]
+	path := filepath.Join(old.Data, usedFile)
+	must(0, os.WriteFile(path, append([]byte("\ufeff"), bytes.ReplaceAll(must(os.ReadFile(path)), []byte("\n"), []byte("\r\n"))...), 0o600))
+	must(NewGroup(old))
+	pass := func(from, to Config) error {
+		var secrets bytes.Buffer
+		must(0, Export(from, &secrets))
+		_, err := Import(to, &secrets)
+		return err
+	}
+	spare.Data, spare.Key = t.TempDir(), filepath.Join(t.TempDir(), "keys", "club.key")
+	must(0, pass(old, spare))
+	spare.Name = first
+	if _, err := NewGroup(spare); err == nil {
+		t.Error("a new machine has begun it again")
+	}
+	must(0, os.Remove(filepath.Join(spare.Data, usedFile)))
+	if must(NewGroup(spare)); pass(spare, old) == nil {
+		t.Error("a machine that has had it has agreed to begin it again")
+	}
+}
+
+func TestABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+	must(NewGroup(cfg))
+	backup := t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(cfg.Data)))
+	for path, want := range map[string]bool{cfg.Data: true, backup: false} {
+		if got := must(folder{store.Peek(path), path}.choose(cfg, false)).New; got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	must(0, orders{s.Server}.change(t.Context(), Change{Role: RoleRelay, Add: aRelay}))
+	if link := must(ReadLink(cfg.Data)); len(link.Relays) != 1 {
+		t.Errorf("the folder's link is %v", link)
+	}
+	s.stop()
+	if link := start(t, cfg, true).Link(); len(link.Relays) != 1 {
+		t.Errorf("the next link is %v", link)
+	}
+}
+
+func TestARetiredMemberCannotGoOnAlone(t *testing.T) {
+	g := newTeam(t, 3)
+	if link := must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[2].Member})).Link; strings.Contains(link, g.members[2].public.url) {
+		t.Errorf("the link is still %s", link)
+	}
+	await(t, "it knows", func() bool { return g.members[2].condition().cause == "not_a_member" })
+	g.crash(0)
+	g.crash(1)
+	retired := g.members[2]
+	await(t, "it hears nobody", func() bool {
+		return !slices.ContainsFunc(retired.keeper.Status().Members, func(m ledger.Member) bool { return m.InTouch && m.Address != retired.cfg.Member })
+	})
+	wantRefusal(t, g.client(2), Change{Alone: []string{g.cfgs[0].Member, g.cfgs[1].Member}}, "not a member")
+}
+
+func TestABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Listen, cfg.Synthetic = ports.Loopback(), true
+	s := start(t, cfg, false)
+	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))
+	watching(t, s.Link())
+	s.stop()
+	must(0, os.RemoveAll(s.saved.path))
+	s = start(t, cfg, false)
+	await(t, "it has been shown the past", func() bool { return s.keeper.Status().Programme.Held || s.keeper.Status().Jumped > 0 })
+	if live, _ := s.keeper.Status().Programme.Live(); live.Title != "Final" {
+		t.Errorf("it has gone on air with %+v", s.keeper.Status().Programme)
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"layermesh/internal/core/servers"
@@ -34,6 +36,7 @@ type roster struct {
 	settings servers.List
 	listed   *servers.List  // as in the listedFile, if there is one
 	blank    bool           // the folder had no ledger at the start
+	carried  commanded      // from the last broadcast
 	keeper   *keeper.Keeper // set once that is running
 }
 
@@ -42,6 +45,9 @@ type memo struct {
 	Commanded servers.List            // the servers that a command has added or retired
 	Settings  map[uint64]servers.List // each member's, by its ID, as they were last applied
 }
+
+// commanded is the contents of the commandedFile. It counts only for a log that has no list yet.
+type commanded struct{ Named, Added servers.List }
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
 func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*roster, error) {
@@ -75,6 +81,9 @@ func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*ros
 	}
 	if _, err := (servers.List{}).Revise(with(r.settings, r.own)); err != nil {
 		return nil, fmt.Errorf("check trackers and relays: %w", err)
+	}
+	if text, err := os.ReadFile(filepath.Join(cfg.Data, commandedFile)); err == nil {
+		_ = json.Unmarshal(text, &r.carried) // one that is damaged is made again
 	}
 	_, err := disk.Read(ledger.HeadFile)
 	r.blank = err != nil
@@ -160,6 +169,9 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
+	if b.Version == 0 {
+		d.list.Servers, d.memo.Commanded = slices.Concat(d.list.Servers, r.carried.Added.Servers), r.carried.Named
+	}
 	d.apply(r.applied(d, st), r.settings)
 	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
 		return !has(members, servers.Server{Role: servers.Member, ID: id})
@@ -221,6 +233,16 @@ func (r *roster) settle() (overruled []string, err error) {
 		return nil, err
 	}
 	return d.overruled, nil
+}
+
+// carry notes in the data folder what commands have done to the signed list.
+func (r *roster) carry(f folder) error {
+	d := readDraft(r.keeper.Bulletin(stream.Servers))
+	if len(d.memo.Commanded.Servers) == 0 {
+		return nil
+	}
+	text, err := json.Marshal(commanded{d.memo.Commanded, without(d.memo.Commanded, func(s servers.Server) bool { return !has(d.list, s) })})
+	return cmp.Or(err, f.note(commandedFile, string(text)))
 }
 
 var errNoTracker = errors.New("nobody could join a broadcast with no tracker")

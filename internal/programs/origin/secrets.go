@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/textfile"
@@ -17,11 +19,13 @@ import (
 
 // secrets is what the members of a group must have in common, apart from their settings.
 type secrets struct {
-	Name        string `toml:"name"`
-	IngestToken string `toml:"ingest_token"`
-	AdminToken  string `toml:"admin_token"`
-	Unlisted    bool   `toml:"unlisted,omitempty"` // as the unlistedFile
-	Key         string `toml:"key,multiline"`
+	Name        string   `toml:"name"`
+	IngestToken string   `toml:"ingest_token"`
+	AdminToken  string   `toml:"admin_token"`
+	Unlisted    bool     `toml:"unlisted,omitempty"`       // as the unlistedFile
+	New         bool     `toml:"new,omitempty"`            // the broadcast has yet to begin
+	Used        []string `toml:"used,multiline,omitempty"` // as in the usedFile
+	Key         string   `toml:"key,multiline"`
 }
 
 const (
@@ -69,7 +73,7 @@ func NewGroup(cfg Config) (name string, err error) {
 		if _, _, err := f.tokens(); err != nil {
 			return err
 		}
-		if err := f.note(beginFile, b.Name); err != nil {
+		if err := f.begin(b.Name); err != nil {
 			return err
 		}
 		name = b.Name
@@ -89,7 +93,10 @@ func Export(cfg Config, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	s := secrets{Name: name, Key: string(encodeKey(key)), Unlisted: f.has(unlistedFile)}
+	s := secrets{Name: name, Key: string(encodeKey(key)), Unlisted: f.has(unlistedFile), New: f.begins(name)}
+	if s.Used, err = f.usedLines(); err != nil {
+		return err
+	}
 	for file, token := range map[string]*string{ingestTokenFile: &s.IngestToken, adminTokenFile: &s.AdminToken} {
 		if *token, err = ingest.ReadToken(filepath.Join(cfg.Data, file)); err != nil {
 			return err
@@ -122,13 +129,21 @@ func Import(cfg Config, r io.Reader) (name string, err error) {
 	}
 	return s.Name, change(cfg, func(f folder) error {
 		key := decodeKey([]byte(s.Key))
-		if cfg.Key == "" && !f.has(keyFile) {
-			if err := store.WriteFile(f, keyFile, encodeKey(key)); err != nil {
-				return err
+		current, _ := f.name(Config{}) // one that is damaged is about to be replaced
+		if used, err := f.used(ledger.Config{Key: key, Name: s.Name}); err != nil || used && s.New && current != s.Name {
+			return cmp.Or(err, fmt.Errorf("these secrets are for beginning %q, which this machine has broadcast before; run `layermesh group new` with another name", s.Name))
+		}
+		dir, file := filepath.Split(f.keyPath(cfg))
+		if _, err := os.Stat(f.keyPath(cfg)); errors.Is(err, os.ErrNotExist) {
+			if err := cmp.Or(store.MakeDir(filepath.Clean(dir)), store.WriteFile(store.Peek(filepath.Clean(dir)), file, encodeKey(key))); err != nil {
+				return fmt.Errorf("cannot save the signing key: %w", err)
 			}
 		}
 		if own, err := ReadKey(f.keyPath(cfg)); err != nil || !own.Equal(key) {
 			return cmp.Or(err, fmt.Errorf("%s is another key, and links may depend on it; move it away, and import again", f.keyPath(cfg)))
+		}
+		if err := f.use(s.Used...); err != nil {
+			return err
 		}
 		if s.Unlisted {
 			if err := f.note(unlistedFile, unlistedText); err != nil {

@@ -13,7 +13,11 @@ var ErrSyntax = errors.New("that is not a date and time")
 
 // Parse reads one such as "2030-05-18 15:00" or "2030-05-18T15:00:30+01:00". It is in the given zone unless it names one.
 func Parse(text string, zone *time.Location) (time.Time, error) {
-	text = strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(strings.ToUpper(text))
+	text = strings.ToUpper(strings.TrimSpace(text))
+	if i := strings.IndexAny(text, " T"); i >= 0 && i < len(time.DateOnly) { // the day would take a digit from the hour
+		return time.Time{}, ErrSyntax
+	}
+	text = strings.NewReplacer(" ", "", "UTC", "Z", "T", "").Replace(text)
 	for _, clock := range []string{"15:04", "15:04:05", "15:04Z07:00", "15:04:05Z07:00", "15:04Z0700", "15:04:05Z0700"} {
 		if t, err := time.ParseInLocation(time.DateOnly+clock, text, zone); err == nil {
 			return t, checkSummerTime(t, clock, text)
@@ -39,4 +43,3 @@ func checkSummerTime(t time.Time, clock, text string) error {
 	}
 	return nil
 }
-
