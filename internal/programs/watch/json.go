@@ -66,6 +66,7 @@ type StatusLine struct {
 	Skipped      int    `json:"skipped"`
 	FromOrigin   int64  `json:"from_origin_bytes"`
 	FromPeers    int64  `json:"from_peers_bytes"`
+	FromCDN      int64  `json:"from_cdn_bytes"`
 	Served       int64  `json:"served_bytes"`
 
 	Changes  map[string]int `json:"changes,omitempty"`  // how often it has come to each reason
@@ -116,7 +117,7 @@ func (j *jsonLines) Status(at mesh.Time, s Status) error {
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
 		Changes: named[status.Reason](s.Changes[:]), Partings: named[neighbours.Cause](s.Partings[:]),
-		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, Served: s.ServedBytes,
+		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, FromCDN: s.FromCDN, Served: s.ServedBytes,
 	}})
 }
 

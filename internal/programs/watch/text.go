@@ -63,7 +63,7 @@ func (t *text) Status(at mesh.Time, s Status) error {
 
 	if elapsed := at - t.then; elapsed >= statusEvery/2 {
 		mbps := func(bytes int64) float64 { return float64(bytes) / elapsed.Seconds() / mesh.Mbps }
-		t.down = mbps(s.FromOrigin + s.FromPeers - t.before.FromOrigin - t.before.FromPeers)
+		t.down = mbps(s.FromOrigin + s.FromPeers + s.FromCDN - t.before.FromOrigin - t.before.FromPeers - t.before.FromCDN)
 		t.up = mbps(s.ServedBytes - t.before.ServedBytes)
 		t.then, t.before = at, s.Stats
 	}

@@ -132,3 +132,14 @@ func TestTheReasonForAWaitIsGivenAndSoIsAChangeOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoFromACDNCountsAsReceived(t *testing.T) {
+	var text, lines strings.Builder
+	var s Status
+	s.FromPeers, s.FromCDN = 125_000, 250_000
+	Text(&text, false).Status(time.Second, s)
+	JSON(&lines).Status(time.Second, s)
+	if !strings.Contains(text.String(), "Mbps 3.0 in") || !strings.Contains(lines.String(), `"from_cdn_bytes":250000`) {
+		t.Errorf("it says:\n%s%s", &text, &lines)
+	}
+}

@@ -38,6 +38,16 @@ func TestCaptionsStayWithTheirPictures(t *testing.T) {
 	}
 }
 
+func TestCaptionsGoOnWhenASenderBeginsAgainAtAnotherSize(t *testing.T) {
+	t.Parallel()
+	film, _ := os.ReadFile(mediatest.Captioned(t, "25", "ON", "UP", "GO"))
+	other := mediatest.FFmpeg(t, film, "-i", "-", "-s", "160x90", "-c:v", "libx264", "-c:a", "copy", "-f", "mpegts", "-")
+	got := captioned(allFrames(t, config(written(t, "twice.ts", slices.Concat(film, other)))))
+	if len(got) != 30 || got[29]-got[15] != got[14]-got[0] {
+		t.Errorf("captions are in frames %v", got)
+	}
+}
+
 // captioned returns the number of the frame that has each pair of bytes.
 func captioned(frames []media.Frame) (numbers []int) {
 	for n, f := range frames {

@@ -31,6 +31,8 @@ const (
 	tsWrap = (1 << 33) * media.SampleRate / 90_000
 	// captionSlack, in samples, is more than the rounding of captions' times.
 	captionSlack = 6 * samplesPerMs
+	// Those are counted captionRate to a second, and begin again at captionTurn.
+	captionRate, captionTurn = 120, 512
 	// ffmpeg writes no packet with an earlier time of decoding than the last, so one that strayed ahead would take
 	// all the rest with it. Matroska keeps only the time of showing, so the other is made a mere count.
 	counted = "setts=pts=PTS:dts=(N-1e11)/TB"
@@ -44,8 +46,9 @@ type run struct {
 	stop, hangUp context.CancelCauseFunc
 	tracks       [2]track
 	cues         timed.Queue
-	gained       atomic.Bool // a sound track has just been listed
-	jammed       atomic.Bool // the source is waiting for room for its sound
+	near         atomic.Int64 // the last time that was unwrapped
+	gained       atomic.Bool  // a sound track has just been listed
+	jammed       atomic.Bool  // the source is waiting for room for its sound
 }
 
 type track struct {
@@ -194,17 +197,24 @@ func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Con
 	} else if coding = cmp.Or(coding, new(demux.Coding)); write != nil {
 		writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
 	}
-	c := captioner{pass: r.tracks[demux.Picture].sieve.add}
+	c, start, rough := captioner{pass: r.tracks[demux.Picture].sieve.add}, coding.Start.Milliseconds()*samplesPerMs, coding.Rough
 	_, err = demux.ReadMatroska(bufio.NewReader(decoder.Out), func(track demux.Output, ms int64, data []byte) {
 		at := (ms - zeroMs) * samplesPerMs
-		b := block{at: at + coding.Start.Milliseconds()*samplesPerMs, data: data, rate: track.Rate}
-		if coding.Format == "mpegts" {
-			b.at = (b.at%tsWrap + tsWrap) % tsWrap
-		}
-		if track.Kind == demux.Sound {
-			r.tracks[demux.Sound].sieve.add(b)
-		} else if !track.Raw {
+		b := block{at: at + start, data: data, rate: track.Rate}
+		if track.Kind == demux.Picture && !track.Raw {
 			c.add(at, block{data: media.FindCaptions(data)}, false)
+			return
+		} else if coding.Format == "mpegts" || coding.Format == "" && start != 0 {
+			b.at = r.unwrap(b.at)
+		}
+		if sieve := &r.tracks[demux.Sound].sieve; track.Kind == demux.Sound {
+			if rough && sieve.last != nil {
+				if gap := b.at - (packet{sieve.last.at, sieve.last.data}).end(); max(gap, -gap) < leastLeap {
+					start, b.at = start-gap, b.at-gap
+				}
+			}
+			rough = false
+			sieve.add(b)
 		} else if len(data) == r.Size.PictureLen() {
 			c.add(at, b, true)
 		}
@@ -215,6 +225,17 @@ func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Con
 	return cmp.Or(err, decoder.Wait())
 }
 
+// unwrap returns a transport stream's time in whichever turn of its clock is nearest to the last time of either track. So a new turn is no jump.
+func (r *run) unwrap(at int64) int64 {
+	near := r.near.Load()
+	at = near + nearest(at-near, tsWrap)
+	r.near.Store(at)
+	return at
+}
+
+// nearest returns the number nearest to 0 that differs from n by a whole number of turns.
+func nearest(n, turn int64) int64 { return ((n+turn/2)%turn+turn)%turn - turn/2 }
+
 func (r *run) pictureOptions(stream string) []string {
 	// Fit the picture, as it is meant to be displayed, and put bars round it. One
 	// that is within 2% of the right shape is stretched instead, which nobody sees.
@@ -223,12 +244,13 @@ func (r *run) pictureOptions(stream string) []string {
 	}
 	w, h := r.Size.Width, r.Size.Height
 	// Threads would only copy raw pictures, and each might hold one back. Those have no room for captions. A corner of
-	// each, as MPEG-2, has, whatever the feed's own codec, and costs next to nothing. Its times must not fall.
+	// each, as MPEG-2, has, whatever the feed's own codec, and costs next to nothing. Its times must rise, so whole turns are added to them.
+	// ffmpeg forgets how many when the picture changes its size, so it begins from a number that grows faster than they can: the microseconds since now.
 	return strings.Fields(fmt.Sprintf(`-map 0:%s -c:v:0 rawvideo -threads:v:0 1 -fps_mode:v:0 passthrough -enc_time_base:v:0 1:1000 -bsf:v:0 %s
 		-filter:v:0 bwdif=mode=send_field:deint=interlaced,scale=%s:%s:out_color_matrix=bt709:out_range=tv,format=yuv420p,pad=%d:%d:-1:-1
-		-map 0:%[1]s -c:v:1 mpeg2video -threads:v:1 1 -flags:v:1 +low_delay -fps_mode:v:1 vfr -enc_time_base:v:1 1:120
-		-filter:v:1 crop=16:16,format=yuv420p,settb=AVTB,setpts='if(isnan(PREV_OUTPTS),PTS,PREV_OUTPTS+max(PTS-PREV_INPTS,0))'`,
-		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h))
+		-map 0:%[1]s -c:v:1 mpeg2video -threads:v:1 1 -flags:v:1 +low_delay -fps_mode:v:1 vfr -enc_time_base:v:1 1:%[7]d
+		-filter:v:1 crop=16:16,format=yuv420p,settb=1/%[7]d,setpts='st(0,if(isnan(PREV_OUTPTS),floor(abs(time(0)*1e6-%[8]d)),PREV_OUTPTS+1));ld(0)+mod(PTS-ld(0),%[9]d)'`,
+		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h, captionRate, time.Now().UnixMicro(), captionTurn))
 }
 
 // soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
@@ -290,34 +312,42 @@ func (r *run) choose(tracks []demux.Track) int {
 }
 
 // captioner gives captions to the pictures of their times, since ffmpeg writes the two in no fixed order.
-// Every picture has a packet of them, if only an empty one. Their clock stands still when the pictures' goes back.
+// Every frame has a packet of them, if only an empty one, but its second field has none.
 type captioner struct {
 	pass           func(block)
 	held, captions []clocked
-	last, reached  *clocked // picture, and packet of captions
 }
 
 type clocked struct {
 	block
-	written, clock int64
+	written int64
 }
 
 func (c *captioner) add(at int64, b block, isPicture bool) {
-	if t := (clocked{b, at, at}); !isPicture {
-		c.captions, c.reached = append(c.captions, t), &t
+	if isPicture {
+		c.held = append(c.held, clocked{b, at})
 	} else {
-		t.clock = cmp.Or(c.last, &t).clock + max(at-cmp.Or(c.last, &t).written, 0)
-		c.held, c.last = append(c.held, t), &t
+		c.captions = append(c.captions[max(len(c.captions)-MostFPS, 0):], clocked{b, at})
+	}
+	for i := 0; i < len(c.held); i++ {
+		n := 1 + slices.IndexFunc(c.captions, func(p clocked) bool {
+			off := nearest(p.written-c.held[i].written, captionTurn*media.SampleRate/captionRate)
+			return max(off, -off) <= captionSlack
+		})
+		if n > 0 {
+			for _, p := range c.captions[:n] { // any before its own are of pictures that were lost
+				c.held[i].captions = append(c.held[i].captions, p.data...)
+			}
+			c.release(len(c.held) - i - 1)
+			c.captions, i = c.captions[n:], -1
+		}
 	}
 	c.release(MostFPS)
 }
 
-// release passes on the pictures whose captions have come, and any more than so many.
-func (c *captioner) release(most int) {
-	for ; len(c.held) > most || len(c.held) > 0 && c.reached != nil && c.held[0].clock <= c.reached.clock+captionSlack; c.held[0], c.held = (clocked{}), c.held[1:] {
-		for ; len(c.captions) > 0 && (c.captions[0].clock <= c.held[0].clock+captionSlack || len(c.captions) > MostFPS); c.captions = c.captions[1:] {
-			c.held[0].captions = append(c.held[0].captions, c.captions[0].data...)
-		}
+// release passes on all but the last so many pictures.
+func (c *captioner) release(but int) {
+	for ; len(c.held) > but; c.held[0], c.held = (clocked{}), c.held[1:] {
 		c.pass(c.held[0].block)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
@@ -38,10 +39,17 @@ func Layers(s stream.Segment, count int) [][]byte {
 
 // Fragment is one segment as fragmented MP4, with pictures and sound together.
 type Fragment struct {
-	Init   []byte // the header of its rendition; that of any other will also do
+	Init   []byte // the header of its rendition; that of any other will also do, if its sound is the same
+	Sound  SoundFormat
 	Data   []byte
 	Length time.Duration
 	Cuts   []Cut // between its chunks, if it has several
+}
+
+// SoundFormat is what a header says of the sound.
+type SoundFormat struct {
+	Rate     int
+	Channels uint8
 }
 
 // A Cut is a place at which the rest of a fragment can be left out. What comes before it plays, and leaves no hole.
@@ -58,6 +66,12 @@ type Cut struct {
 // stall or lose sync at a hole, but all of them can wait for data. A change of
 // rendition needs no new header, since each key frame is given its parameter sets.
 type Muxer struct {
+	// OneHeader says that only the first fragment's header will be used, as in a file. Once the sound has had another format, each packet then
+	// names its own, as in ADTS. MP4 has ways to change a header, but ffmpeg's reader, which most players use, heeds none between fragments.
+	OneHeader bool
+
+	first   SoundFormat
+	changed bool // the sound has had another
 	count   uint32
 	rate    uint32 // of the first sound, which is the track's scale from then on
 	decoded int64  // where the pictures have got to, in ticks of video
@@ -109,6 +123,16 @@ func (m *Muxer) mux(layers [][]byte, chunked bool) (Fragment, error) {
 		return Fragment{}, err
 	}
 	f, start, packet := Fragment{Init: header, Length: length}, m.sounded(), packetOf(sound)
+	aac := sound.Codec.(*codecs.MPEG4Audio).Config
+	f.Sound = SoundFormat{aac.SampleRate, aac.ChannelConfig}
+	m.first = cmp.Or(m.first, f.Sound)
+	if m.changed = m.changed || f.Sound != m.first; m.changed && m.OneHeader {
+		for _, s := range sound.Samples {
+			if s.Payload, err = (mpeg4audio.ADTSPackets{{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload}}).Marshal(); err != nil {
+				return Fragment{}, err
+			}
+		}
+	}
 	for pictures, packets := video.Samples, sound.Samples; len(pictures) > 0; {
 		if len(f.Data) > 0 {
 			f.Cuts = append(f.Cuts, Cut{len(f.Data), time.Duration(m.sounded()-start) * time.Second / VideoScale, *m})

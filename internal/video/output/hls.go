@@ -22,7 +22,7 @@ const (
 	// listed is how many fragments the playlist names. As many again are kept,
 	// for a player that has an older copy of it (RFC 8216, 6.2.2).
 	listed       = 6
-	initPath     = "/init.mp4"
+	initPath     = "/init-%d.mp4"
 	fragmentPath = "/%d.m4s"
 )
 
@@ -32,10 +32,15 @@ type HLS struct {
 	started chan struct{} // closed by the first fragment
 
 	mu    sync.Mutex
-	init  []byte // of the first fragment, which does for all
-	first int    // the number of kept[0]
-	kept  []media.Fragment
+	first int // the number of kept[0]
+	kept  []served
 	ended bool // with the last of those
+}
+
+// served is a fragment, with the header of the first of its run. That does for all, until the sound changes its format.
+type served struct {
+	media.Fragment
+	run int
 }
 
 // NewHLS returns a server with nothing to serve yet. Web pages may read it only if they are
@@ -46,14 +51,18 @@ func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, started: make(chan
 func (h *HLS) Add(f media.Fragment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	next := served{Fragment: f}
 	if h.kept == nil {
-		h.init = f.Init
 		close(h.started)
+	} else if last := h.kept[len(h.kept)-1]; h.ended || f.Sound != last.Sound {
+		next.run = last.run + 1
+	} else {
+		next.Init, next.run = last.Init, last.run
 	}
 	if h.ended {
-		h.init, h.first, h.kept, h.ended = f.Init, h.first+len(h.kept), nil, false
+		h.first, h.kept, h.ended = h.first+len(h.kept), nil, false
 	}
-	if h.kept = append(h.kept, f); len(h.kept) > 2*listed {
+	if h.kept = append(h.kept, next); len(h.kept) > 2*listed {
 		h.kept, h.first = h.kept[1:], h.first+1
 	}
 }
@@ -105,15 +114,14 @@ func (h *HLS) admits(r *http.Request) bool {
 func (h *HLS) find(path string) (body []byte, kind string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	switch path {
-	case PlaylistPath:
+	if path == PlaylistPath {
 		return h.playlist(), "application/vnd.apple.mpegurl"
-	case initPath:
-		return h.init, "video/mp4"
 	}
 	for i, f := range h.kept {
 		if path == fmt.Sprintf(fragmentPath, h.first+i) {
 			return f.Data, "video/mp4"
+		} else if path == fmt.Sprintf(initPath, f.run) {
+			return f.Init, "video/mp4"
 		}
 	}
 	return nil, ""
@@ -122,9 +130,16 @@ func (h *HLS) find(path string) (body []byte, kind string) {
 func (h *HLS) playlist() []byte {
 	from := max(0, len(h.kept)-listed)
 	b := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n"+
-		"#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-MAP:URI=%q\n",
-		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, initPath)
+		"#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, h.kept[from].run)
 	for i := from; i < len(h.kept); i++ {
+		changes := i > from && h.kept[i].run != h.kept[i-1].run
+		if changes {
+			b = append(b, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		if changes || i == from {
+			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\""+initPath+"\"\n", h.kept[i].run)
+		}
 		b = fmt.Appendf(b, "#EXTINF:%.3f,\n"+fragmentPath+"\n", h.kept[i].Length.Seconds(), h.first+i)
 	}
 	if h.ended {

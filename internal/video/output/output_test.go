@@ -2,6 +2,8 @@ package output
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"layermesh/internal/video/clip"
@@ -114,5 +117,43 @@ func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 		if h.ServeHTTP(w, httptest.NewRequest("GET", server.URL+path, nil)); w.Code != want {
 			t.Errorf("%s: status %d, want %d", path, w.Code, want)
 		}
+	}
+}
+
+func TestTheHLSAddressGivesAnotherHeaderWhenTheSoundChanges(t *testing.T) {
+	h := NewHLS()
+	for n, rate := range []int{48000, 48000, 44100, 44100} {
+		h.Add(media.Fragment{Init: fmt.Append(nil, "header ", n), Sound: media.SoundFormat{Rate: rate}})
+	}
+	list, _ := h.find(PlaylistPath)
+	if header, _ := h.find("/init-1.mp4"); string(header) != "header 2" || !bytes.Contains(list, []byte("/1.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"/init-1.mp4\"")) {
+		t.Errorf("the second header is %q, and the list:\n%s", header, list)
+	}
+}
+
+// filling is a file on a disk that has only so much room.
+type filling struct {
+	*os.File
+	room int
+}
+
+func (f *filling) Write(b []byte) (int, error) {
+	n, err := f.File.Write(b[:min(len(b), f.room)])
+	if f.room -= n; n < len(b) {
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
+func TestARecordingHasNothingOfAFragmentThatFailed(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "match.mp4"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	p := NewPipe(&filling{file, 9})
+	first, second := p.Write(t.Context(), media.Fragment{Data: []byte("first")}), p.Write(t.Context(), media.Fragment{Data: []byte("second")})
+	if got, _ := os.ReadFile(file.Name()); first != nil || !errors.Is(second, syscall.ENOSPC) || string(got) != "first" {
+		t.Errorf("after %v and %v, the file holds %q", first, second, got)
 	}
 }

@@ -52,11 +52,16 @@ type Pipe struct {
 	cut atomic.Pointer[media.Cut] // where the last fragment was left, if not at its end
 }
 
+type onDisk interface {
+	Stat() (fs.FileInfo, error)
+	Truncate(size int64) error
+}
+
 // NewPipe returns a pipe that writes to w.
 func NewPipe(w io.Writer) *Pipe {
 	p := &Pipe{w: w}
 	_, p.named = w.(*File)
-	if file, ok := w.(interface{ Stat() (fs.FileInfo, error) }); ok {
+	if file, ok := w.(onDisk); ok {
 		info, err := file.Stat()
 		p.recording = err == nil && info.Mode().IsRegular()
 	}
@@ -150,6 +155,9 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 				sent.Add(int64(n))
 			}
 		}
+		if err != nil && p.recording {
+			err = errors.Join(err, p.unwrite(sent.Load()))
+		}
 		written <- err
 	}()
 	taken := func() int64 {
@@ -183,6 +191,18 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	case <-time.After(lastWrite):
 		return ctx.Err()
 	}
+}
+
+// unwrite takes the last bytes off a recording. Part of a fragment would be pictures that were never reported, and the end of a damaged file.
+func (p *Pipe) unwrite(n int64) error {
+	if n == 0 {
+		return nil
+	}
+	info, err := p.w.(onDisk).Stat()
+	if err != nil {
+		return err
+	}
+	return p.w.(onDisk).Truncate(info.Size() - n)
 }
 
 // drained reports whether the player has taken all that it was given, or has gone.

@@ -47,7 +47,7 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 				continue
 			}
 			add = func(_, at int64, sample []byte) error {
-				p.packets = append(p.packets, packet{at, sample, soundOf(c.Config)})
+				p.packets = append(p.packets, packet{at: at, data: sample, sound: soundOf(c.Config)})
 				return nil
 			}
 		default:

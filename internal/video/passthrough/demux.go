@@ -2,11 +2,7 @@ package passthrough
 
 import (
 	"bytes"
-	"cmp"
-	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/asticode/go-astits"
@@ -14,17 +10,15 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/ts"
 )
 
-const (
-	// second is the unit of a source's times, as in a transport stream.
-	second = 90_000
-	// Sound that has no container begins with an ID3 tag, in which this names its time (RFC 8216, 3.4).
-	timeOwner = "com.apple.streaming.transportStreamTimestamp\x00"
-)
+// second is the unit of a source's times, as in a transport stream.
+const second = timed.Second
 
 // otherCodecs names the types of stream that are pictures or sound, and cannot be passed through.
 var otherCodecs = map[astits.StreamType]string{
@@ -45,6 +39,7 @@ type packet struct {
 	at    int64
 	data  []byte
 	sound sound
+	back  bool // the clock has gone back since the last
 }
 
 // sound is a format of AAC.
@@ -66,95 +61,76 @@ type piece struct {
 	pictures []picture
 	packets  []packet
 	others   []string // the names of its tracks that are neither H.264 nor AAC
-	cues     []timed.Cue
+	mended   []byte   // the last picture of the piece before, if it went on in this one
+	damaged  int      // how many times some pictures or sound could not be read
 	length   int64
 	live     bool
 }
 
 // demuxer reads the segments of one playlist.
 type demuxer struct {
-	sets [][]byte // the latest parameter sets
-	cues timed.Scanner
+	cues     timed.Queue
+	sets     [][]byte // the latest parameter sets
+	segments demux.Segments
+	listed   bool     // a table of tracks has come
+	others   []string // the latest sound tracks that are not AAC
+	video    videoTrack
+	sound    adtsTrack
 }
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
-	switch p.length, p.live = s.Length.Microseconds()*second/1e6, s.Live; {
+	switch p.length, p.live = ticks(s.Length), s.Live; {
 	case len(s.Header) >= 8 && string(s.Header[4:8]) == "ftyp":
-		p.cues = timed.InCMAF(s.Header, s.Data, s.Events)
+		d.cues.AddCMAF(s.Header, s.Data, s.Length, s.Events)
 		err = d.readMP4(&p, s.Header, s.Data)
 	case bytes.HasPrefix(s.Data, []byte("ID3")):
 		err = readPacked(&p, s.Data)
 	default:
-		d.cues.Expect(s.Events...)
-		err = d.readTransport(&p, slices.Concat(s.Header, s.Data))
+		err = d.readTransport(&p, s)
 	}
 	return p, err
 }
 
-// readTransport takes the first track of H.264, and the first of AAC. mediacommon's reader is not used, since it
-// refuses a whole segment in which the sound has dropped out.
-func (d *demuxer) readTransport(p *piece, data []byte) error {
-	var tracks []*astits.PMTElementaryStream
-	isFirst := func(pid uint16, kind astits.StreamType) bool {
-		i := slices.IndexFunc(tracks, func(t *astits.PMTElementaryStream) bool { return t.StreamType == kind })
-		return i >= 0 && tracks[i].ElementaryPID == pid
-	}
-	for from := astits.NewDemuxer(context.Background(), bytes.NewReader(data), astits.DemuxerOptPacketSize(astits.MpegTsPacketSize)); ; {
-		next, err := from.NextData()
-		switch {
-		case err != nil && tracks == nil:
-			return errors.New("its segments are neither MPEG-TS nor CMAF")
-		case errors.Is(err, astits.ErrNoMorePackets):
-			for ; len(data) >= astits.MpegTsPacketSize; data = data[astits.MpegTsPacketSize:] {
-				p.cues = append(p.cues, d.cues.Packet(data[:astits.MpegTsPacketSize])...)
-			}
-			return nil
-		case err != nil:
-		case next.PMT != nil && tracks == nil:
-			tracks = next.PMT.ElementaryStreams
-			for _, t := range tracks {
-				if isFirst(t.ElementaryPID, astits.StreamTypeH264Video) {
-					d.cues.Follow(next.PMT, t.ElementaryPID)
-				}
-				if name := otherCodecs[t.StreamType]; name != "" {
-					p.others = append(p.others, name)
-				}
-			}
-		case next.PES == nil || next.PES.Header.OptionalHeader == nil || next.PES.Header.OptionalHeader.PTS == nil:
-		case isFirst(next.PID, astits.StreamTypeH264Video):
-			var units h264.AnnexB
-			if times := next.PES.Header.OptionalHeader; units.Unmarshal(next.PES.Data) == nil {
-				err = d.addPicture(p, cmp.Or(times.DTS, times.PTS).Base, times.PTS.Base, units)
-			}
-		case isFirst(next.PID, astits.StreamTypeAACAudio):
-			_ = p.addPackets(next.PES.Header.OptionalHeader.PTS.Base, next.PES.Data) // silence stands in for them
+// readTransport takes the pictures if they are H.264, and the first track of AAC.
+func (d *demuxer) readTransport(p *piece, s playlist.Segment) error {
+	d.video.begin(s.Break)
+	d.sound.begin(s.Break)
+	d.segments.Read(s, demux.Sink{Cues: &d.cues, Choose: func(tracks []demux.Track) int {
+		d.listed, d.others = true, nil
+		for _, t := range tracks {
+			d.others = withName(d.others, t.Type)
 		}
-		if err != nil {
-			return fmt.Errorf("a segment is damaged: %w", err)
+		return slices.IndexFunc(tracks, func(t demux.Track) bool { return t.Type == byte(astits.StreamTypeAACAudio) })
+	}, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
+		if kind == demux.Sound {
+			d.sound.put(p, coding, packets)
+		} else if coding.Type == byte(astits.StreamTypeH264Video) {
+			d.video.add(packets)
+		} else {
+			p.others = withName(p.others, coding.Type)
 		}
+	}})
+	if p.others = append(p.others, d.others...); !d.listed || !demux.IsTS(s.Data) && !bytes.HasPrefix(s.Data, []byte{ts.SyncByte}) {
+		return errors.New("its segments are neither MPEG-TS nor CMAF")
 	}
+	return d.readPictures(p)
 }
 
-// addPackets takes AAC in ADTS.
-func (p *piece) addPackets(at int64, data []byte) error {
-	var packets mpeg4audio.ADTSPackets
-	if err := packets.Unmarshal(data); err != nil {
-		return err
+func withName(names []string, streamType byte) []string {
+	if name := otherCodecs[astits.StreamType(streamType)]; name != "" && !slices.Contains(names, name) {
+		return append(names, name)
 	}
-	for i, a := range packets {
-		s := sound{a.Type, a.SampleRate, a.ChannelConfig}
-		p.packets = append(p.packets, packet{at + s.packets(i), a.AU, s})
-	}
-	return nil
+	return names
 }
 
 // readPacked reads sound that has only ID3 tags before it.
 func readPacked(p *piece, data []byte) error {
-	_, stamp, _ := bytes.Cut(data, []byte(timeOwner))
+	at, found := demux.BareStart(data)
 	for timed.ID3Len(data) > 0 {
 		data = data[min(timed.ID3Len(data), len(data)):]
 	}
-	if len(stamp) < 8 || p.addPackets(int64(binary.BigEndian.Uint64(stamp)%wrap), data) != nil {
+	t := adtsTrack{elementary: elementary{data: data, marks: []mark{{stamp: &ts.Stamp{Shown: at}}}}}
+	if t.read(p); !found || len(p.packets) == 0 {
 		return errors.New("it is not AAC with timestamps")
 	}
 	return nil

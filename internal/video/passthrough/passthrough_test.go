@@ -3,6 +3,7 @@ package passthrough
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -201,6 +202,8 @@ func TestPicturesGoOnThroughSegmentsWhoseSoundHasDroppedOut(t *testing.T) {
 	}
 }
 
+const timeOwner = "com.apple.streaming.transportStreamTimestamp\x00"
+
 // Apple's own tools put sound in files with no container.
 func TestPackedSoundIsInStep(t *testing.T) {
 	t.Parallel()
@@ -243,7 +246,7 @@ func FuzzDemux(f *testing.F) {
 	f.Add([]byte{}, []byte("ID3\x04\x00\x00\x00\x00\x00\x35"+timeOwner+"\x00\x00\x00\x00\x00\x00\x00\x01\xff\xf1\x4c\x80\x01\x1f\xfc\x00"))
 	f.Fuzz(func(t *testing.T, header, data []byte) {
 		p, err := new(demuxer).read(playlist.Segment{Header: header, Data: data})
-		if s := (&source{near: new(int64)}); err == nil {
+		if s := (&source{near: new(int64), log: slog.New(slog.DiscardHandler)}); err == nil {
 			if s.add(p); playable(s) == nil {
 				n, end, _ := s.cut(s.pictures[0].shown+second, s.slack())
 				if track := place(s.pictures[:n], end, true, slot{length: media.VideoScale}); len(track.Samples) == 0 {

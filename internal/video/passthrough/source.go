@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A transport stream's times wrap at this.
-	wrap = 1 << 33
 	// Pictures that are over longestStep apart do not follow on.
 	longestStep = second
 	// readAhead is how many segments of each playlist may be fetched before they are wanted.
@@ -38,10 +36,11 @@ type source struct {
 
 	pictures []picture
 	packets  []packet
-	cues     timed.Queue
+	cues     *timed.Queue
 	others   []string
 	pieces   int   // so far
 	last     int64 // when the last picture is decoded
+	heardAt  int64 // and the last packet begins
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
 	live     bool  // it was when it was opened
@@ -53,7 +52,7 @@ type source struct {
 // follow begins to fetch a playlist's segments.
 func follow(ctx context.Context, client playlist.Client, address *url.URL, name string, near *int64, log *slog.Logger) *source {
 	ctx, stop := context.WithCancel(ctx)
-	out := make(chan fetched, readAhead)
+	out, d := make(chan fetched, readAhead), new(demuxer)
 	send := func(f fetched) {
 		select {
 		case out <- f:
@@ -62,7 +61,7 @@ func follow(ctx context.Context, client playlist.Client, address *url.URL, name 
 	}
 	go func() {
 		defer close(out)
-		follower, d := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}, demuxer{}
+		follower := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}
 		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)
 			switch {
@@ -79,7 +78,7 @@ func follow(ctx context.Context, client playlist.Client, address *url.URL, name 
 			live, ended = live || s.Live, err != nil
 		}
 	}()
-	return &source{name: name, in: out, stop: stop, near: near, log: log, heard: true}
+	return &source{name: name, in: out, stop: stop, near: near, log: log, heard: true, cues: &d.cues}
 }
 
 // await reads segments until it has enough, and reports whether it does. It gives up if the playlist ends, if it
@@ -118,8 +117,15 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 
 func (s *source) add(p piece) {
 	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
-	s.cues.Add(p.cues...)
-	unwrap := func(t int64) int64 { return *s.near + (t-*s.near+wrap/2)&(wrap-1) - wrap/2 }
+	if n := len(s.pictures); p.mended != nil && n > 0 {
+		s.pictures[n-1].data = p.mended
+	} else if p.mended != nil {
+		p.damaged++
+	}
+	if p.damaged > 0 {
+		s.log.Error("the source has a damaged segment, so pictures or sound are left out", "in", s.name, "places", p.damaged)
+	}
+	unwrap := func(t int64) int64 { return *s.near + timed.Since(*s.near, t) }
 	var steps, total int64
 	for _, pic := range p.pictures {
 		if *s.near == 0 {
@@ -137,7 +143,8 @@ func (s *source) add(p piece) {
 	}
 	for _, a := range p.packets {
 		if a.at = unwrap(a.at); s.heard {
-			s.packets = append(s.packets, a)
+			a.back = s.heardAt != 0 && a.at < s.heardAt-longestStep/2
+			s.packets, s.heardAt = append(s.packets, a), a.at
 		}
 	}
 }

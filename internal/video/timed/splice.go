@@ -1,11 +1,12 @@
 package timed
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+
+	"layermesh/internal/video/ts"
 )
 
 // The table and the commands of ANSI/SCTE 35.
@@ -41,7 +42,7 @@ var errSplice = errors.New("an SCTE-35 message is damaged")
 
 // ParseSplice reads a section.
 func ParseSplice(section []byte) (s Splice, err error) {
-	if len(section) < 3 || section[0] != spliceTable || sectionLen(section) != len(section) || checksum(section) != 0 {
+	if len(section) < 3 || section[0] != spliceTable || ts.SectionLen(section) != len(section) || checksum(section) != 0 {
 		return s, errSplice
 	}
 	at := 32
@@ -89,9 +90,6 @@ func ParseSplice(section []byte) (s Splice, err error) {
 	}
 	return s, err
 }
-
-// sectionLen returns the length of the section that has these first three bytes.
-func sectionLen(head []byte) int { return 3 + int(binary.BigEndian.Uint16(head[1:])&0xfff) }
 
 // checksum is the CRC of MPEG-2's sections, which is 0 over one that is whole. Package crc32 has only the reflected kind.
 func checksum(b []byte) uint32 {

@@ -5,6 +5,8 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +17,7 @@ import (
 
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/ts"
 )
 
 const second = timed.Second
@@ -64,9 +67,7 @@ func TestID3GivesWayToASpliceInASegmentThatIsFull(t *testing.T) {
 func TestASpliceThatIsAnnouncedInCMAFComesOnceUnlessItIsCancelled(t *testing.T) {
 	var q timed.Queue
 	announce := func(seconds byte, section []byte) {
-		box := slices.Concat([]byte("\x00\x00\x00\x00emsg"), []byte{1, 7: 1, 15: seconds, 23: 0}, []byte("urn:scte:scte35:2013:bin\x00\x00"), section)
-		box[3] = byte(len(box))
-		q.Add(timed.InCMAF(nil, box, nil)...)
+		q.AddCMAF(nil, message(seconds, section), 0, nil)
 	}
 	kept, cancellation := mediatest.Splice(1, true, 0), mediatest.Cancellation(2)
 	announce(8, kept)
@@ -81,7 +82,7 @@ func TestASpliceThatIsAnnouncedInCMAFComesOnceUnlessItIsCancelled(t *testing.T) 
 
 func newScanner() *timed.Scanner {
 	s := new(timed.Scanner)
-	s.Follow(&astits.PMTData{ElementaryStreams: []*astits.PMTElementaryStream{{ElementaryPID: 2, StreamType: astits.StreamTypeSCTE35}, {ElementaryPID: 3, StreamType: astits.StreamTypeMetadata}}}, 1)
+	s.Follow(&astits.PMTData{ElementaryStreams: []*astits.PMTElementaryStream{{ElementaryPID: 2, StreamType: astits.StreamTypeSCTE35}, {ElementaryPID: 3, StreamType: astits.StreamTypeMetadata}}})
 	return s
 }
 
@@ -89,13 +90,84 @@ func packet(pid byte, payload ...byte) []byte {
 	return slices.Concat([]byte{0x47, 0x40, pid, 0x10}, payload, bytes.Repeat([]byte{0xff}, 188))[:188]
 }
 
-func TestASpliceThatComesAfterItsTimeIsForTheNextPicture(t *testing.T) {
-	s, picture := newScanner(), packet(1, 0, 0, 1, 0xe0, 0, 0, 0x80, 0x80, 5, 0x23, 0, 1, 0, 1)
-	s.Packet(picture)
-	early := s.Packet(packet(2, append([]byte{0}, mediatest.Splice(1, true, 1<<30-10*second)...)...))
-	if cues := s.Packet(picture); len(early) > 0 || len(cues) != 1 || cues[0].At != 1<<30 {
-		t.Errorf("got %v, and then %v", early, cues)
+// In each feed, the clock runs for five seconds from each start, and all is read before anything is taken.
+func TestEachSpliceGoesOutOnceUnlessItIsCancelled(t *testing.T) {
+	sections := map[string][]byte{
+		"A": mediatest.Splice(7, true, 3*second), "notA": mediatest.Cancellation(7), "Z": mediatest.Splice(0, true, 3*second), "notZ": mediatest.Cancellation(0),
+		"S": mediatest.Signal(3*second, 7), "notS": mediatest.Signal(3*second, -7), "ST": mediatest.Signal(3*second, 7, 8), "T": mediatest.Signal(3*second, 8),
 	}
+	for name, c := range map[string]struct {
+		starts []int64
+		before map[int]string // the number of a picture, at ten a second
+		want   string
+	}{
+		"repeated":                {[]int64{0}, map[int]string{0: "A", 10: "A", 35: "A", 48: "A"}, "30:A"},
+		"late":                    {[]int64{10}, map[int]string{5: "A", 15: "A"}, "5:A"},
+		"announced again":         {[]int64{0}, map[int]string{1: "A", 5: "notA", 10: "A"}, "5:notA 30:A"},
+		"cancelled too late":      {[]int64{0}, map[int]string{1: "A", 35: "notA"}, "30:A 35:notA"},
+		"with no number":          {[]int64{0}, map[int]string{1: "Z", 5: "notZ"}, "5:notZ"},
+		"a signal":                {[]int64{0}, map[int]string{1: "S", 2: "A", 5: "notS"}, "30:A 30:notS"},
+		"half of a signal":        {[]int64{0}, map[int]string{1: "ST", 5: "notS"}, "30:T 30:notS"},
+		"a clip, three times":     {[]int64{0, 0, 0}, map[int]string{0: "A", 50: "A", 60: "A", 110: "A"}, "30:A 80:A 130:A"},
+		"only the second time":    {[]int64{0, 0}, map[int]string{60: "A"}, "80:A"},
+		"only the first time":     {[]int64{0, 0}, map[int]string{10: "A", 55: "A", 60: "notA"}, "30:A 60:notA"},
+		"before the clock's jump": {[]int64{-100, 0}, map[int]string{40: "A", 60: "A"}, "80:A"},
+	} {
+		var q timed.Queue
+		s, at := newScanner(), func(n int) int64 { return c.starts[n/50]*second + int64(n%50)*second/10 }
+		for n := range 50 * len(c.starts) {
+			if section := sections[c.before[n]]; section != nil {
+				s.Packet(ts.Parse(ts.Pack(2, section)), &q)
+			}
+			q.Read(at(n), at(n), 0)
+		}
+		var got []string
+		for n := range 50 * len(c.starts) {
+			for _, e := range q.Take(at(n), at(n)+second/10) {
+				got = append(got, fmt.Sprint(n, ":"))
+				for name, section := range sections {
+					if bytes.Equal(section, e.Data) {
+						got[len(got)-1] += name
+					}
+				}
+			}
+		}
+		if strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestASpliceInCMAFComesOnceThoughItIsLateOrOutlastsItsTime(t *testing.T) {
+	dir := filepath.Dir(mediatest.Cued(t, "fmp4"))
+	header, _ := os.ReadFile(filepath.Join(dir, "init.mp4"))
+	splice := mediatest.Splice(1, true, 0)
+	for first := range 3 {
+		var q timed.Queue
+		var got []int
+		for n := range 3 {
+			data, _ := os.ReadFile(filepath.Join(dir, fmt.Sprint(n, ".part")))
+			if n >= first {
+				data = append(message(0, splice), data...)
+			}
+			q.AddCMAF(header, data, 2*time.Second, nil)
+			for _, e := range q.Take(int64(2*n)*second, int64(2*n+2)*second) {
+				if bytes.Equal(e.Data, splice) {
+					got = append(got, n)
+				}
+			}
+		}
+		if !slices.Equal(got, []int{first}) {
+			t.Errorf("it is in the segments from %d on, and came with %v", first, got)
+		}
+	}
+}
+
+// message returns an emsg box that names its own time.
+func message(seconds byte, section []byte) []byte {
+	box := slices.Concat([]byte("\x00\x00\x00\x00emsg"), []byte{1, 7: 1, 15: seconds, 23: 0}, []byte("urn:scte:scte35:2013:bin\x00\x00"), section)
+	box[3] = byte(len(box))
+	return box
 }
 
 func FuzzParsers(f *testing.F) {
@@ -107,9 +179,10 @@ func FuzzParsers(f *testing.F) {
 	f.Add([]byte(`ID="a,b",DURATION=1.5,X-A=0xFC`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		timed.ParseSplice(data)
-		timed.InCMAF(data, data, timed.Events(data))
+		var q timed.Queue
+		q.AddCMAF(data, data, time.Second, timed.Events(data))
 		for s, rest := newScanner(), data; len(rest) >= 188; rest = rest[188:] {
-			s.Packet(rest[:188])
+			s.Packet(ts.Parse(rest), &q)
 		}
 		if list := timed.ParseAttributes(string(data)).String(); strings.ContainsFunc(list, unicode.IsControl) || len(list) < timed.MostBytes && timed.ParseAttributes(list).String() != list {
 			t.Errorf("the attributes are %q", list)

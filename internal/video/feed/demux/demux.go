@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
 
@@ -27,6 +28,8 @@ type Coding struct {
 	Header []byte
 	Stream string        // ffmpeg's specifier for the track, if that has been chosen and the header lists others
 	Start  time.Duration // to be added to its times
+	Rough  bool          // that is only about right, so the sound should be joined to any that ends near where it begins
+	Type   byte          // in a transport stream
 }
 
 // Track describes one of a feed's sound tracks.
@@ -34,6 +37,7 @@ type Track struct {
 	Name, Language string
 	Default        bool
 	Empty          bool // it is listed, but nothing comes on it
+	Type           byte // in a transport stream
 }
 
 // Sink takes what a feed holds.
@@ -50,7 +54,9 @@ const HeadLen, mostPiece = 1024, 1 << 16
 func Read(from io.Reader, to Sink) error {
 	r := bufio.NewReaderSize(from, mostPiece)
 	if head, _ := r.Peek(HeadLen); IsTS(head) {
-		return new(transport).read(r, to)
+		t := new(transport)
+		defer t.end()
+		return t.read(r, to)
 	} else if bytes.Contains(head, []byte("ftyp")) && bytes.Contains(head, []byte("mdat")) && !bytes.Contains(head, []byte("moov")) {
 		return errors.New("it is an MP4 whose index is at its end, and this source can be read only from its start; save it, and name the file")
 	}
@@ -69,30 +75,38 @@ type Segments struct {
 	coding *Coding
 }
 
-// Read puts a segment of MPEG-TS, of MP4, or of bare sound. A fresh one does not follow on from the last. The events are its playlist's.
-func (s *Segments) Read(header, data []byte, fresh bool, to Sink, events ...timed.Event) {
+// Read puts a segment of MPEG-TS, of MP4, or of bare sound.
+func (s *Segments) Read(segment playlist.Segment, to Sink) {
+	header, data := segment.Header, segment.Data
 	isBare := bytes.HasPrefix(data, []byte("ID3"))
 	if !isBare && (len(header) == 0 || header[0] == syncByte) {
-		s.coding = nil
-		s.ts.cues.Expect(events...)
+		if s.coding = nil; to.Cues != nil {
+			to.Cues.Expect(segment.Events...)
+		}
 		s.ts.read(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), mostPiece), to)
 		return
 	}
-	if fresh || s.coding == nil || !bytes.Equal(s.coding.Header, header) {
+	if segment.Break || s.coding == nil || !bytes.Equal(s.coding.Header, header) {
 		s.coding = &Coding{Format: "mp4", Header: header}
-		// RFC 8216, section 3.4, has bare sound say so when it begins.
-		if _, at, _ := bytes.Cut(data, []byte("com.apple.streaming.transportStreamTimestamp\x00")); isBare && len(at) >= 8 {
-			s.coding = &Coding{Start: time.Duration(unsigned(at[:8])%(1<<33)) * time.Second / 90_000}
+		if at, found := BareStart(data); isBare && found {
+			s.coding = &Coding{Start: time.Duration(at) * time.Second / timed.Second}
 		}
 	}
-	to.cue(timed.InCMAF(header, data, events))
+	if to.Cues != nil {
+		to.Cues.AddCMAF(header, data, segment.Length, segment.Events)
+	}
 	to.both(s.coding, data)
 }
 
-func (s Sink) cue(cues []timed.Cue) {
-	if s.Cues != nil && len(cues) > 0 {
-		s.Cues.Add(cues...)
+// End puts whatever has been held back.
+func (s *Segments) End() { s.ts.end() }
+
+// BareStart returns when a segment of bare sound begins, in ticks (RFC 8216, 3.4).
+func BareStart(data []byte) (at int64, found bool) {
+	if _, stamp, _ := bytes.Cut(data, []byte("com.apple.streaming.transportStreamTimestamp\x00")); len(stamp) >= 8 {
+		return int64(unsigned(stamp[:8]) % timed.Wrap), true
 	}
+	return 0, false
 }
 
 func (s Sink) both(coding *Coding, data []byte) {

@@ -10,6 +10,8 @@ import (
 	"testing/iotest"
 	"time"
 
+	"layermesh/internal/video/playlist"
+
 	"github.com/asticode/go-astits"
 )
 
@@ -56,6 +58,17 @@ func TestOnlyATrackThatChangesGetsANewDecoder(t *testing.T) {
 	}
 }
 
+func TestCablesTypesOfTrackAreNotTakenForBluRaysSound(t *testing.T) {
+	var got taken
+	var listed []Track
+	to := got.sink(t, 0)
+	to.Choose = func(tracks []Track) int { listed = tracks; return -1 }
+	Read(bytes.NewReader(transportStream(0x80, 0x82, 0x0f)), to)
+	if len(got.inputs[Picture]) != 1 || len(listed) != 2 || !listed[0].Empty || listed[1].Empty {
+		t.Errorf("the pictures are %q, and the sound tracks %+v", got.inputs[Picture], listed)
+	}
+}
+
 // OBS sends a second sound track so.
 func TestOneOfRTMPsSoundTracksIsTaken(t *testing.T) {
 	for sound, want := range []string{"<one>", "<two>"} {
@@ -84,8 +97,8 @@ func FuzzSegments(f *testing.F) {
 	f.Add([]byte("moov"), []byte("ID3 com.apple.streaming.transportStreamTimestamp\x0012345678"))
 	f.Fuzz(func(t *testing.T, header, data []byte) {
 		segments, to := new(Segments), new(taken).sink(t, 0)
-		segments.Read(header, data, false, to)
-		segments.Read(nil, header, true, to)
+		segments.Read(playlist.Segment{Header: header, Data: data}, to)
+		segments.Read(playlist.Segment{Data: header, Break: true}, to)
 	})
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"layermesh/internal/video/timed"
 )
 
 // enhanced gives Matroska's names for the codecs of Enhanced RTMP, which ffmpeg reads in FLV only from 6.1.
@@ -25,6 +27,7 @@ type FLV struct {
 	To       Sink
 	metadata []byte        // which has the frame rate
 	tracks   [2][]flvTrack // by their numbers, as far as they have been seen
+	clocks   clocks
 }
 
 type flvTrack struct {
@@ -52,7 +55,7 @@ func (f *FLV) Add(tag byte, at time.Duration, body []byte) error {
 	if codec == []byte{Picture: avc, Sound: aac}[kind] {
 		packet = body[1]
 	}
-	f.put(kind, 0, string(codec), packet, body, wrapTag(tag, at, body), func(header []byte) *Coding {
+	f.put(kind, at, 0, string(codec), packet, body, wrapTag(tag, at, body), func(header []byte) *Coding {
 		start := [][]byte{Picture: append([]byte("FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00"), f.metadata...), Sound: []byte("FLV\x01\x04\x00\x00\x00\x09\x00\x00\x00\x00")}[kind]
 		if header != nil {
 			start = append(start, wrapTag(tag, 0, header)...)
@@ -78,12 +81,12 @@ func (f *FLV) addEnhanced(kind Kind, at time.Duration, packet byte, body []byte)
 	} else if packet == codedPacket && (codec == "avc1" || codec == "hvc1") && len(body) >= 3 {
 		at, body = at+time.Duration(int32(unsigned(body[:3])<<8)>>8)*time.Millisecond, body[3:]
 	}
-	f.put(kind, number, codec, packet, body, Block(at, body), func(header []byte) *Coding { return Matroska(enhanced[kind][codec], header, 0) })
+	f.put(kind, at, number, codec, packet, body, Block(at, body), func(header []byte) *Coding { return Matroska(enhanced[kind][codec], header, 0) })
 	return nil
 }
 
 // put gives a track another coding if its codec or its header has changed.
-func (f *FLV) put(kind Kind, number int, codec string, packet byte, body, wrapped []byte, coding func(header []byte) *Coding) {
+func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet byte, body, wrapped []byte, coding func(header []byte) *Coding) {
 	f.tracks[kind] = append(f.tracks[kind], make([]flvTrack, max(0, number+1-len(f.tracks[kind])))...)
 	t := &f.tracks[kind][number]
 	if packet == headerPacket && (t.codec != codec || t.header != string(body)) {
@@ -91,7 +94,11 @@ func (f *FLV) put(kind Kind, number int, codec string, packet byte, body, wrappe
 	} else if t.codec != codec {
 		*t = flvTrack{codec, "", coding(nil)}
 	}
-	if packet == codedPacket && (kind == Picture && number == 0 || kind == Sound && number == f.To.Choose(make([]Track, len(f.tracks[Sound])))) {
-		f.To.Put(kind, t.coding, wrapped)
+	if ticks := at.Milliseconds() * (timed.Second / 1000); packet == codedPacket && kind == Picture && number == 0 {
+		f.clocks.picture(ticks, f.To)
+		f.To.Put(Picture, t.coding, wrapped)
+	} else if packet == codedPacket && kind == Sound && number == f.To.Choose(make([]Track, len(f.tracks[Sound]))) {
+		f.clocks.sound(ticks, func() {})
+		f.clocks.put(t.coding, wrapped, f.To)
 	}
 }

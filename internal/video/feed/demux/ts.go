@@ -3,6 +3,7 @@ package demux
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,21 +11,22 @@ import (
 	"github.com/asticode/go-astits"
 
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/ts"
 )
 
 // A transport stream is as ISO/IEC 13818-1 has it.
 const (
-	packetLen = 188
-	syncByte  = 0x47
+	packetLen, syncByte = ts.PacketLen, ts.SyncByte
 	// A sound track is empty once so many pictures have come without any of it.
 	emptyAfter = 100
 )
 
 var (
-	pictureTypes = []astits.StreamType{0x01, 0x02, 0x10, 0x1b, 0x24, 0x33, 0xea}                   // MPEG-1, 2 and 4, H.264, 265 and 266, and VC-1
-	soundTypes   = []astits.StreamType{0x03, 0x04, 0x0f, 0x11, 0x80, 0x81, 0x82, 0x83, 0x85, 0x87} // MPEG's, AAC, and those of ATSC and Blu-ray
-	soundTags    = []uint8{0x6a, 0x7a, 0x7b}                                                       // DVB's descriptors for AC-3, E-AC-3 and DTS
-	soundNames   = []string{"AC-3", "EAC3", "Opus", "BSSD"}                                        // as registered
+	pictureTypes = []astits.StreamType{0x01, 0x02, 0x80, 0x10, 0x1b, 0x24, 0x33, 0xea} // MPEG-1, 2 (which has two) and 4, H.264, 265 and 266, and VC-1
+	soundTypes   = []astits.StreamType{0x03, 0x04, 0x0f, 0x11, 0x81, 0x87}             // MPEG's, AAC, and those of ATSC
+	discTypes    = []astits.StreamType{0x80, 0x82, 0x83, 0x85}                         // Blu-ray's sound; on cable they are MPEG-2, subtitles and data
+	soundTags    = []uint8{0x6a, 0x7a, 0x7b}                                           // DVB's descriptors for AC-3, E-AC-3 and DTS
+	soundNames   = []string{"AC-3", "EAC3", "Opus", "BSSD"}                            // as registered
 )
 
 // IsTS reports whether a stream is MPEG-TS. It allows for one that begins within a packet, and for Blu-ray's four more bytes to each.
@@ -43,13 +45,16 @@ func IsTS(head []byte) bool {
 // conceals damage as it always would. Only the tables go to astits, which takes quadratic time to gather a picture.
 type transport struct {
 	to        Sink
-	tables    map[uint16][]byte // the latest packets of those that are wanted
-	programme uint16            // the first that had pictures
+	tables    map[uint16]*ts.Sections // those that are wanted
+	index     []byte                  // the packets of the latest PAT
+	last      map[uint16]*ts.Packet   // since then
+	programme uint16                  // the first that had pictures
 	sound     []*tsTrack
 	taken     [2]*tsTrack
 	gathered  [2][]byte
 	pictures  int
 	cues      timed.Scanner
+	clocks    clocks
 }
 
 type tsTrack struct {
@@ -57,13 +62,14 @@ type tsTrack struct {
 	id     uint16
 	codec  string
 	coding *Coding
-	heard  int // how many pictures had come when it last had a packet
+	pes    ts.PES
+	heard  int // how many pictures had come when it last had any sound
 }
 
 // read may be called for one segment after another.
 func (t *transport) read(r *bufio.Reader, to Sink) error {
 	if t.to = to; t.tables == nil {
-		t.tables = map[uint16][]byte{astits.PIDPAT: nil}
+		t.tables, t.last = map[uint16]*ts.Sections{astits.PIDPAT: {}}, map[uint16]*ts.Packet{}
 	}
 	for lost := packetLen; ; { // how many bytes have been passed over
 		if r.Buffered() < packetLen {
@@ -89,47 +95,79 @@ func (t *transport) read(r *bufio.Reader, to Sink) error {
 }
 
 func (t *transport) add(packet []byte) {
-	id, begins := uint16(unsigned(packet[1:3])&0x1fff), packet[1]&0x40 != 0
-	if table, wanted := t.tables[id]; wanted {
-		if begins || len(table) > 8*packetLen { // which is more than any needs
-			table = nil
+	p := ts.Parse(packet)
+	if table := t.tables[p.PID]; t.isCopy(p) && (p.PID != astits.PIDPAT || !p.Begins) {
+		return
+	} else if table != nil {
+		for _, section := range table.Add(p) {
+			t.readTable(p.PID, ts.Pack(p.PID, section))
 		}
-		t.readTable(id, append(table, packet...))
+	} else if t.to.Cues != nil {
+		t.cues.Packet(p, t.to.Cues)
 	}
-	t.to.cue(t.cues.Packet(packet))
-	if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == id }); i >= 0 {
-		t.sound[i].heard = t.pictures
-	}
-	for kind, s := range t.taken {
-		if s != nil && s.id == id {
-			if t.gathered[kind] = append(t.gathered[kind], packet...); begins && Kind(kind) == Picture {
-				t.pictures++
+	if s := t.taken[Picture]; s != nil && s.id == p.PID {
+		if at, _ := s.pes.Add(p); at != nil {
+			if t.pictures++; t.to.Cues != nil {
+				t.to.Cues.Read(at.Decoded, at.Shown, 0)
 			}
+			t.clocks.picture(at.Decoded, t.to)
 		}
+		t.gathered[Picture] = append(t.gathered[Picture], packet...)
+	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
+		at, data := t.sound[i].pes.Add(p)
+		if len(data) > 0 {
+			t.sound[i].heard = t.pictures
+		}
+		if t.sound[i] != t.taken[Sound] {
+			return
+		} else if at != nil {
+			t.clocks.sound(at.Shown, t.flush)
+		}
+		t.gathered[Sound] = append(t.gathered[Sound], packet...)
 	}
+}
+
+// isCopy reports whether a packet is the same as the last of its PID. A sender may repeat any, in case one is lost.
+func (t *transport) isCopy(p ts.Packet) bool {
+	last := t.last[p.PID]
+	if len(p.Payload) == 0 {
+		return false
+	} else if last == nil {
+		last = new(ts.Packet)
+		t.last[p.PID] = last
+	}
+	same := last.Count == p.Count && bytes.Equal(last.Payload, p.Payload)
+	last.Count, last.Payload = p.Count, append(last.Payload[:0], p.Payload...)
+	return same
 }
 
 func (t *transport) flush() {
-	for kind, data := range t.gathered {
-		if t.gathered[kind] = nil; len(data) > 0 {
-			t.to.Put(Kind(kind), t.taken[kind].coding, data)
-		}
+	if data := t.gathered[Picture]; len(data) > 0 {
+		t.to.Put(Picture, t.taken[Picture].coding, data)
 	}
+	if data := t.gathered[Sound]; len(data) > 0 {
+		t.clocks.put(t.taken[Sound].coding, data, t.to)
+	}
+	t.gathered = [2][]byte{}
 }
 
+func (t *transport) end() { t.clocks.release(t.to) }
+
 func (t *transport) readTable(id uint16, packets []byte) {
-	if t.tables[id] = packets; id != astits.PIDPAT {
-		packets = slices.Concat(t.tables[astits.PIDPAT], packets)
+	if id != astits.PIDPAT {
+		packets = slices.Concat(t.index, packets)
 	}
 	defer func() { recover() }() // a damaged table must not end a broadcast, whatever astits makes of it
 	for d := astits.NewDemuxer(context.Background(), bytes.NewReader(packets), astits.DemuxerOptPacketSize(packetLen)); ; {
 		switch data, err := d.NextData(); {
 		case err != nil:
 			return
-		case data.PAT != nil:
-			tables, listed := map[uint16][]byte{astits.PIDPAT: t.tables[astits.PIDPAT]}, false
+		case data.PAT != nil && id == astits.PIDPAT:
+			t.index = packets
+			clear(t.last) // it may begin another file, which counts its packets afresh
+			tables, listed := map[uint16]*ts.Sections{astits.PIDPAT: t.tables[astits.PIDPAT]}, false
 			for _, p := range data.PAT.Programs {
-				tables[p.ProgramMapID], listed = t.tables[p.ProgramMapID], listed || p.ProgramNumber == t.programme
+				tables[p.ProgramMapID], listed = cmp.Or(t.tables[p.ProgramMapID], new(ts.Sections)), listed || p.ProgramNumber == t.programme
 			}
 			if t.tables = tables; !listed {
 				t.programme = 0
@@ -143,9 +181,15 @@ func (t *transport) readTable(id uint16, packets []byte) {
 // list takes a programme's tracks. One that is as it was keeps its decoder.
 func (t *transport) list(programme *astits.PMTData, header []byte) {
 	var tracks [2][]*tsTrack
+	isDisc := slices.ContainsFunc(programme.ProgramDescriptors, func(d *astits.Descriptor) bool {
+		return d.Registration != nil && string(bigEndian(d.Registration.FormatIdentifier)) == "HDMV"
+	})
 	for _, es := range programme.ElementaryStreams {
-		s := &tsTrack{Track: Track{Default: true}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
-		isSound := slices.Contains(soundTypes, es.StreamType)
+		s := &tsTrack{Track: Track{Default: true, Type: byte(es.StreamType)}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
+		isSound := slices.Contains(soundTypes, es.StreamType) || isDisc && slices.Contains(discTypes, es.StreamType)
+		if !isSound && slices.Contains(discTypes[1:], es.StreamType) { // ffmpeg writes these without saying that it is a disc
+			isSound, s.heard = true, -emptyAfter-1
+		}
 		for _, d := range es.ElementaryStreamDescriptors {
 			if l := d.ISO639LanguageAndAudioType; l != nil { // any type but the first is a description for the blind, or the like
 				s.Language, s.Default = string(l.Language), l.Type == 0
@@ -155,7 +199,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 				isSound, s.codec = true, fmt.Sprint(s.codec, " ", r.FormatIdentifier)
 			}
 		}
-		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id)}
+		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id), Type: s.Type}
 		for _, old := range append(t.taken[:1:1], t.sound...) {
 			if old != nil && old.id == s.id && old.codec == s.codec {
 				old.Language, old.Default, s = s.Language, s.Default, old
@@ -178,7 +222,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	}
 	if len(tracks[Picture]) > 0 {
 		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
-		t.cues.Follow(programme, taken[Picture].id)
+		t.cues.Follow(programme)
 	}
 	if t.sound = tracks[Sound]; taken != t.taken {
 		t.flush()

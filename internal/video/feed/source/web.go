@@ -224,9 +224,11 @@ func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower 
 }
 
 func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment, to demux.Sink) (err error) {
-	for segments := new(demux.Segments); err == nil; segment, err = f.Next(ctx) {
-		segments.Read(segment.Header, segment.Data, segment.Break, to, segment.Events...)
+	var segments demux.Segments
+	for ; err == nil; segment, err = f.Next(ctx) {
+		segments.Read(segment, to)
 	}
+	segments.End()
 	return demux.Ended(err)
 }
 

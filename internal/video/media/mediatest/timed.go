@@ -26,7 +26,6 @@ const ticksAFrame, tsWrap, adjustment = 3000, 1 << 33, 1234
 // Splice returns an SCTE-35 splice_insert for a time in ticks of 90 kHz. One that begins a break plans it for 30 s.
 func Splice(id uint32, out bool, at int64) []byte {
 	be := binary.BigEndian
-	ticks := func(t int64) []byte { return be.AppendUint64(nil, 0xfe<<32|uint64(t+tsWrap)%tsWrap)[3:] }
 	command := slices.Concat(be.AppendUint32(nil, id), []byte{0x7f, 0x4f}, ticks(at-adjustment))
 	if out {
 		command = append(command, ticks(30*90_000)...)
@@ -40,9 +39,26 @@ func Cancellation(id uint32) []byte {
 	return spliceInsert(append(binary.BigEndian.AppendUint32(nil, id), 0xff))
 }
 
-func spliceInsert(command []byte) []byte {
+// Signal returns a time_signal with a segmentation descriptor for each ID. One that is negative is cancelled.
+func Signal(at int64, ids ...int) []byte {
+	var descriptors []byte
+	for _, id := range ids {
+		d := binary.BigEndian.AppendUint32([]byte("CUEI"), uint32(max(id, -id)))
+		d = append(d, map[bool]string{true: "\xff", false: "\x7f\xbf\x00\x00\x30\x00\x00"}[id < 0]...)
+		descriptors = slices.Concat(descriptors, []byte{2, byte(len(d))}, d)
+	}
+	return spliceSection(6, ticks(at-adjustment), descriptors)
+}
+
+func ticks(t int64) []byte {
+	return binary.BigEndian.AppendUint64(nil, 0xfe<<32|uint64(t+tsWrap)%tsWrap)[3:]
+}
+
+func spliceInsert(command []byte) []byte { return spliceSection(5, command, nil) }
+
+func spliceSection(kind byte, command, descriptors []byte) []byte {
 	be := binary.BigEndian
-	section := slices.Concat([]byte{0xfc, 0x30, byte(17 + len(command)), 0, 0}, be.AppendUint32(nil, adjustment), []byte{0, 0xff, 0xf0, byte(len(command)), 5}, command, []byte{0, 0})
+	section := slices.Concat([]byte{0xfc, 0x30, byte(17 + len(command) + len(descriptors)), 0, 0}, be.AppendUint32(nil, adjustment), []byte{0, 0xff, 0xf0, byte(len(command)), kind}, command, []byte{0, byte(len(descriptors))}, descriptors)
 	mirrored := slices.Clone(section)
 	for i, b := range mirrored {
 		mirrored[i] = bits.Reverse8(b)
@@ -103,7 +119,6 @@ func messages(first int) (boxes []byte) {
 
 // withCues adds two tracks to a segment that begins with a picture. Each splice is sent with every segment until its own.
 func withCues(t testing.TB, segment []byte, first int) []byte {
-	const tablePID, picturePID, splicePID, tagPID = 0x1000, 0x100, 0x102, 0x103
 	var start int64
 	for d := astits.NewDemuxer(t.Context(), bytes.NewReader(segment)); start == 0; {
 		if data, err := d.NextData(); err != nil {
