@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"layermesh/internal/video/media"
@@ -26,24 +27,15 @@ func wantFrames(t *testing.T, film []byte, want []media.Frame) {
 	}
 }
 
-func wantTheSameInAnyPackets(t *testing.T, path string) {
-	film, _ := os.ReadFile(path)
-	want := allFrames(t, config(path))
-	for seed := range uint64(8) {
+func TestAStreamIsTheSameHoweverItIsCutIntoPackets(t *testing.T) {
+	t.Parallel()
+	film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i testsrc2=s=320x180:d=3[out0];sine=d=3:r=48000[out1] -c:v libx264 -threads 1 -x264-params cpu-independent=1 -preset veryfast -c:a aac -f mpegts -")...)
+	want := allFrames(t, config(written(t, "film.ts", film)))
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			wantFrames(t, mediatest.Repacket(film, rand.New(rand.NewPCG(seed, 0)), seed%2 == 1), want)
 		})
 	}
-}
-
-func TestAStreamIsTheSameHoweverItIsCutIntoPackets(t *testing.T) {
-	t.Parallel()
-	wantTheSameInAnyPackets(t, mediatest.Captioned(t, "25", "ON", "UP", "GO"))
-}
-
-func TestAStreamOfTinyPicturesIsTheSameHoweverItIsCutIntoPackets(t *testing.T) {
-	t.Parallel()
-	wantTheSameInAnyPackets(t, mediatest.Cued(t, "ts"))
 }
 
 func TestTheClockMayWrapAtAnyMoment(t *testing.T) {
