@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/feed/source"
+	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
@@ -48,7 +50,8 @@ type run struct {
 	cues         timed.Queue
 	near         atomic.Int64 // the last time that was unwrapped
 	gained       atomic.Bool  // a sound track has just been listed
-	jammed       atomic.Bool  // the source is waiting for room for its sound
+	allRead      atomic.Bool
+	jammed       atomic.Bool // the source is waiting for room for its sound
 }
 
 type track struct {
@@ -64,15 +67,21 @@ type piece struct {
 	came   time.Time
 }
 
-// decode gives the pacer all that there is in the opening, and then ends that.
-func (r *run) decode(p *pacer) error {
-	// What can be opened only once, as a device or live DASH, has one ffmpeg for both. That cannot be kept waiting for just one of them.
-	together, running := r.Read == nil && !r.Finite, sync.WaitGroup{}
-	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[together] {
+// together reports whether one ffmpeg decodes both tracks, since the input can be opened only once, as a device or live DASH.
+// That cannot be kept waiting for just one of them.
+func (r *run) together() bool { return r.Read == nil && !r.Finite }
+
+func (r *run) prepare() {
+	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }, onward: together && r.Pace == source.Playlist}
+		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }, onward: r.together() && r.Pace == source.Playlist}
 	}
+}
+
+// decode gives the pacer all that there is in the opening, and then ends that.
+func (r *run) decode(p *pacer) error {
+	var running sync.WaitGroup
 	var failures [2]error
 	start := func(kind demux.Kind, decode func() error) {
 		running.Go(func() {
@@ -86,12 +95,13 @@ func (r *run) decode(p *pacer) error {
 	case r.Read != nil:
 		go func() {
 			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues})
+			r.allRead.Store(true)
 			close(r.tracks[demux.Picture].coded)
 			close(r.tracks[demux.Sound].coded)
 		}()
 		start(demux.Sound, func() error { return r.follow(demux.Sound) })
 		start(demux.Picture, func() error { return r.follow(demux.Picture) })
-	case together:
+	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
 			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
@@ -114,6 +124,11 @@ func (r *run) decode(p *pacer) error {
 		return errNoPicture
 	}
 	return cmp.Or(why, failures[demux.Picture])
+}
+
+// hasInput reports whether the pictures' decoder has anything to work on.
+func (r *run) hasInput() bool {
+	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(r.tracks[demux.Picture].coded) > 0
 }
 
 // cued gives a picture the timed data that is due by its time.
@@ -222,7 +237,10 @@ func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Con
 	if c.release(0); err != nil {
 		stop()
 	}
-	return cmp.Or(err, decoder.Wait())
+	if err = cmp.Or(err, decoder.Wait()); r.Finite && errors.Is(err, ffmpeg.ErrKilled) {
+		r.stop(errDecoder) // unless it was killed for some other cause
+	}
+	return err
 }
 
 // unwrap returns a transport stream's time in whichever turn of its clock is nearest to the last time of either track. So a new turn is no jump.

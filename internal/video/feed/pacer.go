@@ -83,6 +83,7 @@ type pacer struct {
 	jump     int64         // leastJump or leastLoss
 	stored   bool          // it is a film, in which no picture was lost or came late
 	patience time.Duration // for sound that has stopped coming
+	excused  func() bool   // if set, reports whether that may only be waiting for its server
 	emit     func(f media.Frame, repeated, silent bool)
 
 	cadence  media.Cadence // zero while the first pictures are studied
@@ -184,7 +185,7 @@ func (p *pacer) await() bool {
 				p.sounds = nil
 			}
 		case <-time.After(p.patience):
-			p.expected = false
+			p.expected = p.excused != nil && p.excused()
 		}
 	}
 	return false

@@ -16,6 +16,9 @@ import (
 // lastWait is how long a killed ffmpeg has to end. One that is stuck in a driver never does.
 const lastWait = 2 * time.Second
 
+// ErrKilled is for an ffmpeg that was ended from outside, or crashed.
+var ErrKilled = errors.New("ffmpeg was killed")
+
 // Program is ffmpeg's name or path.
 type Program string
 
@@ -81,9 +84,12 @@ func (p *Process) Wait() error {
 }
 
 func (p *Process) wait() error {
+	const interrupted = 255 // by a signal that it could catch
 	err := p.cmd.Wait()
 	if err == nil {
 		return nil
+	} else if code := p.cmd.ProcessState.ExitCode(); code < 0 || code == interrupted && len(p.said) == 0 {
+		return fmt.Errorf("%w: %w", ErrKilled, err)
 	}
 	// Its first complaint is passed on as it stands. The rest are usually consequences.
 	if complaint, _, _ := strings.Cut(strings.TrimSpace(string(p.said)), "\n"); complaint != "" {

@@ -31,10 +31,13 @@ type HLS struct {
 	pages   []string      // the origins of the web pages that may read it
 	started chan struct{} // closed by the first fragment
 
-	mu    sync.Mutex
-	first int // the number of kept[0]
-	kept  []served
-	ended bool // with the last of those
+	mu     sync.Mutex
+	first  int // the number of kept[0]
+	kept   []served
+	start  int    // the number of the first in the playlist
+	final  []byte // the last playlist, which is still served
+	linger int    // until so many more fragments have come
+	ended  bool   // with the last of those
 }
 
 // served is a fragment, with the header of the first of its run. That does for all, until the sound changes its format.
@@ -59,8 +62,8 @@ func (h *HLS) Add(f media.Fragment) {
 	} else {
 		next.Init, next.run = last.Init, last.run
 	}
-	if h.ended {
-		h.first, h.kept, h.ended = h.first+len(h.kept), nil, false
+	if h.linger--; h.ended {
+		h.start, h.ended = h.first+len(h.kept), false
 	}
 	if h.kept = append(h.kept, next); len(h.kept) > 2*listed {
 		h.kept, h.first = h.kept[1:], h.first+1
@@ -72,6 +75,16 @@ func (h *HLS) End() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.ended = h.kept != nil
+}
+
+// EndNow is End for when the next fragment is at hand. Players are given a few more to see the end.
+func (h *HLS) EndNow() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.kept != nil && !h.ended {
+		h.ended, h.linger = true, 0
+		h.final, h.linger = h.playlist(), listed/2
+	}
 }
 
 // ServeHTTP holds requests until there is a picture, since players give up on
@@ -106,6 +119,12 @@ func (h *HLS) admits(r *http.Request) bool {
 	if page := r.Header.Get("Origin"); page != "" {
 		return slices.Contains(h.pages, page)
 	}
+	// A video element sends none either, but the browser says where its page is, or at least that it is elsewhere.
+	if page, err := url.Parse(r.Referer()); err == nil && page.Host != "" && page.Host != r.Host {
+		return slices.Contains(h.pages, page.Scheme+"://"+page.Host)
+	} else if strings.HasSuffix(r.Header.Get("Sec-Fetch-Site"), "-site") {
+		return false
+	}
 	name := (&url.URL{Host: r.Host}).Hostname()
 	_, err := netip.ParseAddr(name)
 	return err == nil || strings.HasSuffix(name, ".local") || !strings.Contains(name, ".")
@@ -128,7 +147,10 @@ func (h *HLS) find(path string) (body []byte, kind string) {
 }
 
 func (h *HLS) playlist() []byte {
-	from := max(0, len(h.kept)-listed)
+	if h.linger > 0 {
+		return h.final
+	}
+	from := max(0, len(h.kept)-listed, h.start-h.first)
 	b := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n"+
 		"#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
 		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, h.kept[from].run)

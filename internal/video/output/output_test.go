@@ -157,3 +157,26 @@ func TestARecordingHasNothingOfAFragmentThatFailed(t *testing.T) {
 		t.Errorf("after %v and %v, the file holds %q", first, second, got)
 	}
 }
+
+func TestAnotherPagesVideoElementMayNotPlayTheHLSAddress(t *testing.T) {
+	h := NewHLS("https://mine.example")
+	for line, want := range map[string]bool{"Referer https://mine.example/a": true, "Referer https://theirs.example/": false, "Sec-Fetch-Site cross-site": false, "Sec-Fetch-Site none": true} {
+		r := httptest.NewRequest("GET", "http://127.0.0.1:8090"+PlaylistPath, nil)
+		name, value, _ := strings.Cut(line, " ")
+		if r.Header.Set(name, value); h.admits(r) != want {
+			t.Errorf("with %s, it is admitted: %t", line, !want)
+		}
+	}
+}
+
+func TestAPlaylistIsSeenToEndThoughTheNextBeginsAtOnce(t *testing.T) {
+	h := NewHLS()
+	play(t, h.Add, 1, 1)
+	h.EndNow()
+	play(t, h.Add, 1, 1)
+	ended, _ := h.find(PlaylistPath)
+	play(t, h.Add, 1)
+	if next, _ := h.find(PlaylistPath); !bytes.HasSuffix(ended, []byte("/1.m4s\n#EXT-X-ENDLIST\n")) || bytes.Count(next, []byte("#EXTINF")) != 3 {
+		t.Errorf("it was\n%sand then\n%s", ended, next)
+	}
+}

@@ -73,6 +73,9 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			}
 			status, answered := errors.AsType[StatusError](err)
 			gone := answered && (status == http.StatusNotFound || status == http.StatusGone) || f.Address.Scheme == "file"
+			if f.failing && !s.Live && f.Address.Scheme != "file" { // the whole server is away, and is waited for
+				tried = 0
+			}
 			if tried++; ctx.Err() == nil && (e.gap || tried >= tries && (s.Live || gone) || tried >= finishedTries) {
 				f.warn(fmt.Errorf("segment %d is left out: %w", f.next, err))
 				f.next, f.last, f.broken, tried = f.next+1, e, true, 0

@@ -84,6 +84,12 @@ func parse(text string, base *url.URL) (l list, err error) {
 		}
 		return start, int64(r.Length)
 	}
+	locked := func() error {
+		if method == "NONE" || next.data.key != "" {
+			return nil
+		}
+		return fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", method)
+	}
 	for line := range strings.Lines(text) {
 		line = strings.TrimSpace(line)
 		tag, value, _ := strings.Cut(line, ":")
@@ -143,8 +149,8 @@ func parse(text string, base *url.URL) (l list, err error) {
 				variant.Address = beside(line)
 				l.variants, variant = append(l.variants, *variant), nil
 				continue
-			} else if method != "NONE" && next.data.key == "" {
-				return l, fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", method)
+			} else if locked() != nil {
+				return l, locked()
 			}
 			next.data.address, after = beside(line).String(), next.data.start+next.data.length
 			l.entries = append(l.entries, next)
@@ -156,5 +162,5 @@ func parse(text string, base *url.URL) (l list, err error) {
 	for i, v := range l.variants {
 		l.variants[i].Sound = sound[v.group]
 	}
-	return l, err
+	return l, cmp.Or(locked(), err)
 }

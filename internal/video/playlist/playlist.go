@@ -35,6 +35,15 @@ func (e StatusError) Error() string {
 	return fmt.Sprintf("its server answered %d %s", int(e), http.StatusText(int(e)))
 }
 
+// ErrPage is for a server that sends a holding page, as if all were well.
+var ErrPage = errors.New("its server sent a web page in its place")
+
+// PageLen is enough of an answer for [IsPage].
+const PageLen = 64
+
+// IsPage reports whether an answer is a web page.
+func IsPage(head []byte) bool { return strings.HasPrefix(http.DetectContentType(head), "text/html") }
+
 // Address returns the address of a playlist that is on the web or, failing that, on disk.
 func Address(input string) (*url.URL, error) {
 	if !strings.HasPrefix(input, "http://") && !strings.HasPrefix(input, "https://") {
@@ -72,7 +81,7 @@ func (c Client) Open(ctx context.Context, address *url.URL) ([]Variant, error) {
 
 func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
 	text, base, err := c.fetch(ctx, piece{address: address.String()})
-	if err != nil {
+	if err != nil && err != ErrPage {
 		return list{}, err
 	}
 	return parse(string(text), base)
@@ -116,6 +125,8 @@ func (c Client) fetch(ctx context.Context, p piece) (data []byte, from *url.URL,
 	data, err = io.ReadAll(io.LimitReader(body, cmp.Or(p.length, mostLen+1)))
 	if len(data) > mostLen {
 		err = fmt.Errorf("it has a file of over %d MB", mostLen>>20)
+	} else if err == nil && IsPage(data) {
+		err = ErrPage
 	} else if err == nil && int64(len(data)) < p.length {
 		err = io.ErrUnexpectedEOF
 	}

@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -89,7 +90,8 @@ type Source struct {
 	senders chan sender
 	noisy   rate.Sometimes // callers that are turned away
 	place   place
-	lent    sync.Map // for each segment of live DASH, the opening that had it
+	waiting atomic.Int32 // for a server
+	lent    sync.Map     // for each segment of live DASH, the opening that had it
 }
 
 // New checks the settings, and opens nothing.
@@ -116,6 +118,9 @@ func New(c Config) (*Source, error) {
 
 // Played says that the last opening went on air.
 func (s *Source) Played() { s.place.played = s.place.edition }
+
+// Again has the next opening begin where the last did.
+func (s *Source) Again() { s.place.followers = s.place.opened }
 
 // Rewind has the next opening begin at the start.
 func (s *Source) Rewind() { s.place = place{} }

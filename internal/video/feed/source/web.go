@@ -29,6 +29,7 @@ const askEvery, firstLimit = time.Second, 30 * time.Second
 type place struct {
 	edition, played string                // of a film: the one that was last opened, and the last that went on air
 	followers       [2]*playlist.Follower // of a playlist: for its pictures, and any sound that is apart
+	opened          [2]*playlist.Follower // copies of those, from before the last opening
 }
 
 func (s *Source) prepareWeb() error {
@@ -75,7 +76,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 		return o, fmt.Errorf("its server sent nothing: %w", err)
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
-	case strings.HasPrefix(http.DetectContentType(head), "text/html"):
+	case playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
 	case isDASH && bytes.Contains(head, []byte("dynamic")):
 		s.place.edition = "live" // so that the film which it becomes when it ends is taken as played
@@ -93,51 +94,13 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	} else if seeks && !demux.IsTS(head) {
 		return s.lend(ctx, o, address, s.place.edition)
 	}
-	body.edition = s.place.edition
+	body.isFilm, body.edition = true, s.place.edition
 	return stream(Film, r), nil
 }
 
-// edition tells one film from the next at the same address.
-func edition(answer *http.Response) string {
-	_, length, _ := strings.Cut(answer.Header.Get("Content-Range"), "/")
-	return answer.Header.Get("Last-Modified") + answer.Header.Get("ETag") + cmp.Or(length, fmt.Sprint(answer.ContentLength))
-}
-
-// download reads an answer. If that is a film's, it goes on after any break from the byte that it had reached.
-type download struct {
-	ctx     context.Context
-	source  *Source
-	address *url.URL
-	edition string // if it is a film
-	body    io.ReadCloser
-	at      int64
-}
-
-func (d *download) Read(b []byte) (int, error) {
-	body := d.body
-	limit := time.AfterFunc(2*silenceLimit, func() { body.Close() })
-	n, err := body.Read(b)
-	if limit.Stop(); n > 0 || err == nil {
-		d.at += int64(n)
-		return n, nil
-	} else if err == io.EOF || d.edition == "" || d.ctx.Err() != nil {
-		return 0, err
-	}
-	for d.source.Log.Warn("the film has broken off, and will go on from there", "why", err); err != nil && Pause(d.ctx, askEvery); {
-		var answer *http.Response
-		if answer, err = d.source.Web.Get(d.ctx, d.address, fmt.Sprintf("bytes=%d-", d.at)); err != nil {
-			continue
-		} else if d.body = answer.Body; edition(answer) != d.edition {
-			return 0, errors.New("another film has taken its place")
-		} else if answer.StatusCode != http.StatusPartialContent {
-			_, err = io.CopyN(io.Discard, d.body, d.at)
-		}
-	}
-	return 0, d.ctx.Err()
-}
-
 // lend lets ffmpeg seek in one edition of a film or, with none, fetch what is beside a DASH manifest. It does so
-// through a server on this machine, which has the real address and adds the secrets.
+// through a server on this machine, which has the real address and adds the secrets. It keeps a film's decoders waiting through any outage,
+// since they would leave out what they could not get.
 func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only string) (Opening, error) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -149,10 +112,14 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 		if r.URL.Path != "/feed" && only == "" {
 			target = address.ResolveReference(&url.URL{Path: "." + path.Clean(r.URL.Path), RawQuery: r.URL.RawQuery})
 		}
-		answer, err := s.Web.Get(r.Context(), target, r.Header.Get("Range"))
+		d := &download{ctx: r.Context(), source: s, address: target, isFilm: o.Finite, edition: only}
+		if target != address {
+			d.manifest = address
+		}
+		answer, err := d.open(r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
-		} else if body := bufio.NewReader(closing(r.Context(), answer.Body)); only != "" && edition(answer) != only || o.Pace == Playlist && s.lentBefore(body, opened) {
+		} else if body := bufio.NewReader(d); o.Pace == Playlist && s.lentBefore(body, opened) {
 			w.WriteHeader(http.StatusGone)
 		} else if target == address && only == "" { // ffmpeg 9 cannot read a manifest whose length it is not told
 			manifest, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // one that is cut short does not parse
@@ -163,7 +130,7 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 			io.Copy(w, body)
 		}
 	})}).Serve(l)
-	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls -rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"),
+	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls "+map[bool]string{false: "-rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"}[o.Finite]),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
 	return o, nil
 }
@@ -187,6 +154,11 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	variants, err := s.Web.Open(ctx, address)
 	if err != nil {
 		return Opening{}, err
+	}
+	for kind, f := range s.place.followers {
+		if f != nil {
+			s.place.opened[kind] = new(*f)
+		}
 	}
 	best := slices.MaxFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
