@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -50,7 +49,7 @@ type link struct {
 	sctp          *sctp.Association // from then until the end
 	early         [][]byte
 	heard, pingAt mesh.Time
-	to            netip.AddrPort
+	to            udp.Path
 	turn          chan<- []byte // if packets must go that way instead
 
 	// SCTP keeps a block without a copy, and so may keep its whole segment. All that
@@ -68,7 +67,7 @@ type scratch struct {
 }
 
 // steer says where packets are to go.
-func (l *link) steer(to netip.AddrPort, turn chan<- []byte) {
+func (l *link) steer(to udp.Path, turn chan<- []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.to, l.turn = to, turn
@@ -200,7 +199,7 @@ func (l *link) write(now mesh.Time) mesh.Time {
 		switch record := l.keys.seal(buffer, applicationData, packet); {
 		case l.turn != nil:
 			offerTo(l.turn, bytes.Clone(record))
-		case l.mux.uplink.pass(len(record) + headers(l.to.Addr().Is4())):
+		case l.mux.uplink.pass(len(record) + headers(l.to.Far.Addr().Is4())):
 			batch.Queue(record, l.to)
 		default:
 			l.mux.write(record, l.to)

@@ -19,9 +19,9 @@ func TestProbingAnAddressDoesNotStealIt(t *testing.T) {
 	honest, thief := m.open("honest", loopback), m.open("thief", loopback)
 	honest.mayWrite(stun.BindingSuccess, parent)
 	thief.mayWrite(stun.BindingRequest, parent)
-	m.route(packet{[]byte("a block"), parent})
+	m.route(packet{[]byte("a block"), parent}, netip.Addr{})
 	thief.Close()
-	m.route(packet{[]byte("another"), parent})
+	m.route(packet{[]byte("another"), parent}, netip.Addr{})
 	if len(honest.packets) != 2 || len(thief.packets) != 0 {
 		t.Errorf("the honest agent got %d packets, and the thief %d", len(honest.packets), len(thief.packets))
 	}
@@ -34,10 +34,10 @@ func TestASecondHandshakeWithAnAddressDoesNotStealIt(t *testing.T) {
 	first, second := m.open("first", loopback), m.open("second", loopback)
 	first.mayWrite(stun.BindingSuccess, parent)
 	second.mayWrite(stun.BindingSuccess, parent)
-	during := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
-	m.route(packet{[]byte{handshakeRecord, recordHeader: 0}, parent})
+	during := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent}, netip.Addr{})
+	m.route(packet{[]byte{handshakeRecord, recordHeader: 0}, parent}, netip.Addr{})
 	second.Close()
-	after := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent})
+	after := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent}, netip.Addr{})
 	if during != [2]*link{first.link, second.link} || after != [2]*link{nil, first.link} || len(first.packets) != 0 || len(second.packets) != 1 {
 		t.Errorf("data went to %v and then %v; of the handshake, the first agent got %d packets, and the second %d", during, after, len(first.packets), len(second.packets))
 	}
@@ -48,7 +48,7 @@ func TestAnAgentHearsChecksFromOnlySoManyAddresses(t *testing.T) {
 	p := m.open("agent", loopback)
 	for i := range uint16(200) {
 		from := netip.AddrPortFrom(parent.Addr(), 1+i)
-		if m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("agent:them")).Raw, from}); len(p.packets) > heard {
+		if m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("agent:them")).Raw, from}, netip.Addr{}); len(p.packets) > heard {
 			heard++
 			p.mayWrite(stun.BindingError, from) // as when both ends claim to be in control
 		}
@@ -94,7 +94,7 @@ func TestAFloodOfChecksIsCutShortAndSparesOtherAgents(t *testing.T) {
 	m, taken := newMux(), 0
 	honest, flooded := m.open("honest", loopback), m.open("flooded", loopback)
 	check := func(p *port) {
-		m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(p.name.ufrag+":them")).Raw, parent})
+		m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername(p.name.ufrag+":them")).Raw, parent}, netip.Addr{})
 	}
 	began := time.Now()
 	for range 10 * checkRate {
@@ -114,6 +114,23 @@ func FuzzRoute(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, b []byte) {
 		m := newMux()
 		m.open("agent", loopback).mayWrite(stun.BindingRequest, parent)
-		m.route(packet{b, parent})
+		m.route(packet{b, parent}, netip.Addr{})
 	})
+}
+
+func TestEachCheckIsAnsweredFromTheAddressThatItCameTo(t *testing.T) {
+	m := newMux()
+	m.open("agent", loopback).mayWrite(stun.BindingRequest, parent)
+	answers, proven := map[netip.Addr][]byte{}, netip.MustParseAddr("127.0.0.2")
+	for _, near := range []netip.Addr{proven, proven.Next()} {
+		check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("agent:them"))
+		m.route(packet{check.Raw, parent}, near)
+		answers[near] = stun.MustBuild(check, stun.BindingSuccess).Raw
+	}
+	m.route(packet{stun.MustBuild(stun.TransactionID, stun.BindingSuccess).Raw, parent}, proven)
+	for near, answer := range answers {
+		if got, rest := m.path(nil, answer, parent), m.path(nil, nil, parent); got.Near != near || rest.Near != proven {
+			t.Errorf("the check of %v is answered from %v, and the rest goes from %v", near, got.Near, rest.Near)
+		}
+	}
 }

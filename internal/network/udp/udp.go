@@ -28,6 +28,12 @@ type Socket struct {
 	system
 }
 
+// Path is the two ends of a packet's way. A host may have several addresses, and a firewall lets in only what comes from the one that was called.
+type Path struct {
+	Far  netip.AddrPort
+	Near netip.Addr // if it is not valid, the system chooses
+}
+
 // Batch is packets that are to leave together. A socket may have several, each for one goroutine at a time.
 type Batch struct {
 	socket *Socket
@@ -38,7 +44,7 @@ type Batch struct {
 
 // run is packets for one address that follow each other in a batch. All but the last have the same length.
 type run struct {
-	to         netip.AddrPort
+	to         Path
 	start, end int
 	each       int
 }
@@ -66,12 +72,12 @@ func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Add
 
 // Read waits for packets, and lends each of a batch to take. It fails only once the socket is closed.
 // It reports whether more may be waiting.
-func (s *Socket) Read(take func(packet []byte, from netip.AddrPort)) (more bool, err error) {
+func (s *Socket) Read(take func(packet []byte, from Path)) (more bool, err error) {
 	return s.read(take)
 }
 
 // Write sends one packet at once. It may be called from anywhere.
-func (s *Socket) Write(packet []byte, to netip.AddrPort) { s.writeOne(packet, to) }
+func (s *Socket) Write(packet []byte, to Path) { s.writeOne(packet, to) }
 
 // NewBatch returns an empty batch.
 func (s *Socket) NewBatch() *Batch {
@@ -84,7 +90,7 @@ func (s *Socket) NewBatch() *Batch {
 func (b *Batch) Buffer() []byte { return b.out[len(b.out):] }
 
 // Queue adds a packet to the batch.
-func (b *Batch) Queue(packet []byte, to netip.AddrPort) {
+func (b *Batch) Queue(packet []byte, to Path) {
 	start := len(b.out)
 	b.out = append(b.out, packet...)
 	if n := len(b.runs); n > 0 && b.runs[n-1].takes(len(packet), to) {
@@ -97,7 +103,7 @@ func (b *Batch) Queue(packet []byte, to netip.AddrPort) {
 // Full reports whether the batch must be flushed before more is queued.
 func (b *Batch) Full() bool { return len(b.out) >= batchBytes || len(b.runs) >= batchRuns }
 
-func (r run) takes(packet int, to netip.AddrPort) bool {
+func (r run) takes(packet int, to Path) bool {
 	n := r.end - r.start
 	return to == r.to && packet <= r.each && n%r.each == 0 && n/r.each < runPackets && n+packet <= runBytes
 }

@@ -9,6 +9,7 @@ package udp
 // The poller is given a bell instead: an epoll of the socket alone, which rings once each time that it is armed.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -33,6 +35,8 @@ type system struct {
 	port, bell file
 	ipv4       bool // or it is an IPv6 socket, which may serve both
 	noGSO      atomic.Bool
+	outlet     atomic.Pointer[file] // for sending: the port, until its buffer has been full
+	replacing  sync.Mutex           // that
 
 	incoming call
 	in       []byte
@@ -78,8 +82,8 @@ type slot struct {
 	data    unix.Iovec
 	address [unix.SizeofSockaddrInet6]byte
 	control struct {
-		unix.Cmsghdr
-		each [8]byte // the length of a run's packets
+		_    [0]unix.Cmsghdr // for its alignment
+		data [64]byte        // the length of a run's packets, and the near address
 	}
 }
 
@@ -87,7 +91,7 @@ func (c *call) prepare(trap uintptr, n int) {
 	c.headers, c.slots, c.to = make([]header, n), make([]slot, n), n
 	for i := range c.headers {
 		s := &c.slots[i]
-		c.headers[i].Msghdr = unix.Msghdr{Name: &s.address[0], Iov: &s.data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&s.control))}
+		c.headers[i].Msghdr = unix.Msghdr{Name: &s.address[0], Iov: &s.data, Iovlen: 1, Control: &s.control.data[0]}
 	}
 	c.try = func(fd uintptr) {
 		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[c.from])), uintptr(c.to-c.from), unix.MSG_DONTWAIT, 0, 0)
@@ -116,6 +120,11 @@ func (s *Socket) adopt(conn *net.UDPConn) error {
 	s.ipv4 = domain == unix.AF_INET
 	s.noGSO.Store(unknown != nil)
 	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, each run is one packet
+	if s.outlet.Store(&s.port); s.ipv4 {
+		_ = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1) // without it, the system chooses each source
+	} else {
+		_ = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
+	}
 
 	s.listen = func(bell uintptr) bool { return s.hasRung(bell, fd) }
 	s.incoming.prepare(unix.SYS_RECVMMSG, readRuns)
@@ -137,9 +146,14 @@ func (s *Socket) hasRung(bell uintptr, socket int) bool {
 	return !s.armed
 }
 
-func (s *Socket) close() error { return errors.Join(s.bell.Close(), s.port.Close()) }
+func (s *Socket) close() error {
+	s.replacing.Lock()
+	defer s.replacing.Unlock()
+	s.sendBy(&s.port)
+	return errors.Join(s.bell.Close(), s.port.Close())
+}
 
-func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
+func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 	c := &s.incoming
 	for i := range c.headers {
 		c.headers[i].Namelen = unix.SizeofSockaddrInet6
@@ -155,10 +169,8 @@ func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
 	}
 	for i := range c.done {
 		h, slot := &c.headers[i], &c.slots[i]
-		each, from := int(h.len), slot.from()
-		if h.Controllen > 0 && slot.control.Level == unix.SOL_UDP && slot.control.Type == unix.UDP_GRO {
-			each = int(binary.NativeEndian.Uint32(slot.control.each[:]))
-		}
+		each, near := readControl(slot.control.data[:h.Controllen])
+		each, from := cmp.Or(each, int(h.len)), Path{slot.from(), near}
 		if each > 0 && each <= MaxPacket {
 			for packet := range slices.Chunk(s.in[i*longestRun:][:h.len], each) {
 				take(packet, from)
@@ -180,7 +192,7 @@ func (b *Batch) write() {
 			if c.to == len(c.headers) {
 				b.send()
 			}
-			if r.to.Addr().Is4() || !b.socket.ipv4 {
+			if r.to.Far.Addr().Is4() || !b.socket.ipv4 {
 				b.add(data, r)
 			}
 		}
@@ -192,49 +204,42 @@ func (b *Batch) write() {
 func (b *Batch) add(data []byte, r run) {
 	h, slot := &b.outgoing.headers[b.outgoing.to], &b.outgoing.slots[b.outgoing.to]
 	b.outgoing.to++
-	slot.run, slot.data.Base, h.Namelen, h.Controllen = r, &data[0], slot.setAddress(r.to, b.socket.ipv4), 0
-	if slot.data.SetLen(len(data)); len(data) > r.each {
-		slot.control.Level, slot.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		slot.control.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(slot.control.each[:], uint16(r.each))
-		h.SetControllen(unix.CmsgSpace(2))
+	slot.run = r
+	slot.fill(&h.Msghdr, data, r.each, r.to, b.socket.ipv4)
+}
+
+// fill has a header name some packets of one length, and their path.
+func (s *slot) fill(h *unix.Msghdr, data []byte, each int, to Path, ipv4 bool) {
+	s.data.Base, h.Namelen = unsafe.SliceData(data), s.setAddress(to.Far, ipv4)
+	s.data.SetLen(len(data))
+	control := appendSource(s.control.data[:0], to.Near)
+	if len(data) > each {
+		control = appendControl(control, unix.SOL_UDP, unix.UDP_SEGMENT, uint16(each))
 	}
+	h.SetControllen(len(control))
 }
 
 // send makes the call, and goes on past any run that fails.
 func (b *Batch) send() {
-	c := &b.outgoing
-	for c.from < c.to && b.socket.port.Control(c.try) == nil {
-		if c.errno == unix.EAGAIN {
-			_ = b.socket.port.Control(awaitRoom) // or it has been closed
-			continue
-		}
+	c, s := &b.outgoing, b.socket
+	for c.from < c.to && s.sending(func(f *file) error { return cmp.Or(f.Control(c.try), full(c.errno)) }) {
 		// GSO fails on a path with a small MTU, and with EIO on a device that cannot do it at all.
-		if c.errno != 0 && c.headers[c.from].Controllen > 0 && b.writeSingly(c.slots[c.from].run) && c.errno == unix.EIO {
-			b.socket.noGSO.Store(true)
+		if slot := &c.slots[c.from]; c.errno != 0 && int(slot.data.Len) > slot.run.each && b.writeSingly(slot.run) && c.errno == unix.EIO {
+			s.noGSO.Store(true)
 		}
 		c.from += max(c.done, 1)
 	}
 	c.from, c.to = 0, 0
 }
 
-func awaitRoom(fd uintptr) {
-	const ms = 100 // after which the caller looks whether the socket has been closed
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, ms)
-}
-
-func (s *Socket) writeOne(packet []byte, to netip.AddrPort) (left bool) {
-	if s.ipv4 && !to.Addr().Is4() {
+func (s *Socket) writeOne(packet []byte, to Path) (left bool) {
+	if s.ipv4 && !to.Far.Addr().Is4() {
 		return false
 	}
-	_ = s.port.Control(func(fd uintptr) { // or it has been closed
-		var slot slot
-		n := slot.setAddress(to, s.ipv4)
-		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(packet))), uintptr(len(packet)),
-			unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&slot.address)), uintptr(n))
-		left = errno == 0
-	})
-	return left
+	var c call
+	c.prepare(unix.SYS_SENDMMSG, 1)
+	c.slots[0].fill(&c.headers[0].Msghdr, packet, len(packet), to, s.ipv4)
+	return s.sending(func(f *file) error { return cmp.Or(f.Control(c.try), full(c.errno)) }) && c.errno == 0
 }
 
 // setAddress writes a struct sockaddr_in or sockaddr_in6, and returns its length.

@@ -3,6 +3,11 @@
 package udp
 
 import (
+	"bytes"
+	"net/netip"
+	"os"
+	"os/exec"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -23,4 +28,56 @@ func TestPacketsArriveWhenGSOIsRefused(t *testing.T) {
 		}
 	})
 	checkBatches(t, s)
+}
+
+// next returns the path of the next packet.
+func next(t *testing.T, s *Socket) (path Path) {
+	for !path.Far.IsValid() {
+		if _, err := s.Read(func(_ []byte, from Path) { path = from }); err != nil {
+			t.Fatal("nothing came")
+		}
+	}
+	return path
+}
+
+func TestAnAnswerComesFromTheAddressThatWasCalled(t *testing.T) {
+	server, client := listen(t, ":0"), listen(t, "127.0.0.1:0")
+	called := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), server.Addr().Port())
+	client.Write([]byte{1}, Path{Far: called})
+	back, batch := next(t, server), server.NewBatch()
+	batch.Queue([]byte{2}, back)
+	batch.Queue([]byte{3}, back)
+	batch.Flush()
+	if got := next(t, client); got.Far != called {
+		t.Errorf("it came from %v", got.Far)
+	}
+}
+
+// This runs itself again in a network of its own, where packets for a host that is not there wait for its ARP.
+func TestPacketsThatCannotLeaveHoldUpNoOthers(t *testing.T) {
+	const inside = "TEST_IN_OWN_NETWORK"
+	if os.Getenv(inside) == "" {
+		cmd := exec.Command("sh", "-ec", `ip link set lo up; ip link add near type veth peer name far; ip addr add 192.0.2.1/24 dev near; ip link set near up; ip link set far up
+			echo ready; exec "$0" -test.run "$1"`, os.Args[0], t.Name())
+		cmd.Env = append(os.Environ(), inside+"=1")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNET, UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}}
+		if out, err := cmd.CombinedOutput(); !bytes.HasPrefix(out, []byte("ready")) {
+			t.Skipf("no network can be made here: %v %s", err, out)
+		} else if err != nil {
+			t.Fatalf("%s", out)
+		}
+		return
+	}
+	s, healthy := listen(t, ":0"), listen(t, "127.0.0.1:0")
+	s.port.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, 8<<10) })
+	for range 50 {
+		s.Write(make([]byte, 1200), Path{Far: netip.MustParseAddrPort("192.0.2.2:9")})
+	}
+	if s.Write([]byte{1}, local(healthy)); next(t, healthy) != local(s) {
+		t.Error("it came from another port")
+	}
+	for range 10 {
+		listen(t, "127.0.0.1:0").Write([]byte{2}, local(s))
+		next(t, s)
+	}
 }

@@ -5,7 +5,6 @@ package udp
 import (
 	"errors"
 	"net"
-	"net/netip"
 )
 
 // system has only what package net offers. The tag plainudp lets Linux test it.
@@ -21,18 +20,18 @@ func (s *Socket) adopt(conn *net.UDPConn) error {
 
 func (s *Socket) close() error { return s.conn.Close() }
 
-func (s *Socket) writeOne(packet []byte, to netip.AddrPort) bool {
-	_, err := s.conn.WriteToUDPAddrPort(packet, to)
+func (s *Socket) writeOne(packet []byte, to Path) bool {
+	_, err := s.conn.WriteToUDPAddrPort(packet, to.Far)
 	return err == nil
 }
 
-func (s *Socket) read(take func([]byte, netip.AddrPort)) (bool, error) {
+func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.in[:])
 	if errors.Is(err, net.ErrClosed) {
 		return false, err
 	}
 	if err == nil && n > 0 && n <= MaxPacket { // Windows reports an earlier packet's bounce here
-		take(s.in[:n], Unmapped(from))
+		take(s.in[:n], Path{Far: Unmapped(from)})
 	}
 	return true, nil
 }

@@ -17,8 +17,9 @@ func listen(t testing.TB, address string) *Socket {
 	return s
 }
 
-func local(s *Socket) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), s.Addr().Port())
+func local(s *Socket) Path {
+	ip := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	return Path{netip.AddrPortFrom(ip, s.Addr().Port()), ip}
 }
 
 // checkBatches sends runs of every shape to two sockets, with packets between them that cannot be sent.
@@ -40,14 +41,14 @@ func checkBatches(t *testing.T, sender *Socket) {
 				owed[i] = append(owed[i], packet)
 			}
 			for range 2 {
-				batch.Queue([]byte{1}, netip.AddrPortFrom(local(r).Addr(), 0))
+				batch.Queue([]byte{1}, Path{Far: netip.AddrPortFrom(local(r).Near, 0)})
 			}
 		}
 		batch.Flush()
 		for i, r := range receivers {
 			for len(owed[i]) > 0 {
-				if _, err := r.Read(func(packet []byte, from netip.AddrPort) {
-					if len(owed[i]) == 0 || !bytes.Equal(packet, owed[i][0]) || from != local(sender) {
+				if _, err := r.Read(func(packet []byte, from Path) {
+					if len(owed[i]) == 0 || !bytes.Equal(packet, owed[i][0]) || from.Far != local(sender).Far {
 						t.Fatalf("of %v, a packet of %d bytes came from %v", sizes, len(packet), from)
 					}
 					owed[i] = owed[i][1:]
@@ -66,7 +67,7 @@ func TestPacketsArriveAsTheyWereQueued(t *testing.T) {
 
 func TestABatchAllocatesNothing(t *testing.T) {
 	s, left := listen(t, "127.0.0.1:0"), 0
-	batch, to, take := s.NewBatch(), s.Addr(), func([]byte, netip.AddrPort) { left-- }
+	batch, to, take := s.NewBatch(), local(s), func([]byte, Path) { left-- }
 	if n := testing.AllocsPerRun(100, func() {
 		for ; left < 8; left++ {
 			batch.Queue(batch.Buffer()[:1200], to)
