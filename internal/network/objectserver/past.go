@@ -101,4 +101,4 @@ func Later(w http.ResponseWriter, why string) {
 }
 
 // StatusLater is the status of [Later].
-const StatusLater = http.StatusServiceUnavailable
+const StatusLater = http.StatusTooManyRequests
