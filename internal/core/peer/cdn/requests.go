@@ -86,7 +86,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	case Manifest:
 		limit = stream.MaxManifestLen
 	case News:
-		limit, from.vain = MaxNewsLen, now
+		limit = MaxNewsLen
+		from.askedNews(now)
 	case Time:
 		limit = MaxReadingLen
 	default:
@@ -349,7 +350,7 @@ func (p *Parent) takeNews(now mesh.Time, from *source, e Edition) bool {
 		return false
 	}
 	if p.named, p.namer, p.newsAt = e.Next, from, now; p.current(now, e) {
-		from.vain = 0
+		from.askedNews(0)
 	} else if other := p.roster.informant(now, func(s *source) bool { return s != from }); other != nil && other.vain <= now-distrust && p.Clock.Known() {
 		p.newsDue = now // there may be only just time to renew a notice
 	}

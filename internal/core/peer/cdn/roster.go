@@ -59,6 +59,8 @@ func (s *source) timed(took time.Duration) { s.took = took }
 
 func (s *source) answered(now mesh.Time, took time.Duration) { s.heard, s.took = now, took }
 
+func (s *source) askedNews(inVain mesh.Time) { s.vain = inVain }
+
 // doubt has any other source asked first.
 func (s *source) doubt(now mesh.Time) {
 	if s.letDown != 0 && now-s.letDown >= distrust<<s.relapses {
