@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
@@ -23,20 +24,21 @@ import (
 // Viewer is a running peer. Its methods may be called from any goroutine, but
 // not by its player.
 type Viewer struct {
-	loop      *node.Loop
-	endpoint  *transport.Endpoint
-	limiter   *node.Limiter
-	peer      *peer.Peer
-	site      *transport.Site
-	courier   *courier
-	allowance servers.Allowance // of the CDN, for a replay
-	aloof     bool              // it asks no relay or CDN
-	origins   []string          // see [Viewer.PullFrom]
-	link      streamlink.Link
-	bill      programme.Programme
-	hls       atomic.Value   // a string, which is still asked for after Leave
-	hlsFrom   []string       // the servers of which that was drawn
-	tickets   *ticket.Holder // nil if the broadcast is open to all
+	loop        *node.Loop
+	endpoint    *transport.Endpoint
+	limiter     *node.Limiter
+	peer        *peer.Peer
+	site        *transport.Site
+	courier     *courier
+	allowance   servers.Allowance // of the CDN, for a replay
+	aloof       bool              // it asks no relay or CDN
+	origins     []string          // see [Viewer.PullFrom]
+	link        streamlink.Link
+	bill        programme.Programme
+	pausedAfter uint32         // the last segment before the latest pause
+	hls         atomic.Value   // a string, which is still asked for after Leave
+	hlsFrom     []string       // the servers of which that was drawn
+	tickets     *ticket.Holder // nil if the broadcast is open to all
 }
 
 // Join starts watching. It fills in what cfg says about the stream and the
@@ -66,9 +68,14 @@ func JoinThrough(stack transport.Stack, link streamlink.Link, cfg peer.Config, p
 	return v.join(stack, link, v.following(cfg), player, shim)
 }
 
-// following has the viewer told of each list of servers.
+// following has the viewer told of each bulletin and notice.
 func (v *Viewer) following(cfg peer.Config) peer.Config {
-	told := cfg.Posted
+	told, noticed := cfg.Posted, cfg.Noticed
+	cfg.Noticed = func(now mesh.Time, n wire.Notice) {
+		if v.pausedAfter = n.Newest.Seq; noticed != nil {
+			noticed(now, n)
+		}
+	}
 	cfg.Posted = func(b stream.Bulletin) {
 		if v.posted(b); told != nil {
 			told(b)

@@ -189,7 +189,9 @@ func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
 func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
-	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) { w.Write(module[:len(module)/4]) })
+	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(module[:len(module)/4]))
+	})
 	b.until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
 }
 
@@ -217,4 +219,13 @@ func TestADownloadThatOnceFrozeStillGoesOnWhereItStopped(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	b.watch(1)
+}
+
+func TestADownloadThatIsCutShortOrIsAPortalsPageIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	var asked atomic.Int32
+	openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
+		w.Write([][]byte{module[:len(module)/4], []byte("<html>Sign in</html>"), module}[min(asked.Add(1), 3)-1])
+	}).until("window.player?.stats")
 }

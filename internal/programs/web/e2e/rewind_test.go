@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -97,8 +98,8 @@ func TestALatecomerRewindsThroughARelayThatCameLateToo(t *testing.T) {
 	b.until(`player.state != "replay" && reported.at(-1).layers`)
 }
 
-// lateBehindACDN returns a tab that has missed the first segments. The CDN gives the first's manifest for the second's, and may change any answer.
-func lateBehindACDN(t *testing.T, fill string, change func(name string, body []byte)) (*origin, tab) {
+// behindACDN returns an origin whose CDN gives the first segment's manifest for the second's. It may change any answer, or refuse with a status.
+func behindACDN(t *testing.T, fill string, change func(name string, body []byte) (refusal int)) *origin {
 	t.Parallel()
 	var pull atomic.Value
 	cdn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -109,15 +110,21 @@ func lateBehindACDN(t *testing.T, fill string, change func(name string, body []b
 		}
 		defer reply.Body.Close()
 		body, _ := io.ReadAll(reply.Body)
-		change(r.URL.Path, body)
+		status := cmp.Or(change(r.URL.Path, body), reply.StatusCode)
 		maps.Copy(w.Header(), reply.Header)
-		w.WriteHeader(reply.StatusCode)
+		w.WriteHeader(status)
 		w.Write(body)
 	}))
 	t.Cleanup(cdn.Close)
 	o := startOrigin(t, small, 30, "CDN="+cdn.URL, "CDN_FILL="+fill)
 	pull.Store(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(filepath.Dir(o.token), "pull.url"))))))
 	o.playClip()
+	return o
+}
+
+// lateBehindACDN returns a tab that has missed the first segments.
+func lateBehindACDN(t *testing.T, fill string, change func(name string, body []byte)) (*origin, tab) {
+	o := behindACDN(t, fill, func(name string, body []byte) int { change(name, body); return 0 })
 	o.awaitMade(15)
 	b := rewinder(newTab(t), o.link)
 	b.until("reported.some((s) => s.layers) && player.rewindable > handed.length + 5")

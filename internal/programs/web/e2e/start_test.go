@@ -100,7 +100,9 @@ func (s *stage) serveObject(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o, _ := objects.Names{Tag: s.link.Stream.Tag()}.Parse(r.URL.Path)
-	if manifest, base := s.segment(o.Seq); o.Kind == objects.Manifest {
+	if manifest, base := s.segment(o.Seq); manifest == nil {
+		http.NotFound(w, r)
+	} else if o.Kind == objects.Manifest {
 		w.Write(manifest)
 	} else {
 		s.bases.Add(1)
@@ -242,4 +244,44 @@ func TestPreludeTakesNoTimeFromACDNAndSkipsWhatThatSpoils(t *testing.T) {
 	if i := slices.Index(layers, 0); i < 0 || slices.Contains(layers[i+1:], 0) {
 		t.Error("want one skip, among", layers)
 	}
+}
+
+// The feed comes back from a break of an hour with the last three segments. A cache may still have those from before it.
+func TestPreludeBeginsWithTheFirstSegmentAfterABreak(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		t.Run(fmt.Sprint("kept=", kept), func(t *testing.T) {
+			s := newStage(t)
+			var first atomic.Uint32
+			s.reading = func(r *cdn.Reading) { first.CompareAndSwap(0, r.Newest.Seq-2) }
+			s.segment = func(seq uint32) ([]byte, []byte) {
+				if int64(seq) > time.Now().Unix()+20 {
+					t.Error("it asked for a segment that is far from being made")
+				} else if seq >= first.Load() {
+					return s.sign(s.key, seq)
+				} else if layers := clip.Segment(0, small); kept {
+					return must(stream.Sign(s.key, s.link.Stream.Name, stageFormat, seq, mesh.Time(seq)*time.Second-time.Hour, layers)).Raw, layers[0]
+				}
+				return nil, nil
+			}
+			s.awaitPicture(3)
+		})
+	}
+}
+
+func TestPreludePlaysNothingByARelaysTimeThatATrackerContradicts(t *testing.T) {
+	s := newStage(t)
+	tracker := httptest.NewServer(http.HandlerFunc(s.serveObject))
+	t.Cleanup(tracker.Close)
+	ahead := &stage{link: s.link, segment: s.segment, reading: func(r *cdn.Reading) {
+		r.Earliest, r.Latest = r.Earliest+7*time.Second, r.Latest+7*time.Second
+	}}
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for until := time.Now().Add(patience / 4); s.readings.Load() == 0 && path.Ext(r.URL.Path) != "" && time.Now().Before(until); {
+			time.Sleep(10 * time.Millisecond) // so that a busy machine does not make the tracker too late to be heard
+		}
+		ahead.serveObject(w, r)
+	}))
+	t.Cleanup(relay.Close)
+	s.link.Page, s.link.Trackers, s.link.Relays = s.link.Trackers[0], []string{tracker.URL}, []string{relay.URL}
+	s.wantNothing(func() bool { return ahead.readings.Load() > 0 && s.readings.Load() > 0 })
 }

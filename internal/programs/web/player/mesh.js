@@ -57,11 +57,13 @@ async function fetchModule() {
     const timer = setTimeout(() => ((cache = "reload"), frozen.abort(new TypeError("the player's download has frozen"))), FROZEN);
     return step.finally(() => clearTimeout(timer));
   }
-  const { ok, status, body } = await patiently(fetch(moduleAddress(), { cache, signal: frozen.signal }));
+  const { ok, status, headers, body } = await patiently(fetch(moduleAddress(), { cache, signal: frozen.signal }));
   if (!ok || !body) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
   cache = undefined; // this copy has replaced the bad one, and a download that breaks can go on from it
   const reader = body.getReader();
-  return { read: () => patiently(reader.read()), stop: () => frozen.abort() };
+  // An answer with no length may have been cut short, and a page is a portal's.
+  const whole = headers.has("Content-Length") && !headers.get("Content-Type")?.includes("html");
+  return { whole, read: () => patiently(reader.read()), stop: () => frozen.abort() };
 }
 
 // What has come by the first look is taken to have needed so many ms.
@@ -97,8 +99,8 @@ async function compile(nearing) {
     if (broken) throw new TypeError(broken.message);
     file.stop();
     // Once may be a mishap on the way. Twice is the host's own file.
-    const Kind = damaged ? Error : TypeError;
-    [cache, damaged] = ["reload", true];
+    const Kind = damaged && file.whole ? Error : TypeError;
+    [cache, damaged] = ["reload", file.whole];
     throw new Kind(`the player is damaged, or may not be run here (${error})`);
   }
 }

@@ -10,13 +10,15 @@ const REACH_EVERY = 20, REACH_RETRY = 2;
 // A layer is added after a segment that came in under QUICK of its length, and dropped after one that took over SLOW.
 // With AMPLE segments in hand, one that was slow does no harm, so it counts for half.
 const QUICK = 0.4, SLOW = 0.9, AMPLE = 3;
+// A server, or a cache before it, may deny a segment for so many seconds after it has fallen due.
+const SETTLING = 5;
 
 /**
- * ask resolves to what the peer finds, or null if there is no such thing, or undefined if it cannot be had now.
+ * ask resolves to what the peer finds, as types/internal.d.ts describes.
  * @template T
- * @param {(done: (result: T | null | undefined) => void) => () => void} start
+ * @param {(done: (result: T) => void) => () => void} start
  * @param {AbortSignal} [signal]
- * @returns {Promise<T | null | undefined>}
+ * @returns {Promise<T>}
  */
 function ask(start, signal) {
   return new Promise((resolve) => {
@@ -29,10 +31,12 @@ export class Past {
   length = 1; // of a segment, in seconds
   #peer; #mostLayers; #changed;
   #recent = new Recent();
-  /** @type {{ seq: number, due: number } | null} The last that was played live, or skipped. */
+  /** @type {{ seq: number, due: number, peer: Peer | null } | null} The last that is known to have fallen due, and who said so. */
   #newest = null;
-  /** @type {Reach | null} */
-  #reach = null;
+  /** @type {Reach | null | undefined} It is null if the servers keep nothing, and undefined if they have yet to say. Nobody signs it. */
+  #reach;
+  /** @type {Set<number>} The number after the end of each match. */
+  #starts = new Set();
   /** @type {Promise<void> | undefined} */
   #reaching;
   #nextReach = 0;
@@ -49,15 +53,27 @@ export class Past {
     this.#changed = changed;
   }
 
-  /** The position of the live picture. */
+  /** The position of the live picture. While the player is away from the broadcast, it is reckoned by the clock. */
   get live() {
+    const most = this.#inTouch() ? 1 : Infinity;
     if (!this.#newest) return this.#reach ? this.#reach.last + 1 : 0;
-    return Math.max(this.#newest.seq + Math.min((now() - this.#newest.due) / this.length, 1), this.#reach?.last ?? 0);
+    return this.#newest.seq + Math.min((now() - this.#newest.due) / this.length, most);
   }
 
-  /** The earliest that is known to be within reach. */
-  get earliest() {
-    return this.#reach?.first ?? Math.min(this.#recent.from(0)?.seq ?? Infinity, this.live);
+  /**
+   * earliest returns the first position that is known to be within reach, in the match of another.
+   * @param {number} position
+   */
+  earliest(position) {
+    const kept = Math.min(this.#reach?.first ?? Infinity, this.#recent.from(0)?.seq ?? Infinity, this.live);
+    return Math.max(kept, ...[...this.#starts].filter((first) => first <= position));
+  }
+
+  // inTouch reports whether it knows which segment fell due last.
+  #inTouch() {
+    const peer = this.#peer(), seq = peer?.aired();
+    if (seq && (seq !== this.#newest?.seq || peer !== this.#newest.peer)) this.#newest = { seq, due: now() - this.length, peer };
+    return Boolean(this.#newest && ((peer && peer === this.#newest.peer) || now() < this.#newest.due + this.length));
   }
 
   /**
@@ -66,7 +82,9 @@ export class Past {
    * @param {Tracks | undefined} tracks
    */
   add(segment, tracks) {
-    this.#newest = { seq: segment.seq, due: tracks ? segment.due : now() };
+    const peer = this.#peer();
+    this.#newest = { seq: segment.seq, due: tracks ? segment.due : now(), peer };
+    for (const { last } of peer?.showing()?.matches ?? []) this.#starts.add(last + 1);
     if (!tracks) return;
     this.length = tracks.video.samples.reduce((sum, { start, end }) => sum + end - start, 0) || this.length;
     this.#recent.add(segment, this.length);
@@ -79,34 +97,57 @@ export class Past {
     this.#nextReach = now() + REACH_EVERY;
     return (this.#reaching = ask(peer.recall.reach).then((reach) => {
       if (!reach) this.#nextReach = now() + REACH_RETRY;
-      if (reach !== undefined) this.#reach = reach;
+      this.#reach = reach || (reach === null ? null : this.#reach || undefined);
       if (reach && !this.#newest) this.length = reach.length;
       this.#changed();
     }));
   }
 
   /**
-   * find resolves to a segment, or a later number to try, or "ahead" if that one is not yet due, or undefined if it cannot be had now.
+   * from resolves to the first number, from one on, that may be had, or to undefined if that cannot be told yet.
+   * @param {number} seq
+   */
+  async from(seq) {
+    if (this.#recent.from(seq)?.seq === seq || this.#isAhead(seq)) return seq;
+    const looking = this.look();
+    if (!this.#reach) await looking;
+    if (this.#reach === undefined || !this.#peer()) return undefined;
+    const own = this.#recent.from(seq)?.seq ?? (this.#inTouch() && this.#newest ? this.#newest.seq + 1 : Infinity);
+    const first = Math.max(Math.min(this.#reach?.first ?? Infinity, own), seq);
+    return first < Infinity ? first : undefined;
+  }
+
+  /** @param {number} seq */
+  #isAhead(seq) {
+    return this.#inTouch() && seq > (this.#newest?.seq ?? 0);
+  }
+
+  // isSettled reports whether a segment fell due so long ago that the servers would have it.
+  /** @param {number} seq */
+  #isSettled(seq) {
+    const newest = this.#newest;
+    return newest && this.#inTouch() ? (newest.seq - seq) * this.length + now() - newest.due > SETTLING : seq < (this.#reach?.last ?? 0);
+  }
+
+  /**
+   * find resolves to what the peer would give, or to "ahead" for a segment that is not yet due.
    * @param {number} seq
    * @param {number} inHand seconds
    * @param {AbortSignal} signal
+   * @returns {Promise<import("./recent.js").Older | "ahead" | null | false | undefined>}
    */
   async find(seq, inHand, signal) {
     const own = this.#recent.from(seq), peer = this.#peer();
     if (own?.seq === seq) return (this.#layers = own.layers), own;
-    if (!peer) return undefined;
-    const looking = this.look();
-    if (!this.#reach || seq > this.#reach.last) await looking;
-    if (seq > Math.max(this.#newest?.seq ?? 0, this.#reach?.last ?? 0)) return "ahead";
-    if (!this.#reach) return own?.seq ?? seq + 1;
-    if (seq < this.#reach.first) return Math.min(this.#reach.first, own?.seq ?? Infinity);
+    if (this.#isAhead(seq)) return "ahead";
+    if (!peer || signal.aborted) return undefined;
 
-    const began = now(), layers = Math.min(this.#layers, this.#mostLayers());
-    /** @type {Handed | null | undefined} */
+    const began = now(), layers = Math.min(this.#layers, this.#mostLayers()), settled = this.#isSettled(seq);
+    /** @type {Handed | null | false | undefined} */
     const found = await ask((done) => peer.recall.segment(done, seq, layers), signal);
     const took = (now() - began) / this.length / (inHand > AMPLE * this.length ? 2 : 1);
     if (found) this.#layers = Math.max(took < QUICK ? found.layers + 1 : took > SLOW ? Math.ceil(found.layers / Math.max(took, 1)) - 1 : found.layers, 1);
     else if (found === undefined && !signal.aborted) this.#layers = 1;
-    return found === null ? seq + 1 : found;
+    return found === null && !settled ? undefined : found;
   }
 }

@@ -5,7 +5,7 @@
 import { get } from "./fetch.js";
 import { firstToAnswer, under } from "./link.js";
 import { now, sleep } from "./timers.js";
-import { checkBase, identify, inTime, openManifest, originTime } from "./verify.js";
+import { checkBase, contradict, identify, inTime, openManifest, originTime } from "./verify.js";
 
 // Times are in ms. A first base takes about FIRST_TRIPS round trips to come, on a new connection.
 const FIRST_TRIPS = 3;
@@ -23,6 +23,10 @@ const LAST_CALL = 200;
 const START_UP = 400;
 // No manifest or reading of the time has more bytes.
 const MOST_MANIFEST = 4 << 10, MOST_READING = 128 << 10;
+// No broadcast has more segments on their way.
+const MOST_IN_FLIGHT = 128;
+// A first picture waits so long for a tracker to bear out a relay's time.
+const SECOND_OPINION = 500;
 
 const localTime = () => 1000 * now();
 
@@ -31,6 +35,7 @@ const localTime = () => 1000 * now();
  * @property {import("./verify.js").Manifest} [manifest]
  * @property {Bytes} [raw] the manifest, as signed
  * @property {Bytes} [base]
+ * @property {boolean} [denied] whether the server says that it has no such segment
  * @property {Promise<void> | null} pending
  */
 
@@ -44,8 +49,9 @@ export class Prelude {
   #over = false;
   /** @type {Map<number, Fetch>} */
   #fetches = new Map();
-  /** @type {import("./verify.js").Reading | undefined} */
+  /** @type {import("./verify.js").Reading & { server: string } | undefined} */
   #reading;
+  #trustedFrom = 0; // when it may be played by
   #looked = 0; // when it last used that
   #sooner = 0; // than the player asks for them
   #next = 0; // the number after the last that was played or skipped, or 0 before a first picture
@@ -81,7 +87,7 @@ export class Prelude {
       this.#fetches.clear();
       // The peer can carry on only from a manifest, so it may report again some that were skipped for want of theirs.
       const next = Math.max(0, ...fetched.map(({ seq }) => (seq < this.#next ? seq + 1 : 0)));
-      return { source: this.#source, fetched, next, reading: this.#stale ? undefined : this.#reading, now: localTime() };
+      return { source: this.#source, fetched, next, reading: this.#stale || this.#trustedFrom === Infinity ? undefined : this.#reading, now: localTime() };
     };
   }
 
@@ -101,19 +107,29 @@ export class Prelude {
 
   async #run() {
     const identity = await identify(this.#link), began = performance.now();
+    const second = this.#timeRelay && this.#askTrackers(identity).catch(() => {});
     let reading = (this.#reading = await this.#readTime(identity)), looked = (this.#looked = localTime());
+    if (second) {
+      this.#trustedFrom = looked + SECOND_OPINION;
+      second.then((other) => (this.#trustedFrom = other && contradict(reading, other) ? Infinity : 0));
+    }
     const { segment, sent, answered } = reading;
     // The server's word on the numbers is only a guide to what to ask for.
     const inFlight = Math.floor((reading.newestDue - originTime(reading, looked + FIRST_TRIPS * (answered - sent)).latest) / segment);
-    if (segment < 100 || inFlight < 0) return;
-    let seq = Math.max(reading.newest - inFlight, 0), due = reading.newestDue - (reading.newest - seq) * segment;
+    if (segment < 100 || inFlight < 0 || inFlight > MOST_IN_FLIGHT) return;
+    let seq = Math.max(reading.newest - inFlight, 0), due = 0;
 
     while (performance.now() < began + LONGEST) {
       if (seq > reading.newest || this.#stale) reading = this.#reading = await this.#readTime(identity);
-      if (this.#over || seq > reading.newest) return;
-      const { manifest, base, pending } = this.#fetch(identity, seq), { earliest, latest } = originTime(reading, (looked = this.#looked = localTime()));
-      const left = (due = manifest?.due ?? due) - latest, playable = manifest && base && inTime(manifest, reading, looked);
-      if (base || this.#next) for (let n = 1; left + n * segment < AHEAD; n++) this.#fetch(identity, seq + n);
+      if (this.#over || seq > reading.newest || this.#trustedFrom === Infinity) return;
+      if (!this.#next) due = reading.newestDue - (reading.newest - seq) * segment;
+      const { manifest, base, pending, denied } = this.#fetch(identity, seq), { earliest, latest } = originTime(reading, (looked = this.#looked = localTime()));
+      const left = (due = manifest?.due ?? due) - latest, playable = manifest && base && looked >= this.#trustedFrom && inTime(manifest, reading, looked);
+      if (!this.#next && (denied || left < -segment)) { // it is from before a break
+        seq++;
+        continue;
+      }
+      if (base || this.#next) for (let n = 1; Math.max(left, 0) + n * segment < AHEAD; n++) this.#fetch(identity, seq + n);
       else if (!pending) return;
       if (base) this.#giveWay();
 
@@ -124,7 +140,7 @@ export class Prelude {
       if (playable) {
         const { ladder, delay } = manifest;
         this.#player.prelude(true);
-        this.#player.play({ seq, layers: 1, ladder, delay: delay / 1000, left: left / 1000, doubt: (latest - earliest) / 1000, due: (looked + left) / 1000, base, top: base });
+        this.#player.play({ seq, layers: 1, ladder, delay: delay / 1000, left: (looked + left - localTime()) / 1000, doubt: (latest - earliest) / 1000, due: (looked + left) / 1000, base, top: base });
       } else if (this.#next) {
         this.#player.play(/** @type {DueSegment} */ ({ seq, layers: 0 }));
       }
@@ -133,12 +149,23 @@ export class Prelude {
     }
   }
 
-  // A CDN is never asked the time, since it might have kept the answer. A tracker that served the page has a connection open already.
-  /** @param {import("./verify.js").Identity} identity */
-  #readTime({ tag }) {
+  // A tracker that served the page has a connection open already. Otherwise the relay is quicker.
+  get #timeRelay() {
     const { relay, tracker } = this.#link;
-    if (relay && new URL(tracker).origin !== location.origin) return this.#askTime(relay, tag);
-    return firstToAnswer(this.#link, (server) => this.#askTime(server, tag)).catch((error) => (relay ? this.#askTime(relay, tag) : Promise.reject(error)));
+    return relay && new URL(tracker).origin !== location.origin ? relay : undefined;
+  }
+
+  // A CDN is never asked the time, since it might have kept the answer.
+  /** @param {import("./verify.js").Identity} identity */
+  #readTime(identity) {
+    const { relay } = this.#link;
+    if (this.#timeRelay) return this.#askTime(this.#timeRelay, identity.tag);
+    return this.#askTrackers(identity).catch((error) => (relay ? this.#askTime(relay, identity.tag) : Promise.reject(error)));
+  }
+
+  /** @param {import("./verify.js").Identity} identity */
+  #askTrackers({ tag }) {
+    return firstToAnswer(this.#link, (server) => this.#askTime(server, tag));
   }
 
   /**
@@ -153,7 +180,7 @@ export class Prelude {
     const [sent, answered] = timing?.requestStart ? [asked + timing.requestStart - timing.startTime, read - (readAt - timing.responseStart)] : [asked, read];
     const [earliest, latest, newestDue] = [4, 12, 24].map((at) => Number(view.getBigUint64(at)));
     if (earliest > latest || latest >= 2 ** 42) throw new Error("a malformed reading of the time");
-    return { clock: view.getUint32(0), earliest, latest, sent, answered, newest: view.getUint32(20), newestDue, segment: view.getUint32(32) };
+    return { server, clock: view.getUint32(0), earliest, latest, sent, answered, newest: view.getUint32(20), newestDue, segment: view.getUint32(32) };
   }
 
   /**
@@ -175,7 +202,7 @@ export class Prelude {
     const size = opened.then(({ base }) => base.size, () => 0);
     f.pending = Promise.all([opened, this.#get(`${folder}1/${seq}.layer`, size)])
       .then(([manifest, base]) => checkBase(manifest, base).then(() => (f.base = base)))
-      .catch(() => {})
+      .catch((error) => (f.denied = error.cause === 404))
       .then(() => void (f.pending = null));
     this.#fetches.set(seq, f);
     return f;
@@ -190,7 +217,7 @@ export class Prelude {
     const request = new AbortController();
     this.#requests.push(request);
     const { status, bytes } = await get(address, most, request);
-    if (status !== 200) throw new Error(`${address} gave status ${status}`);
+    if (status !== 200) throw new Error(`${address} gave status ${status}`, { cause: status });
     return bytes.slice();
   }
 }

@@ -6,7 +6,7 @@ const MOST_BYTES = 100e6;
 // What came before a break of so many seconds is of another half, or another match.
 const LONG_BREAK = 600;
 
-/** @typedef {Pick<Handed, "seq" | "layers" | "base" | "top">} Older */
+/** @typedef {Pick<Handed, "seq" | "layers" | "base" | "top" | "vacant">} Older */
 
 export class Recent {
   /** @type {Older[]} In order, with gaps where segments were skipped. */
@@ -18,10 +18,10 @@ export class Recent {
    * @param {DueSegment} segment
    * @param {number} length of each, in seconds
    */
-  add({ seq, layers, base, top, due }, length) {
+  add({ seq, layers, base, top, vacant, due }, length) {
     if (due > this.#due + LONG_BREAK) this.clear();
     if (this.from(seq)) return;
-    this.#segments.push({ seq, layers, base, top });
+    this.#segments.push({ seq, layers, base, top, vacant });
     [this.#bytes, this.#due] = [this.#bytes + base.length + top.length, due];
     while (this.#bytes > MOST_BYTES || (this.#segments.length - 1) * length > KEPT) {
       const [oldest] = this.#segments.splice(0, 1);

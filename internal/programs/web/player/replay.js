@@ -12,16 +12,14 @@ const BEGINNING = 2;
 const DRY = 0.3;
 // It is looked at every TICK, and what could not be had is asked for again after RETRY. A wait of over PATIENCE is explained.
 const TICK = 0.2, RETRY = 0.7, PATIENCE = 3;
-// After so many failures, the next segment is tried too, in case only this one is damaged.
-const MOST_FAILURES = 4;
-// A hole is crossed one segment at a time, and by one more for each LONG_HOLE tries.
+// The end of a hole is sought one segment at a time, and by one more for each LONG_HOLE tries.
 const LONG_HOLE = 8;
 
 /**
  * @typedef {object} Listener
  * @property {(segment: Replayed) => void} shown A segment has come on the screen.
  * @property {() => void} changed It has stalled, or no longer has.
- * @property {() => void} ended It has caught up with the live picture.
+ * @property {(lost: number) => void} ended It has caught up with the live picture, leaving out the last so many seconds.
  * @property {(position: number) => void} failed The decoder has, and this is where to go on.
  */
 
@@ -33,7 +31,12 @@ export class Replay {
   /** @type {(Replayed & { shown?: boolean })[]} Those in the video. */
   #placed = [];
   #end = BEGINNING; // of the sound so far
-  #from; #next;
+  #from;
+  /** @type {Pick<Handed, "seq" | "vacant">} The last that was taken. */
+  #last;
+  /** @type {Set<number>} Those after it that no server has whole. */
+  #absent = new Set();
+  #lost = 0; // seconds, since the last that was placed
   #ahead = false; // the next is not yet due
   #fed = now(); // when the video last had something to show
 
@@ -50,8 +53,8 @@ export class Replay {
     this.#captions = captions;
     this.#listener = listener;
     this.#from = from;
-    this.#next = Math.floor(from);
-    const { signal } = this.#stopped, fail = () => signal.aborted || listener.failed(Math.max(this.#next, Math.floor(from) + 1));
+    this.#last = { seq: Math.floor(from) - 1 };
+    const { signal } = this.#stopped, fail = () => signal.aborted || listener.failed(Math.max(this.#last.seq, Math.floor(from)) + 1);
     video.addEventListener("error", fail, { signal });
     this.#fetch(signal).catch(fail);
     this.#watch(signal);
@@ -60,6 +63,10 @@ export class Replay {
   get position() {
     const s = this.#current;
     return s ? s.seq + Math.min((this.#video.currentTime - s.start) / this.#past.length, 1) : this.#from;
+  }
+
+  get seq() {
+    return this.#current?.seq ?? Math.floor(this.#from);
   }
 
   stop() {
@@ -79,15 +86,50 @@ export class Replay {
     await this.#source.open(this.#video, () => {
       if (!signal.aborted && this.#inHand > DRY && !this.#source.holds(this.#video.currentTime, this.#end)) this.#listener.failed(this.position);
     });
-    for (let failures = 0, misses = 0; !signal.aborted; ) {
-      const seq = this.#next + Number(failures > MOST_FAILURES && failures % 2);
-      const found = this.#inHand > AHEAD ? "enough" : await this.#past.find(seq, this.#inHand, signal);
+    while (!signal.aborted) {
+      const found = this.#inHand > AHEAD ? "enough" : await this.#following(signal);
       if (signal.aborted) return;
-      [this.#ahead, failures] = [found === "ahead", found === undefined ? failures + 1 : 0];
-      if (typeof found === "number") this.#next = Math.max(found, Math.min(seq + Math.ceil(++misses / LONG_HOLE), Math.floor(this.#past.live)));
-      else if (typeof found === "object") await ((misses = 0), this.#append(found, signal));
+      this.#ahead = found === "ahead";
+      if (typeof found === "object") await this.#append(found, signal);
       else await sleep(1000 * (found ? TICK : RETRY));
     }
+  }
+
+  /**
+   * following takes the next segment that any server has. It resolves to "ahead" if there is none yet, or undefined if that cannot be told now.
+   * @param {AbortSignal} signal
+   */
+  async #following(signal) {
+    const first = await this.#past.from(this.#last.seq + 1);
+    if (first === undefined) return;
+    const find = (/** @type {number} */ seq) => (this.#absent.has(seq) ? null : this.#past.find(seq, this.#inHand, signal));
+    let seq = first, best;
+    for (let misses = 1; !(best = await find(seq)); seq += Math.ceil(misses++ / LONG_HOLE)) {
+      if (best === undefined) return;
+      if (best === null) this.#absent.add(seq);
+      else await sleep(1000 * RETRY);
+    }
+    // It goes back over whatever it has stepped across. A wrong copy is given up only once its server has shown that it can give a right one.
+    for (let n = seq - 1; n >= first && (best === "ahead" || this.#between(best)); n--) {
+      const found = await find(n);
+      if (found === undefined || (found === false && best === "ahead")) return;
+      if (found) [best, seq] = [found, n];
+      else if (this.#placed.length) this.#absent.add(n);
+      else break; // the viewer has moved into a hole
+    }
+    const taken = best === "ahead" ? { seq, vacant: this.#last.vacant } : best;
+    this.#lost += this.#between(taken) * this.#past.length;
+    this.#last = { seq: best === "ahead" ? seq - 1 : seq, vacant: taken.vacant };
+    this.#absent.clear();
+    return best;
+  }
+
+  /**
+   * between returns how many segments were broadcast between the last that was taken and another, by what the origin signed.
+   * @param {Pick<Handed, "seq" | "vacant">} segment
+   */
+  #between({ seq, vacant = NaN }) {
+    return Math.max(seq - this.#last.seq - 1 - (vacant - (this.#last.vacant ?? NaN) || 0), 0);
   }
 
   /**
@@ -96,7 +138,6 @@ export class Replay {
    */
   async #append({ seq, layers, base, top }, signal) {
     const video = this.#video, tracks = choose(base, top) ?? choose(base, base);
-    this.#next = seq + 1;
     if (!tracks) return;
     // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.
     const { samples } = tracks.sound, start = this.#end, shift = start - samples[0].start;
@@ -104,7 +145,9 @@ export class Replay {
     await this.#source.append(tracks, shift);
     if (signal.aborted) return;
     this.#end = samples[samples.length - 1].end + shift;
-    if (this.#placed.push({ seq, layers, base, start }) === 1) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
+    this.#placed.push({ seq, layers, base, start, lost: this.#lost });
+    this.#lost = 0;
+    if (start === BEGINNING) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
     const before = video.currentTime - Math.max(HISTORY, 2 * this.#past.length);
     if (before - this.#placed[0].start > HISTORY) {
       this.#placed = this.#placed.filter((s) => s.start >= before);
@@ -118,7 +161,7 @@ export class Replay {
     const video = this.#video;
     while ((await sleep(1000 * TICK), !signal.aborted)) {
       const dry = this.#inHand < DRY && !video.paused;
-      if (dry && this.#ahead) return this.#listener.ended();
+      if (dry && this.#ahead) return this.#listener.ended(this.#lost);
       if (!dry) this.#fed = now();
       if (this.stalled !== (this.stalled = now() - this.#fed > PATIENCE)) this.#listener.changed();
       for (const s of this.#placed) {

@@ -15,6 +15,7 @@ const NEAREST = 1.5;
  * @property {() => number} mostLayers
  * @property {() => void} changed
  * @property {(segment: Replayed) => void} shown
+ * @property {(seconds: number) => void} [lost] A replay has left out so much, which no server has.
  */
 
 export class Rewind {
@@ -49,15 +50,28 @@ export class Rewind {
     return Boolean(this.#replay);
   }
 
+  /** The number of the segment on the screen, or 0 if that is live. */
+  get seq() {
+    return this.#replay?.seq ?? Math.floor(this.#paused?.position ?? 0);
+  }
+
+  get #position() {
+    return this.#replay?.position ?? this.#paused?.position;
+  }
+
+  get #earliest() {
+    return this.past.earliest(this.seq || this.past.live);
+  }
+
   /** In seconds. */
   get behind() {
-    const position = this.#replay?.position ?? this.#paused?.position;
+    const position = this.#position;
     return position ? Math.max(this.past.live - position, 0) * this.past.length : 0;
   }
 
   /** How many seconds behind it can be. */
   get furthest() {
-    return Math.max(this.past.live - this.past.earliest, 0) * this.past.length;
+    return Math.max(this.past.live - this.#earliest, 0) * this.past.length;
   }
 
   /**
@@ -75,7 +89,7 @@ export class Rewind {
     if (behind > this.furthest) await past.look();
     if (order !== this.#orders) return;
     behind = Math.min(behind, this.furthest);
-    if (behind >= NEAREST) this.#replayFrom(Math.max(past.live - behind / past.length, past.earliest));
+    if (behind >= NEAREST) this.#replayFrom(Math.max(past.live - behind / past.length, this.#earliest));
     else this.goLive();
   }
 
@@ -115,11 +129,16 @@ export class Rewind {
 
   /** @param {number} position */
   #replayFrom(position) {
-    const { video, captions, autoplay } = this.#screen, { changed, shown } = this.#owner;
+    const { video, captions, autoplay } = this.#screen, { changed, shown, lost } = this.#owner;
     this.#replay?.stop();
     this.#screen.lend(true);
     this.#paused = null;
-    this.#replay = new Replay(video, this.past, captions, position, { changed, shown, ended: () => this.goLive(), failed: (next) => this.#replayFrom(next) });
+    this.#replay = new Replay(video, this.past, captions, position, {
+      changed,
+      shown: (segment) => (shown(segment), segment.lost && lost?.(segment.lost)),
+      ended: (seconds) => (this.goLive(), seconds && lost?.(seconds)),
+      failed: (next) => this.#replayFrom(next),
+    });
     if (autoplay) this.#screen.start();
     changed();
   }

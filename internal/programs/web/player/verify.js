@@ -81,6 +81,16 @@ export function originTime({ earliest, latest, sent, answered }, now) {
 }
 
 /**
+ * contradict reports whether two readings cannot both be right.
+ * @param {Reading} one
+ * @param {Reading} other
+ */
+export function contradict(one, other) {
+  const [a, b] = [one, other].map((reading) => originTime(reading, Math.max(one.answered, other.answered)));
+  return Math.max(a.earliest, b.earliest) - Math.min(a.latest, b.latest) > LEAST_JUMP;
+}
+
+/**
  * inTime reports whether a segment is surely not late. The reading must be of the clock that it was signed by, be
  * close enough, and not be so far behind that the segment could not have been made yet.
  * @param {Manifest} manifest

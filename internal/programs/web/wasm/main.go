@@ -61,7 +61,8 @@ func main() {
 		"hls":         js.FuncOf(func(js.Value, []js.Value) any { return v.HLS() }),
 		"affords":     js.FuncOf(func(_ js.Value, args []js.Value) any { return args[0].Float() >= v.Stats().LeastUpload }),
 		"stats":       js.FuncOf(func(js.Value, []js.Value) any { return stats(v) }),
-		"showing":     js.FuncOf(func(js.Value, []js.Value) any { return showing(v.Showing()) }),
+		"showing":     js.FuncOf(func(js.Value, []js.Value) any { return showing(v.Showing(), v.Matches()) }),
+		"aired":       js.FuncOf(func(js.Value, []js.Value) any { return v.Aired() }),
 		"explain":     js.FuncOf(func(_ js.Value, args []js.Value) any { return tell(&teller, v, args[0]) }),
 		"setUpload":   js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetUpload(args[0].Float()); return nil }),
 		"setMostKbps": js.FuncOf(func(_ js.Value, args []js.Value) any { v.SetMostKbps(args[0].Int()); return nil }),
@@ -86,7 +87,7 @@ func stats(v *viewer.Viewer) map[string]any {
 	}
 }
 
-func showing(on programme.Showing) any {
+func showing(on programme.Showing, bill []programme.Match) any {
 	match := func(m programme.Match) map[string]any {
 		return map[string]any{"id": m.ID, "title": m.Title, "state": m.State.String(), "start_ms": m.Begins().Milliseconds()}
 	}
@@ -97,7 +98,13 @@ func showing(on programme.Showing) any {
 	if p["next"] = nil; on.Next.ID != 0 {
 		p["next"] = match(on.Next)
 	}
-	return map[string]any{"programme": p, "now_ms": on.Now.Milliseconds()}
+	var matches []any
+	for _, m := range bill {
+		one := match(m)
+		one["first"], one["last"] = m.First, m.Last
+		matches = append(matches, one)
+	}
+	return map[string]any{"programme": p, "matches": matches, "now_ms": on.Now.Milliseconds()}
 }
 
 // tell adds what the page knows to what the peer does, and returns what the viewer is to be told.
@@ -165,6 +172,7 @@ func describe(seq uint32, seg stream.Segment, layers int) map[string]any {
 	segment := map[string]any{"seq": seq, "layers": layers}
 	if layers > 0 {
 		segment["ladder"], segment["delay"] = len(seg.Format.Ladder), seg.Format.Delay.Seconds()
+		segment["vacant"] = seg.Run.Vacant
 		// One buffer holds both, and the base only once if it is the top too.
 		data := bytes.Join(seg.Layer(0), nil)
 		baseEnd, topStart := len(data), 0

@@ -25,7 +25,7 @@ func recallers(r *viewer.Recaller) map[string]any {
 }
 
 // errand makes a function that returns a way to give up. Its first argument is later called
-// with the result, or null if there is no such thing, or undefined if it could not be had.
+// with the result, or null if there is no such thing, or false if there are only wrong copies, or undefined if it could not be had.
 func errand(run func(stop <-chan struct{}, args []js.Value) (any, error)) js.Func {
 	return js.FuncOf(func(_ js.Value, args []js.Value) any {
 		stop := make(chan struct{})
@@ -35,6 +35,8 @@ func errand(run func(stop <-chan struct{}, args []js.Value) (any, error)) js.Fun
 			result, err := run(stop, args[1:])
 			if err == viewer.ErrGone {
 				result = nil
+			} else if err == viewer.ErrDamaged {
+				result = false
 			} else if err != nil {
 				result = js.Undefined()
 			}

@@ -21,8 +21,8 @@ interface Description { state: PlayerState; reason: string; label: string; headi
 /** What the peer would have it told. An obstacle is a state that waiting is unlikely to end. */
 interface Explanation extends Description { obstacle: PlayerState | "" }
 
-/** What is on, and the origin's time. */
-interface Showing { programme: Programme; now_ms: number }
+/** What is on, and the origin's time. A match's first and last segments are 0 until it has them. */
+interface Showing { programme: Programme; matches: (Omit<Programme, "next"> & { first: number; last: number })[]; now_ms: number }
 
 interface TicketRequest { broadcast: string; key?: string }
 
@@ -36,16 +36,18 @@ type Seen = "live" | "replayed" | "unwatched";
 interface GoPeer {
   name: string;
   tickets: { broadcast: string; address: string; refuse(token: string): string } | null;
-  /** Each returns a way to give up. The result is null if there is no such thing, and undefined if it cannot be had now. */
+  /** Each returns a way to give up. The result is null if there is no such thing, false if there are only wrong copies, and undefined if it cannot be had now. */
   recall: {
-    reach(done: (reach: Reach | null | undefined) => void): () => void;
-    segment(done: (segment: Handed | null | undefined) => void, seq: number, mostLayers: number): () => void;
+    reach(done: (reach: Reach | null | false | undefined) => void): () => void;
+    segment(done: (segment: Handed | null | false | undefined) => void, seq: number, mostLayers: number): () => void;
   };
   diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
   hls(): string;
   stats(): Omit<PlayerStats, "layers" | "ladder" | "delay" | "played" | "skipped" | "received">;
   explain(facts: { dark: boolean; noWebRTC: boolean; forbidden: boolean; offline: boolean }): Explanation;
   showing(): Showing | null;
+  /** The number of the last segment if the broadcast is off air, and otherwise 0. */
+  aired(): number;
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setMostKbps(kbps: number): void;
@@ -57,12 +59,12 @@ interface GoPeer {
 /** The same, with the facts of its connections filled in. */
 interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
 
-/** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. */
-interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; base: Bytes; top: Bytes }
+/** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. So many numbers up to it are vacant, with no video. */
+interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; vacant?: number; base: Bytes; top: Bytes }
 interface DueSegment extends Handed { due: number; qualities?: Quality[] }
 interface Outcome extends DueSegment { reason: Fault; start: number }
-/** A segment of a replay, and where it starts in the video. */
-interface Replayed extends Pick<Handed, "seq" | "layers" | "base"> { start: number }
+/** A segment of a replay, where it starts in the video, and the seconds that were left out before it. */
+interface Replayed extends Pick<Handed, "seq" | "layers" | "base" | "vacant"> { start: number; lost: number }
 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
 interface Placed { start: number; length: number; frame: number; due: number; doubt?: number; delay?: number }
