@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/textfile"
 	"layermesh/internal/video/encode"
@@ -21,6 +22,7 @@ import (
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/output"
+	"layermesh/internal/video/timed"
 )
 
 // previewSegment is the length of a segment when there is no origin to ask.
@@ -67,7 +69,8 @@ type encodeCmd struct {
 	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: faster, or veryfast beyond 720p30)."`
 	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
 
-	meter feed.Meter
+	meter  feed.Meter
+	placed ledger.Source // the segment in hand
 }
 
 func (c *encodeCmd) Run(ctx context.Context) error {
@@ -99,6 +102,8 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	if c.Preview == "" {
 		if client, err = c.consult(ctx, &cfg, log); err != nil {
 			return err
+		} else if len(cfg.Ladder) == 0 {
+			cfg.Ladder = client.LastLadder
 		}
 	}
 	if len(cfg.Ladder) == 0 {
@@ -142,11 +147,19 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	group.Go(func() error {
 		defer segments.Close()
 		return produce(ctx, func(layers [][]byte) error {
-			segments.Add(layers)
+			segments.AddFrom(layers, c.placed)
 			return nil
 		})
 	})
 	return group.Wait()
+}
+
+// place takes the input's own time for the next segment, if that is one by which a standby can take over.
+func (c *encodeCmd) place(shared *int64) {
+	if c.placed = (ledger.Source{}); shared != nil {
+		name, _, _ := strings.Cut(c.Input, "?") // each encoder may have a token of its own
+		c.placed = ledger.Source{Name: name, Ticks: *shared & (timed.Wrap - 1)}
+	}
 }
 
 // consult takes from the origin what it has already decided.
@@ -193,7 +206,7 @@ func secretFrom(file, variable string) (string, error) {
 
 // encode emits the input's segments.
 func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
-	source.Segment = cfg.Segment
+	source.Segment, cfg.Placed = cfg.Segment, c.place
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		for {
 			// A preview must lose nothing, but a broadcast must go on.

@@ -32,13 +32,15 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 	}
 	input, _ := settings.Source() // which has just been checked
 	var client *ingest.Client
+	var last []int
 	if c.Preview == "" {
 		if client, err = c.consult(ctx, &cfg, log); err != nil {
 			return err
 		}
+		last = client.LastLadder
 	}
 	ladder, err := passthrough.Open(ctx, passthrough.Config{
-		Input: c.Input, Client: input.Web, Sound: c.SoundTrack, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, Hurry: c.Preview != "",
+		Input: c.Input, Client: input.Web, Sound: c.SoundTrack, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, LastLadder: last, Hurry: c.Preview != "",
 	}, log)
 	if err != nil {
 		return err
@@ -49,5 +51,10 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 		h := ladder.Health() // all of which is the source's doing, and none for want of CPU
 		return ingest.Health{Repeated: h.Lost + h.Held, Stalled: h.Stalled, Silent: h.Silent}
 	}
-	return c.deliver(ctx, client, cfg, log, report, ladder.Run)
+	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func([][]byte) error) error {
+		return ladder.Run(ctx, func(layers [][]byte) error {
+			c.place(ladder.Shared())
+			return emit(layers)
+		})
+	})
 }

@@ -34,12 +34,14 @@ type encoder struct {
 	sound      *worker
 	dealt      chan asides // for each segment that has been dealt whole
 	dog        watchdog
+	placed     func(*int64)
 }
 
 // asides is what goes in a segment without passing through a worker.
 type asides struct {
 	captions [][]byte // of each frame
 	events   []timed.Event
+	shared   *int64 // of the first frame
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
@@ -48,7 +50,7 @@ func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan med
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
-	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress)}
+	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress), placed: c.Placed}
 	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
 	for j, r := range e.renditions {
 		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
@@ -107,6 +109,9 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 				err = send(ctx, e.video[j].in, f.Picture)
 			}
 		}
+		if len(aside.captions) == 0 {
+			aside.shared = f.Shared
+		}
 		for _, event := range f.Events {
 			event.At = time.Duration(e.cadence.Ticks(int64(len(aside.captions)), int64(time.Second)))
 			aside.events = append(aside.events, event)
@@ -126,6 +131,9 @@ func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]by
 		layers, err := e.segment(ctx, n, aside.captions)
 		if err == nil {
 			layers[0] = timed.Append(layers[0], aside.events, log)
+			if e.placed != nil {
+				e.placed(aside.shared)
+			}
 			waited := e.dog.excuse()
 			err = emit(layers)
 			waited()

@@ -131,9 +131,11 @@ func (r *run) hasInput() bool {
 	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(r.tracks[demux.Picture].coded) > 0
 }
 
+func ticks(samples int64) int64 { return samples * (timed.Second / 1000) / samplesPerMs }
+
 // cued gives a picture the timed data that is due by its time.
 func (r *run) cued(kind demux.Kind, b block) block {
-	if ticks := func(at int64) int64 { return at * (timed.Second / 1000) / samplesPerMs }; kind == demux.Picture {
+	if kind == demux.Picture {
 		b.events = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	}
 	return b

@@ -82,6 +82,7 @@ type pacer struct {
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
 	stored   bool          // it is a film, in which no picture was lost or came late
+	shared   bool          // its times are the same for every reader, and are read only once
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
 	emit     func(f media.Frame, repeated, silent bool)
@@ -239,7 +240,9 @@ func (p *pacer) frame() {
 	p.hear(to)
 	silent := !p.sound.has(from, to)
 	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
-	p.next++
+	if p.next++; p.shared {
+		f.Shared = new(ticks(from))
+	}
 	// A picture that stands for up to three frames is only a feed whose rate has changed.
 	p.emit(f, p.showings > 3 && !p.stored, silent)
 }

@@ -32,6 +32,7 @@ type Frame struct {
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
 	Events   []timed.Event
+	Shared   *int64 // its time in ticks of 90 kHz, if any other encoder of the same input would find the same
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

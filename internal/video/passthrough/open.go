@@ -4,7 +4,7 @@
 // and are matched with those of the others, and with the sound, by their timestamps. docs/passthrough.md says what fits.
 //
 //	open.go    which renditions and which sound; fit.go, whether they fit
-//	source.go  one playlist's pictures and sound; demux.go and cmaf.go read its segments
+//	source.go  one playlist's pictures and sound; demux.go reads its segments, with h264.go and elementary.go, or cmaf.go
 //	run.go     cutting them into layers, in real time; sound.go, keeping the sound in step
 package passthrough
 
@@ -44,6 +44,8 @@ type Config struct {
 	Segment time.Duration
 	// Ladder is the broadcast's, if it has one.
 	Ladder []int
+	// LastLadder is the last match's, which is kept if it fits and there is no Ladder.
+	LastLadder []int
 	// Hurry makes segments as fast as they can be read, and not in real time.
 	Hurry bool
 }
@@ -121,6 +123,9 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	}
 	for i, n := range numbers {
 		l.Kbps = append(l.Kbps, l.rate(i, offered[n-1]))
+	}
+	if len(c.Ladder) == 0 {
+		_ = l.fitRates(c.LastLadder, offered) // or it keeps its own rates
 	}
 	if err := l.fitRates(c.Ladder, offered); err != nil {
 		return err

@@ -53,6 +53,14 @@ func (l *Ladder) Health() Health {
 	return l.health.Health
 }
 
+// Shared returns [media.Frame.Shared] for the segment that is being emitted.
+func (l *Ladder) Shared() *int64 {
+	if !l.renditions[0].live { // it may be played again
+		return nil
+	}
+	return new(l.near)
+}
+
 // slot is a segment's place on the broadcast's timeline, in ticks of [media.VideoScale], and the part of the source's that fills it.
 type slot struct {
 	number        uint32

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/timed"
+)
+
+func TestALivePlaylistsSegmentsSayWhereInItTheyAre(t *testing.T) {
+	t.Parallel()
+	list := filepath.Join(t.TempDir(), "a.m3u8")
+	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i testsrc2=s=128x72:d=6 -c:v libx264 -g 25 -sc_threshold 0 -hls_time 2 -hls_flags omit_endlist"), list)...)
+	const first = 133_200 // as ffmpeg begins such a stream
+	for _, passthrough := range []bool{true, false} {
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer stop()
+		handed := make(chan ledger.Handover, 100)
+		origin := httptest.NewServer(&ingest.Handler{Token: "secret", Ledger: &takesAll{format: stream.Format{Segment: time.Second, Delay: time.Minute}, took: func(h ledger.Handover) {
+			if handed <- h; len(handed) > 1 {
+				stop()
+			}
+		}}})
+		c, _ := encoding(t)
+		c.Input, c.Passthrough, c.Origin = list, passthrough, []string{origin.URL}
+		err := c.run(ctx, slog.New(slog.DiscardHandler))
+		if origin.Close(); len(handed) == 0 {
+			t.Fatal(err)
+		}
+		for n := range int64(len(handed)) {
+			if h := <-handed; h.Source.Name == "" || h.Source.Ticks != first+n*timed.Second {
+				t.Errorf("with passthrough %t, segment %d is from %+v", passthrough, n, h.Source)
+			}
+		}
+	}
+}
+
+func TestAnEncoderThatStartsBetweenMatchesKeepsTheLastLadder(t *testing.T) {
+	t.Parallel()
+	c, handed := encoding(t)
+	target, _ := url.Parse(c.Origin[0])
+	between := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			fmt.Fprint(w, `{"segment_ms":1000,"delay_ms":60000,"last_layers_kbps":[200,300]}`)
+		} else {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}
+	}))
+	defer between.Close()
+	c.Input, c.Origin = twoSeconds(t), []string{between.URL}
+	if err := c.run(t.Context(), slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	} else if got := (*handed)[0].Ladder; !slices.Equal(got, []int{200, 300}) {
+		t.Errorf("its ladder is %v", got)
+	}
+}
