@@ -33,7 +33,7 @@ By then `archive_failing` has shown for as long as the last gigabyte took to fil
 - The reserve takes 32 MB and `history_s` of video: 92 MB by default. It exists only on Linux. The archive leaves 1 GB free, where it left 2.8.
 - Each batch syncs its folder too, and each save of the ledger asks for the free space.
 - Every file is read after each start and once a day, in at most a quarter of the disk's time.
-- A blank member is not ready until it has copied the archive: about four hours for 20 GB at the default `upload_mbps`.
+- A blank member is not ready until it has copied the archive: at least four hours for 20 GB at the default `upload_mbps`.
 - An archive that stays at its limit keeps the dashboard amber, since it is deleting video all the time.
 - An archive that is full of titled matches keeps no untitled video at all.
 - After a change of leader, a repeated segment costs one more commit ([archive-9](bugs/archive-9.md)).

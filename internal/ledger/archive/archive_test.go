@@ -100,13 +100,17 @@ func await(t *testing.T, what string, done func() bool) {
 
 // run starts an archivist.
 func run(t *testing.T, cfg Config, ledger Source, others ...Source) *Archivist {
+	return runOn(t, func() Lines { return Idle }, cfg, ledger, others...)
+}
+
+func runOn(t *testing.T, lines func() Lines, cfg Config, ledger Source, others ...Source) *Archivist {
 	members := &Members{Now: func() (all []Member) {
 		for i, source := range others {
 			all = append(all, Member{fmt.Sprint("member", i), true, source})
 		}
 		return all
 	}}
-	k := NewArchivist(New(cfg), Sources{ledger, members, 1e9})
+	k := NewArchivist(New(cfg), Sources{ledger, members, 1e9, lines})
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(t.Context()) })
 	running.Go(func() { members.Run(t.Context()) })
@@ -345,6 +349,35 @@ func TestAMemberWhoseDiskHasHungIsWaitedForOnlyOnce(t *testing.T) {
 		wantHeld(t, k, final, Span{1, 90})
 		if began := time.Now(); must(k.from.Members.Read(t.Context(), final, 1)).Seq != 1 || time.Since(began) > 0 {
 			t.Errorf("a later read took %v", time.Since(began))
+		}
+	})
+}
+
+func TestACopyThatHangsIsReported(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		k := run(t, config(t.TempDir(), "final", 100), hung{fill(t, config(t.TempDir(), "final", 100), Span{1, 3})})
+		if time.Sleep(hungAfter + time.Second); k.Status().Problem == nil {
+			t.Errorf("it says %+v", k.Status())
+		}
+	})
+}
+
+// distant is a member whose line takes a second over each segment.
+type distant struct{ Source }
+
+func (d distant) Read(ctx context.Context, label Label, seq uint32) (stream.Segment, error) {
+	pause(ctx, time.Second, nil)
+	return d.Source.Read(ctx, label, seq)
+}
+
+func TestCopyingGivesWayToTheLiveVideo(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		other := distant{fill(t, config(t.TempDir(), "final", 100), Span{1, 50})}
+		for lines, want := range map[Lines]int{Behind: 0, Carrying: 10, Idle: 40} {
+			k := runOn(t, func() Lines { return lines }, config(t.TempDir(), "final", 100), Union{}, other)
+			if time.Sleep(40 * time.Second); k.Status().Segments > want || k.Status().Segments < want*8/10 {
+				t.Errorf("it took %d s of 40 on the line, want %d", k.Status().Segments, want)
+			}
 		}
 	})
 }

@@ -23,7 +23,7 @@ const (
 	longestRest = 15 * time.Second
 	// What has been fetched from other members is saved within saveWithin.
 	saveWithin = 2 * time.Second
-	// Other members may always be asked for catchUpRate times the stream's rate.
+	// Other members may be asked for catchUpRate times the stream's rate, if that is more than [Sources.Rate].
 	catchUpRate = 3
 	// Every file is checked after a start, and again each checkEvery.
 	checkEvery = 24 * time.Hour
@@ -36,7 +36,19 @@ type Sources struct {
 	Ledgers Source
 	Members *Members
 	Rate    float64 // the bytes a second that the members may be asked for, which cross the same lines as the live video
+	// Lines says how those lines are faring with that video.
+	Lines func() Lines
 }
+
+// Lines is how much of the lines between members the live video needs.
+type Lines int
+
+// Copying always gives way to it.
+const (
+	Idle     Lines = iota // nothing is being broadcast
+	Carrying              // copying takes at most a quarter of their time, however narrow they are
+	Behind                // the live video is late, so nothing is copied
+)
 
 // Archivist keeps an archive up with the ledgers and with the other members, and checks what it holds.
 type Archivist struct {
@@ -48,6 +60,7 @@ type Archivist struct {
 	// These are under the archive's lock.
 	inLedgers Inventory       // when they were last asked, or nil before that
 	spoilt    map[Label]Spans // what they have failed to read
+	copying   time.Time       // since when a batch from the ledgers has been under way
 	problems  struct{ following, catchingUp error }
 }
 
@@ -138,10 +151,11 @@ func (k *Archivist) follow(ctx context.Context) {
 	began, copied := time.Now(), 0
 	var err error
 	if all != nil { // or else a match might be taken for untitled video
+		k.locked(func() { k.copying = began })
 		if err = k.Learn(all); err == nil {
 			copied, err = k.copyBatch(ctx, all)
 		}
-		k.locked(func() { k.problems.following = err })
+		k.locked(func() { k.problems.following, k.copying = err, time.Time{} })
 	}
 	if err != nil {
 		pause(ctx, retryEvery, nil)
@@ -206,8 +220,14 @@ func (k *Archivist) fetchBatch(ctx context.Context, l lot) (cost time.Duration, 
 	var batch []stream.Segment
 	for i, began := l.Len()-1, time.Now(); i >= 0 && len(batch) < batchLen && time.Since(began) < saveWithin && ctx.Err() == nil; i-- {
 		pause(ctx, cost-time.Since(began), nil)
+		lines, asked := k.from.Lines(), time.Now()
+		if lines == Behind {
+			break
+		}
 		if seg, err := k.from.Members.Read(ctx, l.label, l.At(i)); err == nil {
-			batch, cost = append(batch, seg), cost+k.cost(seg)
+			if batch, cost = append(batch, seg), cost+k.cost(seg); lines == Carrying {
+				cost = max(cost, time.Since(began)+min(busyRatio*time.Since(asked), longestRest))
+			}
 		}
 	}
 	defer rest(ctx, time.Now(), busyRatio)

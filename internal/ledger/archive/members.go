@@ -31,7 +31,7 @@ type Member struct {
 
 // Members is the other members' archives as one [Source]. It remembers what each has, so that it never waits twice for one that is away.
 type Members struct {
-	// Now returns them as they are now.
+	// Now returns them as they are now, with the one that can best spare its upload first.
 	Now func() []Member
 
 	mu      sync.Mutex

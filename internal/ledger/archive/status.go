@@ -13,6 +13,9 @@ import (
 // nearlyFull is the part of the limit at which the operator is warned. With the default settings, the rest lasts an hour.
 const nearlyFull = 0.9
 
+// hungAfter is longer than a batch takes on any disk that works.
+const hungAfter = 10 * time.Second
+
 // Status is how an archive is faring.
 type Status struct {
 	Segments int   // of this broadcast
@@ -36,7 +39,7 @@ func (k *Archivist) Status() (st Status) {
 				st.Segments = s.files.Len() - s.damaged.Len()
 			}
 		}
-		if k.inLedgers == nil && time.Since(k.began) > scanWithin {
+		if k.inLedgers == nil && time.Since(k.began) > hungAfter || k.scanned && !k.copying.IsZero() && time.Since(k.copying) > hungAfter {
 			st.Problem = errors.New("its disk does not answer")
 		}
 		if k.scanned || time.Since(k.began) > scanWithin {

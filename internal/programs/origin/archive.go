@@ -69,7 +69,7 @@ func (l *library) open() {
 		return all
 	}))
 	l.members = &archive.Members{Now: l.others}
-	l.kept = archive.NewArchivist(l.archive, archive.Sources{Ledgers: ledgers, Members: l.members, Rate: catchUpShare * s.cfg.upload()})
+	l.kept = archive.NewArchivist(l.archive, archive.Sources{Ledgers: ledgers, Members: l.members, Rate: catchUpShare * s.cfg.upload(), Lines: func() archive.Lines { return linesOf(s.keeper.Status()) }})
 	s.tasks.Go(func() { l.kept.Run(s.ctx) })
 	s.tasks.Go(l.reserve)
 	if s.group != nil {
@@ -122,14 +122,37 @@ func (l *library) reserve() {
 	}
 }
 
+// others returns the other members, with the leader last, since its upload carries the live video.
 func (l *library) others() (all []archive.Member) {
 	s := l.server
+	var leader []archive.Member
 	for _, m := range s.keeper.Status().Members {
-		if s.group != nil && m.Address != s.cfg.Member {
-			all = append(all, archive.Member{Address: m.Address, InTouch: m.InTouch, Source: archive.Remote{Client: s.group.Client(), Server: "http://" + m.Address}})
+		if s.group == nil || m.Address == s.cfg.Member {
+			continue
+		}
+		one := archive.Member{Address: m.Address, InTouch: m.InTouch, Source: archive.Remote{Client: s.group.Client(), Server: "http://" + m.Address}}
+		if m.Leads {
+			leader = append(leader, one)
+		} else {
+			all = append(all, one)
 		}
 	}
-	return all
+	return append(all, leader...)
+}
+
+// linesOf takes the live video to be late once the newest segment has lost half of the time that it would have had left.
+func linesOf(st ledger.Status) archive.Lines {
+	switch {
+	case errors.Is(st.Problem, ledger.ErrCatchingUp):
+		return archive.Behind
+	case errors.Is(st.Problem, ledger.ErrDisk): // so it cannot tell
+		return archive.Carrying
+	case st.Problem != nil || st.Paused || st.Fed == 0:
+		return archive.Idle
+	case st.Last.Due-st.Time < (st.Format.Delay-st.Format.Segment)/2:
+		return archive.Behind
+	}
+	return archive.Carrying
 }
 
 // otherMembers returns the addresses at which the group's client reaches them.
