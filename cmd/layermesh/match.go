@@ -57,6 +57,8 @@ func printProgramme(stdout io.Writer, l dashboard.Listing) error {
 		switch left := m.Planned.Sub(l.Now); {
 		case m.State == programme.Ended.String():
 			when = "until " + m.End.Local().Format("15:04")
+		case m.State == programme.Live.String() && !l.OnAir:
+			when, summary = "held", fmt.Sprintf("Match %d may have ended, so no video goes out until `layermesh match start %[1]d`.", m.ID)
 		case m.State == programme.Live.String():
 			when, summary = "for "+span(l.Now.Sub(m.Start)), fmt.Sprintf("Match %d is on air until `layermesh match end`.", m.ID)
 		case left > 0:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
@@ -216,10 +217,12 @@ func TestARequestThatWasHeldUpIsNotAiredAgainAfterALostDisk(t *testing.T) {
 // A run's first due time is in the address of each of its segments in HLS.
 func TestANumberThatAnImageUsesAgainIsInAnotherRun(t *testing.T) {
 	w, n := quietOrigin()
-	first, _ := n.submit(segment(0))
+	n.submit(segment(0))
+	w.run(sec)
+	first, _ := n.submit(segment(1))
 	n.comeBack(n.disk.Snapshot(), sec)
 	w.run(100 * ms)
-	if got, err := n.submit(segment(2)); err != nil || got.Seq != 2 || got.Run.Due == first.Run.Due {
+	if got, err := n.submit(segment(3)); err != nil || got.Seq != 3 || got.Run.Due == first.Run.Due {
 		t.Errorf("after %+v, it gave %+v, %v", first, got, err)
 	}
 }
@@ -239,4 +242,31 @@ func TestAGroupThatIsRebuiltFromOldSecretsDoesNotTakeALaterBroadcastsFeed(t *tes
 		t.Errorf("it got %v", err)
 	}
 	wantProblem(t, w.leader(), ledger.ErrLost)
+}
+
+func TestAnOriginThatStopsAsAMatchEndsStartsWithAnotherLadder(t *testing.T) {
+	w, n := inMatch(t)
+	w.encoders[0].stopped = true
+	n.ask(w.order(programme.End, ""))
+	n.cfg.Format.Ladder = []int{700}
+	if n.comeBack(n.disk, 15*sec); w.audit.broken != nil || !slices.Equal(n.status().Format.Ladder, n.cfg.Format.Ladder) {
+		t.Errorf("it keeps the old one: %v", w.audit.broken)
+	}
+}
+
+func TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness(t *testing.T) {
+	if known.Bug(t, "order-40", "on air by itself") {
+		return
+	}
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	backup := n.disk.Copy()
+	n.obey(t, w.order(programme.End, ""))
+	last := w.audit.last
+	w.encoders[0].stopped = true
+	n.comeBack(backup, 10*sec)
+	w.addEncoder(0)
+	if w.run(10 * sec); w.audit.last != last {
+		t.Error("it has gone on air by itself")
+	}
 }

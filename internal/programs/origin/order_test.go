@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/ports"
@@ -188,5 +189,19 @@ func TestABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
 	await(t, "it has been shown the past", func() bool { return s.keeper.Status().Programme.Held || s.keeper.Status().Jumped > 0 })
 	if live, _ := s.keeper.Status().Programme.Live(); live.Title != "Final" {
 		t.Errorf("it has gone on air with %+v", s.keeper.Status().Programme)
+	}
+}
+
+func TestABlankMachineDoesNotBeginAUsedName(t *testing.T) {
+	if known.Bug(t, "new-9", "under the same link") {
+		return
+	}
+	cfg := testConfig(t)
+	first := start(t, cfg, false)
+	used := first.insist(t, 0)
+	first.stop()
+	cfg.Key, cfg.Name, cfg.Data = first.folder.keyPath(cfg), first.broadcast.Name, t.TempDir()
+	if second := start(t, cfg, true); second.Link().Stream.Tag() == first.Link().Stream.Tag() && second.insist(t, 1).Seq == used.Seq {
+		t.Error("a number was used again under the same link")
 	}
 }

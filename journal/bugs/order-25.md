@@ -1,0 +1,9 @@
+# order-25: Another broadcast dropped the relays that commands had added
+
+**Found** by an independent test of the operator's commands.
+
+**Cause.** They were only in the last ledger.
+
+**Fix.** The data folder notes them, for a log that has no list yet.
+
+**Test:** `TestACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast`.

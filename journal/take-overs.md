@@ -1,0 +1,11 @@
+# Which segment a standby takes over with
+
+**Decision.** A standby's segment is covered if the broadcast has had the moment that it shows. Two encoders of one source give its timestamps, which settle that exactly.
+Otherwise the moment is when the segment was ready, less the time for which its feed had been held up (`pace`).
+
+It used to be compared with the last due time. But each take-over moves the timetable away from the feed, so the second left a segment out, and a new file was taken for one that had been shown.
+
+Without timestamps, an encoder that is 0.3 s later looks just like one that cuts its segments 0.3 s later. The choice that repeats nothing of the first leaves out part of the second. So up to a segment is still repeated, and none is left out.
+Each repeat puts the broadcast further behind, which a live encoder makes up by dropping a segment once it is more than one ahead.
+
+A standby replaces an encoder that has fallen behind only if it is not behind itself. A slow line counts as behind after two late segments that spent most of their time on the way. To go by lateness alone would blame an encoder for an election or a slow disk.
