@@ -325,3 +325,42 @@ func TestOldNewsDoesNotInterruptAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAViewerKeepsToTheLimitOnItsDownload(t *testing.T) {
+	for _, kbps := range []float64{300, 500, 1200} {
+		t.Run(fmt.Sprint(kbps), func(t *testing.T) {
+			o := newOffice(t)
+			o.limit = kbps * mesh.Kbps
+			o.join(relay)
+			for range 4 {
+				before := o.Stats().FromRelays
+				if played := o.run(10 * s); float64(o.Stats().FromRelays-before) > 10*o.limit+format.Rate(1) || kbps > 400 && (played == "" || strings.Contains(played, "0")) {
+					t.Errorf("in 10 s it took %d bytes, and played %q", o.Stats().FromRelays-before, played)
+				}
+			}
+		})
+	}
+}
+
+// An allowance that ends within a layer is shared out by lot, so it bounds the audience's mean, and not each viewer.
+func TestAnAudienceKeepsToAnAllowanceThatEndsWithinALayer(t *testing.T) {
+	const viewers = 60
+	for kbps, layers := range map[float64]string{400: "12", 1100: "23", 1250: "23"} {
+		t.Run(fmt.Sprint(kbps), func(t *testing.T) {
+			o, taken := newOffice(t), 0.0
+			o.allow(servers.Allowance{Upper: kbps * mesh.Kbps})
+			for o.seed = range viewers {
+				o.join(paid).run(10 * s)
+				before := o.Stats().Drawn.Upper
+				o.steady(20, layers)
+				taken += float64(o.Stats().Drawn.Upper-before) / viewers
+				o.Leave(o.now)
+				o.run(s)
+				o.plays = nil
+			}
+			if taken > (20*s+format.Delay/2).Seconds()*kbps*mesh.Kbps {
+				t.Errorf("allowed %v kbps, a viewer took %.0f bytes in 20 s on average", kbps, taken)
+			}
+		})
+	}
+}

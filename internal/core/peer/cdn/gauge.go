@@ -138,3 +138,30 @@ func (p *purse) fill(now mesh.Time, f stream.Format, rate float64) {
 
 // spend takes bytes out, or puts them back if negative.
 func (p *purse) spend(bytes int) { p.bytes -= float64(bytes) }
+
+const (
+	// requestCost is about what an answer takes beyond its video, in bytes.
+	requestCost = 1000
+	// Packets' headers, and the mesh's own messages, leave videoUse of a limit for those.
+	videoUse = 0.92
+)
+
+// meter keeps to the limit on the download, if there is one. A source sends as fast as it can, so only the asking can do that.
+type meter struct {
+	limit    float64
+	until    mesh.Time // when that will have allowed all that has been counted
+	fromMesh int64
+}
+
+// count adds bytes, or takes them back if negative.
+func (m *meter) count(now mesh.Time, bytes int) {
+	if m.limit > 0 {
+		m.until = max(m.until, now) + time.Duration(float64(bytes)/(videoUse*m.limit)*float64(time.Second))
+	}
+}
+
+// share counts what the mesh has brought, given its total so far.
+func (m *meter) share(now mesh.Time, fromMesh int64) {
+	m.count(now, int(fromMesh-m.fromMesh))
+	m.fromMesh = fromMesh
+}

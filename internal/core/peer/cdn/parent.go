@@ -71,6 +71,7 @@ type Parent struct {
 	roster roster
 	gauge  gauge
 	purse  purse
+	meter  meter
 	open   []request // oldest first
 	holds  []hold
 	stats  Stats
@@ -99,7 +100,9 @@ type Parent struct {
 }
 
 // New returns the parent of a viewer that has just arrived.
-func New(now mesh.Time, cfg Config) *Parent { return &Parent{Config: cfg, joined: now, timedAt: now} }
+func New(now mesh.Time, cfg Config) *Parent {
+	return &Parent{Config: cfg, joined: now, timedAt: now, meter: meter{limit: cfg.Download}}
+}
 
 // Use replaces the sources.
 func (p *Parent) Use(now mesh.Time, sources []Source) {
@@ -153,6 +156,7 @@ func (p *Parent) Round(now mesh.Time, v Viewer) {
 		return
 	}
 	p.giveUp(now)
+	p.meter.share(now, p.FromMesh())
 	if !p.Clock.WantsAnswer(now, p.askedTime) {
 		p.timedAt = now
 	} else if now-p.timedAt >= trackerWait && p.ask(now, Object{Kind: Time}, false) {

@@ -70,6 +70,9 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 		return false
 	}
 	r := p.describe(o)
+	if r.lane > baseLane && p.meter.until > now+queueTime {
+		return false
+	}
 	willDo := func(s *source) bool {
 		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor && (p.pace == 0 || s.Address == p.lastBase)) // one place is enough
 		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
@@ -109,6 +112,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, expected, now + wait})
 	p.purse.spend(p.open[len(p.open)-1].price())
+	p.meter.count(now, r.size+requestCost)
 	p.Driver.Get(Request{from.Address, o}, limit)
 	return true
 }
@@ -136,7 +140,7 @@ func (p *Parent) awaited(upto lane) (bytes int) {
 // arrival returns when so many more bytes of the base should have come, after those that are on their way.
 // A driver does not say how far an answer has got, so one that is late is taken to have half to go.
 func (p *Parent) arrival(now mesh.Time, bytes int) mesh.Time {
-	free, late := now+p.gauge.trip, 0
+	free, late := max(now+p.gauge.trip, p.meter.until), 0
 	for i := range p.open {
 		if r := &p.open[i]; r.lane == baseLane && r.expected < now {
 			late += r.size / 2
@@ -257,6 +261,7 @@ func (p *Parent) overtake(now mesh.Time, r request, earlier []request) {
 
 // fail follows a request that brought nothing.
 func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
+	p.meter.count(now, -r.size)
 	if p.purse.spend(-r.price()); p.awaited(topLane) == 0 {
 		p.gauge.abandon()
 	}
