@@ -3,8 +3,6 @@
 // It keeps so many seconds, unless that is more bytes than a phone can spare.
 export const KEPT = 120;
 const MOST_BYTES = 100e6;
-// What came before a break of so many seconds is of another half, or another match.
-const LONG_BREAK = 600;
 
 /** @typedef {Pick<Handed, "seq" | "layers" | "base" | "top" | "vacant">} Older */
 
@@ -12,17 +10,15 @@ export class Recent {
   /** @type {Older[]} In order, with gaps where segments were skipped. */
   #segments = [];
   #bytes = 0;
-  #due = 0; // of the newest
 
   /**
    * @param {DueSegment} segment
    * @param {number} length of each, in seconds
    */
-  add({ seq, layers, base, top, vacant, due }, length) {
-    if (due > this.#due + LONG_BREAK) this.clear();
+  add({ seq, layers, base, top, vacant }, length) {
     if (this.from(seq)) return;
     this.#segments.push({ seq, layers, base, top, vacant });
-    [this.#bytes, this.#due] = [this.#bytes + base.length + top.length, due];
+    this.#bytes += base.length + top.length;
     while (this.#bytes > MOST_BYTES || (this.#segments.length - 1) * length > KEPT) {
       const [oldest] = this.#segments.splice(0, 1);
       this.#bytes -= oldest.base.length + oldest.top.length;
