@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -248,7 +249,10 @@ func drawBase(t *testing.T, link streamlink.Link, relay string, token func(ed255
 	public, key, _ := ed25519.GenerateKey(nil)
 	passes := objects.Passes(get(objects.PassesName + names.Prove(token(public), key, now.Earliest)))
 	seq := now.Newest.Seq - 4 // whose base has had time to reach the relay
-	return get(passes.For(seq).Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: 1})) != nil
+	// It was made in one of two periods.
+	return slices.ContainsFunc([]uint32{objects.PeriodAt(now.Earliest), objects.PeriodAt(now.Earliest) - objects.PassSegments}, func(period uint32) bool {
+		return get(passes.For(period).Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: 1, Period: period})) != nil
+	})
 }
 
 // visit says Hello to a tracker, and returns the frames that came before any refusal.

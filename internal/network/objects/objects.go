@@ -71,6 +71,8 @@ type Object struct {
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
+	// Period, if not 0, is that of the pass by which a live object is asked for: see [Names.ByTime].
+	Period uint32
 }
 
 // Names makes and reads the addresses of one broadcast.
@@ -88,7 +90,27 @@ func (n Names) Folder(k Kind) string {
 }
 
 // Name returns an object's address within its [Names.Folder].
-func (n Names) Name(o Object) string { return n.Pass(o.Seq).Name(o) }
+func (n Names) Name(o Object) string {
+	if o.Period != 0 {
+		return n.ByTime().Pass(o.Period).Name(o)
+	}
+	return n.Pass(o.Seq).Name(o)
+}
+
+// ByTime returns the names whose passes cover seconds of the origin's clock, in place of numbers. Nobody can
+// tell when a number will be used, so a pass for a number that is still to come could outlast its ticket by any pause.
+func (n Names) ByTime() Names {
+	if len(n.Secret) > 0 {
+		n.Secret = append([]byte("by time\x00"), n.Secret...)
+	}
+	return n
+}
+
+// PeriodAt returns the first second that is covered by the same pass as a time. A manifest is asked for by the present.
+func PeriodAt(t mesh.Time) uint32 { return uint32(t/time.Second) / PassSegments * PassSegments }
+
+// PeriodOf returns that by which a segment's video is asked for, which is when it was made.
+func PeriodOf(m *stream.Manifest) uint32 { return PeriodAt(m.Due - m.Format.Delay) }
 
 // Parse returns the object whose address is a path. Each object has exactly one, so that
 // a stranger cannot draw the same bytes past a cache again and again.
@@ -117,6 +139,8 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 	if o.Kind == HLS {
 		ms, _ := strconv.ParseUint(run, 36, 43)
 		o.Run = mesh.Time(ms) * time.Millisecond
+	} else if period, _ := strconv.ParseUint(run, 10, 32); period%PassSegments == 0 {
+		o.Period = uint32(period)
 	}
 	if o.Layer < least || o.Layer > most || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
 		return Object{}, false
@@ -157,6 +181,9 @@ func (p Pass) Name(o Object) string {
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))
 	}
 	if len(p) > 0 && o.Kind != News {
+		if o.Period != 0 {
+			name += fmt.Sprint("-", o.Period)
+		}
 		mac := hmac.New(sha256.New, p)
 		mac.Write([]byte(name + string(o.Kind)))
 		name += "." + hex.EncodeToString(mac.Sum(nil)[:codeLen])

@@ -61,12 +61,12 @@ func (s *Server) ServePast(past Past) http.Handler {
 			number, proof, _ := strings.Cut(wanted, "/")
 			if from, err := strconv.ParseUint(number, 10, 31); err != nil || !reach.Has(uint32(from)) {
 				deny(never, "there are no passes for that segment")
-			} else if _, admitted := s.admit(w, names, proof); admitted {
+			} else if _, _, admitted := s.admit(w, names, proof); admitted {
 				s.send(w, r, never, names.Passes(uint32(from), min(uint32(from)+pastPasses, reach.Last)))
 			}
 		case !named && names.Secret != nil:
 			refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
-		case o.Kind != objects.Manifest && o.Kind != objects.Layer:
+		case o.Kind != objects.Manifest && o.Kind != objects.Layer, o.Period != 0:
 			refuse(w, never, "there is no such object", http.StatusNotFound)
 		case !reach.Has(o.Seq):
 			deny(briefly, "that segment is out of reach")

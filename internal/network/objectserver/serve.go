@@ -73,7 +73,7 @@ func (s *Server) ServeNow(w http.ResponseWriter, r *http.Request) {
 	reading, known := cdn.Reading{Newest: s.newest, Segment: s.format.Segment, News: s.news()}, false
 	s.mu.Unlock()
 	if reading.Clock, reading.Earliest, reading.Latest, known = s.cfg.Clock(); !known {
-		refuse(w, never, "this server does not know the broadcast's time", http.StatusBadGateway)
+		refuse(w, never, noTime, http.StatusBadGateway)
 		return
 	}
 	w.Header().Set("Timing-Allow-Origin", "*") // so that a page can leave the handshake out of the round trip
@@ -95,29 +95,35 @@ func (s *Server) serveNews(w http.ResponseWriter, r *http.Request, o objects.Obj
 // servePasses gives those for the segments in flight, and for those that will be made before the ticket expires.
 func (s *Server) servePasses(w http.ResponseWriter, r *http.Request, names objects.Names, proof string) {
 	s.mu.Lock()
-	newest, format := s.newest.Seq, s.format
+	format := s.format
 	s.mu.Unlock()
 	if format.Segment == 0 {
 		refuse(w, never, noPasses, http.StatusNotFound)
-	} else if left, ok := s.admit(w, names, proof); ok {
-		ahead := uint32(min(left, ticket.UsualLife) / format.Segment)
-		s.send(w, r, never, names.Passes(newest-min(newest, uint32(format.Window())), newest+ahead))
+	} else if now, expires, ok := s.admit(w, names, proof); ok {
+		from, until := now-format.Delay-format.Segment-afterDue, min(expires, now+ticket.UsualLife)
+		s.send(w, r, never, names.ByTime().Passes(objects.PeriodAt(from), objects.PeriodAt(until)))
 	}
 }
 
-const noPasses = "there are no passes to give"
+const (
+	noPasses = "there are no passes to give"
+	noTime   = "this server does not know the broadcast's time"
+)
 
-// admit returns how long the ticket in a proof has left, or else refuses the request.
-func (s *Server) admit(w http.ResponseWriter, names objects.Names, proof string) (left time.Duration, ok bool) {
+// admit returns the time, and when the ticket in a proof expires, or else refuses the request.
+func (s *Server) admit(w http.ResponseWriter, names objects.Names, proof string) (now, expires mesh.Time, ok bool) {
 	_, now, _, known := s.cfg.Clock()
-	if !known || s.cfg.Rule.Issuer == nil {
+	if s.cfg.Rule.Issuer == nil {
 		refuse(w, never, noPasses, http.StatusNotFound)
-		return 0, false
+		return 0, 0, false
+	} else if !known {
+		refuse(w, never, noTime, http.StatusBadGateway)
+		return 0, 0, false
 	}
 	token, holder, ok := names.Examine(proof, now)
 	if !ok {
 		refuse(w, never, "the proof is forged, or too old", http.StatusForbidden)
-		return 0, false
+		return 0, 0, false
 	}
 	term, err := s.cfg.Rule.Check(token, holder)
 	if err == nil {
@@ -126,14 +132,20 @@ func (s *Server) admit(w http.ResponseWriter, names objects.Names, proof string)
 	if err != nil {
 		refuse(w, never, err.Error(), http.StatusForbidden)
 	}
-	return term.Expires - now, err == nil
+	return now, term.Expires, err == nil
 }
 
 func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Object) {
 	allowed := func(layer, bytes int) bool {
 		return s.cfg.Allow == nil || r.Method == http.MethodHead || s.cfg.Allow(r, layer, bytes)
 	}
-	if o.Kind == objects.Layer && !allowed(o.Layer, 0) {
+	period := o.Period
+	if o.Period = 0; period != 0 && o.Kind == objects.Manifest {
+		if _, now, _, _ := s.cfg.Clock(); period < objects.PeriodAt(now-newsSpan) || period > objects.PeriodAt(now+newsSpan) {
+			refuse(w, never, "that pass is for another time", http.StatusForbidden)
+			return
+		}
+	} else if o.Kind == objects.Layer && !allowed(o.Layer, 0) {
 		Full(w)
 		return
 	}
@@ -145,10 +157,13 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 	}
 	// Nobody needs an object after it is due. So if a restored origin does use a number again, no cache holds the old one for long.
 	life := int((s.format.Delay + afterDue) / time.Second)
+	mistimed := layer > 0 && period != 0 && period != objects.PeriodOf(s.segments[o.Seq].Manifest)
 	s.mu.Unlock()
 	switch {
 	case !ok:
 		refuse(w, briefly, "that object is not here", http.StatusNotFound)
+	case mistimed:
+		refuse(w, never, "that pass is for another time", http.StatusForbidden)
 	case layer > 0 && !allowed(layer, len(body)):
 		Full(w)
 	default:

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -124,7 +125,9 @@ func TestTheTimeIsNeverCachedAndTheNewsBriefly(t *testing.T) {
 	}
 }
 
-func TestOnlyTheHolderOfAGoodTicketGetsVideo(t *testing.T) {
+func TestOnlyTheHolderOfAGoodTicketGetsVideo(t *testing.T) { synctest.Test(t, onlyTheHolderGetsVideo) }
+
+func onlyTheHolderGetsVideo(t *testing.T) {
 	issuer, holder := ticket.Issuer{Key: newKey(), Audience: "test"}, newKey()
 	s := newSite(objectserver.Config{Names: objects.Names{Secret: []byte("secret")}, Rule: ticket.Rule{Issuer: issuer.Key.Public().(ed25519.PublicKey), Audience: "test"}})
 	signed, layers := sign(t, 40)
@@ -144,12 +147,30 @@ func TestOnlyTheHolderOfAGoodTicketGetsVideo(t *testing.T) {
 		}
 	}
 	w := s.get(objects.PassesName + s.names.Prove(good, holder, now()))
-	passes := objects.Passes(w.Body.Bytes())
-	if w.Header().Get("Cache-Control") != "no-store" || passes.For(33) == nil || passes.For(90) == nil || passes.For(100+objects.PassSegments) != nil {
+	passes, period := objects.Passes(w.Body.Bytes()), objects.PeriodOf(signed.Manifest)
+	pass := func(seconds time.Duration) objects.Pass {
+		return passes.For(objects.PeriodAt(now() + seconds*time.Second))
+	}
+	if w.Header().Get("Cache-Control") != "no-store" || pass(-7) == nil || pass(50) == nil || pass(60+objects.PassSegments) != nil {
 		t.Errorf("passes for a minute from segment 40: %d, %x, %v", w.Code, passes, w.Header())
 	}
-	if w := s.get(passes.For(40).Name(objects.Object{Kind: objects.Layer, Seq: 40, Layer: 1})); !bytes.Equal(w.Body.Bytes(), layers[0]) {
+	if w := s.get(passes.For(period).Name(objects.Object{Kind: objects.Layer, Seq: 40, Layer: 1, Period: period})); !bytes.Equal(w.Body.Bytes(), layers[0]) {
 		t.Errorf("with a pass: %d", w.Code)
+	}
+
+	time.Sleep(90 * time.Second) // a pause, in which the ticket expires
+	next, _ := sign(t, 41)
+	s.Add(next)
+	for pass := range slices.Chunk(objects.Pass(passes[4:]), 16) {
+		for _, kind := range []objects.Kind{objects.Manifest, objects.Layer, objects.Block} {
+			for claimed := period - 80; claimed < period+160; claimed += objects.PassSegments {
+				o := objects.Object{Kind: kind, Seq: 41, Layer: 1}
+				byNumber := s.get(pass.Name(o)).Code
+				if o.Period = claimed; byNumber != http.StatusForbidden || s.get(pass.Name(o)).Code != http.StatusForbidden {
+					t.Fatalf("an expired ticket's pass opens the next segment's %s", kind)
+				}
+			}
+		}
 	}
 }
 

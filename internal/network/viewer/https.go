@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
@@ -34,6 +35,29 @@ type courier struct {
 	behind  map[string][]string // the servers of each relay's name, if it has several
 	looked  mesh.Time
 	bases   int // how many have been asked of relays
+
+	stream.Verifier
+	made [2 * stream.MaxWindow]uint32 // the periods of the latest manifests, by their numbers
+}
+
+// Open implements [stream.Verifier], so that the courier learns which pass each segment's video needs.
+func (c *courier) Open(raw []byte) (*stream.Manifest, error) {
+	m, err := c.Verifier.Open(raw)
+	if err != nil {
+		return nil, err
+	}
+	if made := &c.made[int(m.Seq)%len(c.made)]; objects.PeriodOf(m) >= *made { // a parent can replay any old one
+		*made = objects.PeriodOf(m)
+	}
+	return m, nil
+}
+
+// period returns that of the pass which a request needs.
+func (c *courier) period(r cdn.Request) uint32 {
+	if r.Index == 0 {
+		return objects.PeriodAt(c.v.endpoint.Clock.Earliest(c.v.loop.Now()))
+	}
+	return c.made[int(r.Seq)%len(c.made)]
 }
 
 type source struct {
@@ -51,6 +75,7 @@ type source struct {
 type errand struct {
 	cdn.Request
 	limit  int
+	period uint32
 	cancel func()
 }
 
@@ -126,13 +151,16 @@ func (c *courier) lookUp(now mesh.Time) {
 
 // Get implements [cdn.Driver].
 func (c *courier) Get(r cdn.Request, limit int) {
-	e, s := &errand{r, limit, func() {}}, find(c.sources, r.Source)
+	e, s := &errand{r, limit, c.period(r), func() {}}, find(c.sources, r.Source)
 	c.open[r] = e
 	c.lookUp(c.v.loop.Now())
 	_, signed := c.v.site.List()
 	ticketed := c.v.tickets != nil && c.v.tickets.Status(c.v.loop.Now()).State != ticket.Lacking
 	switch {
-	case s != nil && (!c.needsPass(r) || ticketed && s.passes.For(r.Seq) != nil):
+	case s != nil && r.Kind == cdn.News && ticketed && !s.Spare && s.passes != nil && s.passes.For(e.period) == nil:
+		s.passes = nil // they are renewed during a pause, or the whole audience would ask at kick-off
+		c.awaitPasses(s, e)
+	case s != nil && (!c.needsPass(r) || ticketed && s.passes.For(e.period) != nil):
 		c.send(s, e)
 	case s == nil || !ticketed || !signed || s.Spare: // a proof works for whoever is sent it, and anyone can write a link
 		c.v.loop.After(0, func(now mesh.Time) { c.end(now, e, cdn.Failed, nil) })
@@ -163,7 +191,7 @@ func (c *courier) end(now mesh.Time, e *errand, outcome cdn.Outcome, body []byte
 func (c *courier) send(s *source, e *errand) {
 	name := objects.NowName
 	if kind, ok := kinds[e.Kind]; ok {
-		name = s.passes.For(e.Seq).Name(objects.Object{Kind: kind, Seq: e.Seq, Layer: e.Index})
+		name = s.passes.For(e.period).Name(objects.Object{Kind: kind, Seq: e.Seq, Layer: e.Index, Period: e.period})
 	}
 	base := 0
 	if s.hasPlaces && e.Kind == cdn.Layer && e.Index == 1 {
@@ -224,7 +252,7 @@ func (c *courier) awaitPasses(s *source, e *errand) {
 			s.passes, outcome = reply.Body, cdn.NotYet
 		}
 		for _, e := range waiting {
-			if c.open[e.Request] == e && s.passes.For(e.Seq) != nil {
+			if c.open[e.Request] == e && s.passes.For(e.period) != nil {
 				c.send(s, e)
 			} else {
 				c.end(now, e, outcome, nil)

@@ -100,7 +100,10 @@ func (v *Viewer) join(stack transport.Stack, link streamlink.Link, cfg peer.Conf
 		cfg.Slept, cfg.Clock = node.Slept, cmp.Or(cfg.Clock, new(clock.Clock))
 		v.endpoint.Clock = cfg.Clock
 		v.courier = newCourier(v, stack)
-		cfg.HTTPS = v.courier
+		if v.courier.Verifier = cfg.Verifier; cfg.Verifier == nil {
+			v.courier.Verifier = link.Stream
+		}
+		cfg.HTTPS, cfg.Verifier = v.courier, v.courier
 		v.peer = peer.New(now, cfg, v.limiter, player, node.Rand())
 		v.courier.follow(now)
 		v.endpoint.Serve(v.peer)
