@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 
@@ -82,6 +83,9 @@ type HeadStart struct {
 	// which are on the driver's. Answered is 0 if the page has not had the time.
 	Clock                            uint32
 	Sent, Answered, Earliest, Latest mesh.Time
+	// Relay is the address of the source that said so, or else Tracker did. It has one vote, however it was asked.
+	Relay   string
+	Tracker mesh.Addr
 
 	Download float64   // the bytes a second at which the peer itself came, or 0
 	Fetched  []Fetched // each manifest before its layers
@@ -100,7 +104,7 @@ type Fetched struct {
 func (s *Sources) TakeOver(now mesh.Time, h HeadStart) {
 	p := s.peer
 	if h.Answered != 0 {
-		p.clock.ObserveRange(mesh.Origin, h.Sent, h.Answered, h.Clock, h.Earliest, h.Latest)
+		p.clock.ObserveRange(cmp.Or(s.parent.Voter(h.Relay), h.Tracker), h.Sent, h.Answered, h.Clock, h.Earliest, h.Latest)
 	}
 	s.parent.Expect(h.Download)
 	for _, f := range h.Fetched {

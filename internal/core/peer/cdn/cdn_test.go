@@ -364,3 +364,17 @@ func TestAnAudienceKeepsToAnAllowanceThatEndsWithinALayer(t *testing.T) {
 		})
 	}
 }
+
+// The office fails the test at any picture that is late.
+func TestARelayThatAPageHasAskedHasOneVoteOnTheTime(t *testing.T) {
+	const behind = 800 * ms
+	o := newOffice(t).join(relay)
+	o.tamper = func(r cdn.Request, a *answer) {
+		if r.Kind == cdn.Time {
+			a.body = cdn.Reading{Earliest: o.now - behind, Latest: o.now - behind, Newest: o.newest.Mark(), News: o.news}.Encode()
+		}
+	}
+	o.Sources.TakeOver(o.now, peer.HeadStart{Relay: relay.Address, Sent: o.now - trip, Answered: o.now, Earliest: o.now - behind, Latest: o.now - behind})
+	o.after(trip+ms, func() { o.trackerDown = true }) // once it has answered, so that the relay is asked again
+	o.steady(20, "123")
+}

@@ -6,6 +6,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/network/node"
@@ -24,6 +25,7 @@ func (stack) HeadStart() (h viewer.HeadStart) {
 	}
 	h.Video = &peer.HeadStart{Next: uint32(played.Get("next").Int()), Download: host.Get("download").Float()}
 	if r := played.Get("reading"); r.Truthy() {
+		h.Video.Relay, h.Video.Tracker = r.Get("server").String(), mesh.Tracker(host.Get("tracker").Int())
 		now := milliseconds(played.Get("now"))
 		h.Video.Sent, h.Video.Answered = before-now+milliseconds(r.Get("sent")), after-now+milliseconds(r.Get("answered"))
 		h.Video.Clock, h.Video.Earliest, h.Video.Latest = uint32(r.Get("clock").Int()), milliseconds(r.Get("earliest")), milliseconds(r.Get("latest"))
