@@ -19,7 +19,7 @@ const (
 // findLink reads a link or, given only an origin's address, asks the origin for it.
 func findLink(ctx context.Context, text string) (streamlink.Link, error) {
 	link, badLink := streamlink.Parse(text)
-	address, err := streamlink.ParseAddress(text)
+	address, err := streamlink.ParseAddress(streamlink.TrimAddress(text))
 	server, _ := url.Parse(address)
 	if badLink == nil || err != nil || server.Path != "" {
 		return link, badLink

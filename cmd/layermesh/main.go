@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/signal"
 	"runtime"
@@ -64,7 +65,10 @@ func main() {
 	if len(args) > 0 && args[0] == "watch" {
 		runtime.GOMAXPROCS(1) // a viewer needs a few hundredths of a core, and waking others would add a quarter to that
 	}
-	os.Exit(run(untilSignalled(echoWait), args, os.Stdout, os.Stderr))
+	log.SetOutput(serverLog)
+	status := run(untilSignalled(echoWait), args, os.Stdout, serverLog)
+	serverLog.flush()
+	os.Exit(status)
 }
 
 // untilSignalled returns a context that the first signal ends, to ask for a tidy end. A second one kills, unless it

@@ -67,7 +67,7 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 		cfg.Members = c.Members
 	}
 
-	for o := (origin.Options{New: c.New, Log: cfg.Logger(os.Stderr)}); ; o.New, o.Alone = false, true {
+	for o := (origin.Options{New: c.New, Log: cfg.Logger(serverLog)}); ; o.New, o.Alone = false, true {
 		s, err := origin.Start(ctx, cfg, o)
 		if err != nil {
 			return err

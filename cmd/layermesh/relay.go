@@ -41,7 +41,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err := cmp.Or(linkErr, uploadErr, ticketErr, secretErr); err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	log := slog.New(slog.NewTextHandler(serverLog, nil))
 	if link.Issuer != nil && secret == nil {
 		log.Warn("televisions will be refused; give every relay the same --hls-secret")
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"os"
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
@@ -26,7 +25,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	if err := cmp.Or(linkErr, uploadErr); err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	log := slog.New(slog.NewTextHandler(serverLog, nil))
 	self := locator{port: &c.Port, plain: trackerPort, log: log}
 	err := self.start(ctx, link, servers.Tracker, func() ([]string, error) {
 		own, err := c.Port.own(link.Trackers, trackerPort)

@@ -19,23 +19,24 @@ import (
 // member that answers changes its token, and gives no vote to a candidate who stood before that.
 
 const (
-	// fetchAgain is how long a copy of the log is first waited for, while the member that was asked is in touch. That doubles each time.
-	fetchAgain = 3 * time.Second
+	// chaseEvery is how often a member asks whether the copy that it is waiting for has been lost. A second copy would only hold up what follows.
+	chaseEvery = time.Second
 	// mostCopied is how much video comes with it, newest first. That is all of it, unless the delay is of minutes.
 	mostCopied = MaxMessageLen * 3 / 4
 )
 
 // catchUp is a member's progress toward that.
 type catchUp struct {
-	asked    string // for its log
-	askedAt  mesh.Time
-	patience time.Duration // with that
-	least    position      // that the log must have reached
-	term     uint64        // the highest that anyone had
-	saving   bool          // the log is in hand, and not yet on the disk
-	doubts   bool          // most disks are blank or copies
-	outside  bool          // the fullest log does not name this member
-	misfit   error         // its settings are not the group's
+	asked   string // for its log
+	askedAt mesh.Time
+	attempt uint64
+	lost    bool     // the copy has been
+	least   position // that the log must have reached
+	term    uint64   // the highest that anyone had
+	saving  bool     // the log is in hand, and not yet on the disk
+	doubts  bool     // most disks are blank or copies
+	outside bool     // the fullest log does not name this member
+	misfit  error    // its settings are not the group's
 }
 
 // enough reports whether the answers, which include this member's own, show all that it can have forgotten.
@@ -105,14 +106,17 @@ func (m *member) catchUp(now mesh.Time) {
 	}
 	if who == m.self {
 		m.adopt(now, term)
-	} else if waiting := m.peers.inTouch(now, c.asked); m.peers.inTouch(now, who) && (!waiting || now >= c.askedAt+c.patience) {
+	} else if !c.lost && m.peers.inTouch(now, c.asked) {
+		if now >= c.askedAt+chaseEvery {
+			c.askedAt = now
+			m.host.Send(c.asked, Quick, pack([]byte{kindFetch}, fetch{Boot: m.boot, Chase: c.attempt}))
+		}
+	} else if m.peers.inTouch(now, who) {
 		if c.asked == "" { // what was enough once stays so, and a copy that is slow to come is still good
 			c.least, c.term = best.Log, term
 		}
-		if c.asked, c.askedAt, c.patience = who, now, min(2*c.patience, time.Minute); !waiting {
-			c.patience = fetchAgain
-		}
-		m.host.Send(who, Quick, pack([]byte{kindFetch}, fetch{m.boot, slices.Sorted(maps.Keys(m.book.videos))}))
+		c.asked, c.askedAt, c.attempt, c.lost = who, now, c.attempt+1, false
+		m.host.Send(who, Quick, pack([]byte{kindFetch}, fetch{Boot: m.boot, Has: slices.Sorted(maps.Keys(m.book.videos))}))
 	}
 }
 
@@ -150,6 +154,9 @@ func (m *member) adopt(now mesh.Time, term uint64) {
 
 // copyFor returns the answer to a fetch.
 func (b *book) copyFor(wanted fetch) []byte {
+	if wanted.Chase != 0 {
+		return pack([]byte{kindCopy}, copied{For: wanted.Boot, Chase: wanted.Chase})
+	}
 	c, room := copied{For: wanted.Boot, Book: *b}, mostCopied
 	c.Book.Commit = b.at
 	var videos [][]byte
@@ -167,7 +174,10 @@ func (m *member) receiveCopy(now mesh.Time, data []byte) {
 	var c copied
 	tail, err := unpack(data, &c)
 	parts, ok := cut(tail, c.Sizes)
-	if err != nil || !ok || len(parts) != len(c.Files) || c.For != m.boot || m.catching.asked == "" || !c.Book.valid() {
+	if err != nil || !ok || len(parts) != len(c.Files) || c.For != m.boot || m.catching.asked == "" {
+		return
+	} else if !c.Book.valid() {
+		m.catching.lost = m.catching.lost || c.Chase == m.catching.attempt
 		return
 	}
 	videos := maps.Clone(m.book.videos)

@@ -31,7 +31,7 @@ const (
 
 	mostInFlight   = 16
 	largestAppend  = 1 << 20 // unless it is one entry
-	raftHeaderSize = 4 + 8 + 8
+	raftHeaderSize = 4 + 8 + 8 + 8
 )
 
 // quiet drops raft's log, in which there is nothing for an operator. Its panics still panic.
@@ -139,18 +139,19 @@ func (m *member) propose(e *entry, layers ...[]byte) bool {
 	return m.raft.Propose(pack(nil, e, layers...)) == nil
 }
 
-// send puts before a message of raft's the epoch, the sender's token, and the receiver's as the sender knows it.
+// send puts before a message of raft's the epoch, the sender's token, the receiver's as the sender knows it, and its [flow]'s number.
 func (m *member) send(msg *pb.Message) {
 	to, known := m.address(msg.GetTo())
 	if !known || m.parting.Number != 0 {
 		return // it has yet to send a beacon, or this member has said its last
 	}
-	be, lane := binary.BigEndian, Quick
-	data := be.AppendUint64(be.AppendUint64(be.AppendUint32([]byte{kindRaft}, m.book.now.Epoch), m.token), m.peers[to].token)
-	data, _ = proto.MarshalOptions{}.MarshalAppend(data, msg) // it cannot fail
-	if msg.GetType() == pb.MsgApp || msg.GetType() == pb.MsgSnap {
-		lane = Bulk
+	lane, number, wanted := m.peers[to].flow.number(m.raft, msg)
+	if !wanted {
+		return
 	}
+	be := binary.BigEndian
+	data := be.AppendUint64(be.AppendUint64(be.AppendUint32([]byte{kindRaft}, m.book.now.Epoch), m.token), m.peers[to].token)
+	data, _ = proto.MarshalOptions{}.MarshalAppend(be.AppendUint64(data, number), msg) // it cannot fail
 	m.host.Send(to, lane, data)
 }
 
@@ -169,6 +170,7 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 		m.begin(now) // it acknowledged entries that it does not have, as if its machine had been put back, memory and all
 		return
 	}
+	from.flow.take(msg, be.Uint64(data[20:]))
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
 		m.raft.forget, m.raft.ledTerm, m.raft.asideUntil = now+leaderSilence, msg.GetTerm(), 0

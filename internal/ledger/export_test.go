@@ -31,3 +31,6 @@ func RaftType(message []byte) string {
 	}
 	return msg.GetType().String()
 }
+
+// IsCopy reports whether a message answers a request for the log.
+func IsCopy(message []byte) bool { return message[0] == kindCopy }

@@ -18,7 +18,7 @@ import (
 func (w *world) limitLines(bits float64) {
 	free := map[[2]string]time.Duration{}
 	w.tap = func(from, to string, message []byte) bool {
-		if kind := ledger.RaftType(message); len(message) < 10_000 && kind != "MsgApp" && kind != "MsgSnap" {
+		if kind := ledger.RaftType(message); len(message) < 10_000 && !ledger.IsCopy(message) && kind != "MsgApp" && kind != "MsgSnap" {
 			return false
 		}
 		pair := [2]string{from, to}
@@ -206,5 +206,48 @@ func TestASlowLeaderIsReplacedThoughItsHeartbeatsAreQueued(t *testing.T) {
 	w.run(8 * sec)
 	if w.wantKept(t, false); w.leastLead(2) < format.Delay-2700*ms {
 		t.Errorf("a segment had only %v to spread", w.leastLead(2))
+	}
+}
+
+func TestAMemberThatWasAwayCatchesUpOnALineWithLittleToSpare(t *testing.T) {
+	t.Parallel()
+	for _, times := range []float64{1.3, 1.6} {
+		for _, killed := range []bool{false, true} {
+			w := newWorld(1, 3, stream.Format{Segment: sec, Delay: 8 * sec, Ladder: []int{400, 1000}})
+			w.startAll()
+			w.feedInFull(3)
+			n := w.follower()
+			w.limitLines(times * 1e6)
+			limit := w.tap
+			w.tap = func(from, to string, message []byte) bool {
+				return to == n.cfg.Self && !w.cut[[2]string{from, to}] && n.ledger != nil && limit(from, to, message)
+			}
+			if w.isolate(n, true); killed {
+				n.kill()
+			}
+			w.feedInFull(15)
+			w.isolate(n, false)
+			n.start()
+			w.feedInFull(45)
+			if s := n.status(); s.Problem != nil || s.Last.Seq+1 < w.audit.last || w.audit.broken != nil {
+				t.Errorf("on %v times the stream (killed: %v), it is at %d of %d: %v %v", times, killed, s.Last.Seq, w.audit.last, s.Problem, w.audit.broken)
+			}
+		}
+	}
+}
+
+func TestNoMemberIsRetiredBesideOneThatCannotKeepUp(t *testing.T) {
+	t.Parallel()
+	w := newWorld(1, 3, format)
+	w.startAll()
+	w.feedInFull(3)
+	leader, slow := w.leader(), w.follower()
+	w.limitLines(1e5)
+	limit := w.tap
+	w.tap = func(from, to string, message []byte) bool { return to == slow.cfg.Self && limit(from, to, message) }
+	w.feedInFull(6)
+	well := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n != leader && n != slow })]
+	if err := leader.amend(ledger.Amendment{Remove: well.cfg.Self}); !errors.Is(err, ledger.ErrInvalid) {
+		t.Errorf("got %v", err)
 	}
 }

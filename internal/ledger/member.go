@@ -102,7 +102,7 @@ func (m *member) beacon(now mesh.Time) beacon {
 	b := beacon{
 		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew, Suspect: m.suspect, Novices: m.book.now.Novices,
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
-		Failing: m.diskFault(now) != nil, Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number,
+		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number,
 	}
 	_, b.Pace = m.pace(now)
 	if next := m.book.tip().Members; !slices.Equal(next, b.Members) {

@@ -44,6 +44,7 @@ type beacon struct {
 	Holds   []uint64 `json:",omitzero"` // likewise: the forwarded requests that it has yet to answer
 
 	Failing bool          `json:",omitzero"` // its disk is
+	Behind  bool          `json:",omitzero"` // it cannot keep up with the leader
 	Pace    time.Duration `json:",omitzero"` // the most that a save is likely to take
 	Wants   timing        // by its settings
 	Fixed   timing        `json:",omitzero"` // by its log
@@ -76,13 +77,15 @@ func (b *book) position() position {
 
 // fetch asks for a copy of a member's log.
 type fetch struct {
-	Boot uint64
-	Has  []string // videos that need not come with it
+	Boot  uint64
+	Has   []string // videos that need not come with it
+	Chase uint64   `json:",omitzero"` // if set, it asks only for this to be sent back, behind the copy that it is waiting for
 }
 
 // copied is a member's whole log.
 type copied struct {
 	For   uint64 // the boot that asked
+	Chase uint64 `json:",omitzero"` // if set, in place of the rest
 	Book  book
 	Files []string
 	Sizes []int

@@ -107,7 +107,7 @@ func TestAFileAtFullSpeedIsNotSpentInTheMomentThatItMustWait(t *testing.T) {
 			return dropped
 		}
 		most := send("first")
-		if w.run(200*ms); restored {
+		if w.run(200 * ms); restored {
 			most = 3
 			n.comeBack(n.disk.Copy(), 0)
 		}

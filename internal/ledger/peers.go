@@ -26,8 +26,9 @@ type peer struct {
 	heard     mesh.Time     // when anything last did
 	token     uint64        // its latest
 	roundTrip time.Duration // or 0
-	id        uint64        // raft's name for it
-	farewell  uint64        // the number of the one that this member can vouch for, or 0
+	flow      flow
+	id        uint64 // raft's name for it
+	farewell  uint64 // the number of the one that this member can vouch for, or 0
 }
 
 func (p *peer) hear(now mesh.Time, b beacon) {
@@ -60,10 +61,10 @@ func (ps peers) makeMajority(now mesh.Time, members []string) bool {
 	return n >= majority(members)
 }
 
-// running returns how many of the given members, other than this one, are in touch, have caught up, and can save.
+// running returns how many of the given members, other than this one, are in touch, have caught up, can save, and are keeping up.
 func (ps peers) running(now mesh.Time, members []string) (n int) {
 	for _, m := range members {
-		if ps.inTouch(now, m) && ps[m].Running && !ps[m].Failing {
+		if ps.inTouch(now, m) && ps[m].Running && !ps[m].Failing && !ps[m].Behind {
 			n++
 		}
 	}

@@ -124,3 +124,6 @@ func (l *Ledger) Now(now mesh.Time) (mesh.Time, uint32) {
 	m := &l.member
 	return m.clock.time(now), m.clock.name()
 }
+
+// Members returns the group's addresses.
+func (h History) Members() []string { return h.now.Members }

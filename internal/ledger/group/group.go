@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/network/httpd"
@@ -57,6 +58,7 @@ type Link struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
+	sent   atomic.Int64
 
 	mu      sync.Mutex
 	senders map[route]*sender
@@ -79,7 +81,11 @@ func New(cfg Config, listener net.Listener) (*Link, error) {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.client = &http.Client{Transport: &http.Transport{
 		DialContext: func(ctx context.Context, _, member string) (net.Conn, error) {
-			return l.dial(ctx, member, protocols[Lanes])
+			c, err := l.dial(ctx, member, protocols[Lanes])
+			if err != nil {
+				return nil, err
+			}
+			return counted{c, &l.sent}, nil
 		},
 		IdleConnTimeout: 10 * time.Second,
 	}}
@@ -101,6 +107,21 @@ func New(cfg Config, listener net.Listener) (*Link, error) {
 // Client reaches the Handler of another member, at "http://" and its address. The request is encrypted and both ends
 // are proved, whatever the scheme says. Give each request a deadline, since a member may freeze.
 func (l *Link) Client() *http.Client { return l.client }
+
+// Sent returns the bytes that have been sent to the other members.
+func (l *Link) Sent() int64 { return l.sent.Load() }
+
+// counted is a connection that adds up what is written to it.
+type counted struct {
+	net.Conn
+	sent *atomic.Int64
+}
+
+func (c counted) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.sent.Add(int64(n))
+	return n, err
+}
 
 // Reach says why an address cannot be dialled as a member's, or returns nil.
 func (l *Link) Reach(ctx context.Context, member string) error {
@@ -149,9 +170,9 @@ func (l *Link) accept(guard *httpd.Guard, calls *calls) {
 			guard.Trust(socket)
 			from, _ := l.id.member(c.ConnectionState()) // which the handshake has checked
 			if lane := slices.Index(protocols[:Lanes], c.ConnectionState().NegotiatedProtocol); lane >= 0 {
-				l.read(route{from, lane}, wire{c})
+				l.read(route{from, lane}, wire{c, &l.sent})
 			} else {
-				calls.add(c)
+				calls.add(counted{c, &l.sent}) // which also hides the TLS, or the server would look for a protocol that it knows
 			}
 		})
 	}
@@ -172,9 +193,9 @@ type calls struct {
 	done   <-chan struct{}
 }
 
-func (c *calls) add(conn *tls.Conn) {
+func (c *calls) add(conn net.Conn) {
 	select {
-	case c.proved <- struct{ net.Conn }{conn}: // or the server would look for a protocol that it knows
+	case c.proved <- conn:
 	case <-c.done:
 		conn.Close()
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/ledger"
@@ -32,9 +33,12 @@ const (
 var errSilent = errors.New("it has stopped answering")
 
 // wire is a lane's connection. Each message on it follows its length, in four bytes. One of no length is a beat.
-type wire struct{ conn *tls.Conn }
+type wire struct {
+	conn *tls.Conn
+	sent *atomic.Int64
+}
 
-func (w wire) Write(p []byte) (int, error) { return w.conn.Write(p) }
+func (w wire) Write(p []byte) (int, error) { return counted{w.conn, w.sent}.Write(p) }
 
 // Read fails if the other end is silent for too long. A slow line that is still delivering is not silent.
 func (w wire) Read(p []byte) (int, error) {
@@ -123,7 +127,7 @@ func (l *Link) keepUp(r route, s *sender) {
 		c, err := l.dial(l.ctx, r.member, protocols[r.lane])
 		if err == nil {
 			l.note(r, s, nil)
-			err = l.write(s, wire{c.(*tls.Conn)})
+			err = l.write(s, wire{c.(*tls.Conn), &l.sent})
 		} else if _, network := errors.AsType[*net.OpError](err); !network {
 			wait = refusedRedialAfter
 		}

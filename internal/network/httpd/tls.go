@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 // renewEvery is how stale a certificate may be. Renewals come weeks before they
 // are needed, so this only has to be short enough for an operator to check one.
 const renewEvery = time.Minute
+
+// renewWithin is how long handshakes wait for the disk to give a new one.
+const renewWithin = 50 * time.Millisecond
 
 // Secure puts TLS on top of the gate. It declines post-quantum key exchange, which would
 // add 1.1 kB to every visit to keep secret what anyone with the link can ask for.
@@ -53,10 +57,23 @@ func TLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 		return nil, err
 	}
 	renewal := &rate.Sometimes{Interval: renewEvery}
+	var renewing sync.Mutex
 	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		renewal.Do(func() {
-			if err := load(); err != nil {
-				log.Warn("keeping the old certificate", "error", err)
+			if !renewing.TryLock() {
+				return // the disk has hung
+			}
+			done := make(chan struct{})
+			go func() {
+				defer close(done)
+				defer renewing.Unlock()
+				if err := load(); err != nil {
+					log.Warn("keeping the old certificate", "error", err)
+				}
+			}()
+			select {
+			case <-done:
+			case <-time.After(renewWithin):
 			}
 		})
 		return current.Load(), nil

@@ -38,6 +38,11 @@ func unwrap(s string) string {
 	return page + "#" + trimPunctuation(fragment)
 }
 
+// TrimAddress returns a server's address without the punctuation of the sentence that it ended. A bracket may be an IPv6 address's own.
+func TrimAddress(s string) string {
+	return strings.TrimRight(strings.TrimSpace(s), strings.ReplaceAll(punctuation, "]", ""))
+}
+
 func trimPunctuation(s string) string {
 	for before := ""; before != s; {
 		before, s = s, strings.TrimRight(s, punctuation)

@@ -6,6 +6,7 @@
 //	audience.go  each viewer once; savings.go, the bandwidth that they save
 //	encoders.go  what encoders say and are told
 //	relays.go    what relays report, and which are believed; report.go, the format
+//	trackers.go  whether those that stand alone are working
 //	cdn.go       what the CDN sends, and whether it works
 //	programme.go the matches
 //	group.go     what the other members know
@@ -74,6 +75,7 @@ type Snapshot struct {
 
 	CDN       CDN
 	Archive   archive.Status
+	Trackers  []string // the addresses of those that stand alone
 	Relays    []string // their listed addresses
 	RelayKeys []string // of those that may report, whether or not an address leads to them
 
@@ -130,6 +132,7 @@ type Dashboard struct {
 	encoders encoders
 	relays   relays
 	others   map[string]*member
+	trackers map[string]int // the visits in a row that each has missed
 
 	savings savings
 	stored  *savings // if they are kept in a file, as far as they have been
@@ -150,7 +153,7 @@ func Page() http.Handler {
 func New(actions ...Action) *Dashboard {
 	d := &Dashboard{
 		Log: slog.New(slog.DiscardHandler), actions: actions, lookUp: net.DefaultResolver.LookupHost,
-		refresh: func(*Snapshot) {}, offAir: time.Now(), logged: map[topic]logged{}, others: map[string]*member{},
+		refresh: func(*Snapshot) {}, offAir: time.Now(), logged: map[topic]logged{}, others: map[string]*member{}, trackers: map[string]int{},
 		encoders: encoders{runs: map[string]*encoder{}}, relays: relays{listed: map[string]*listing{}, runs: map[string]*run{}},
 	}
 	mux := http.NewServeMux()
@@ -176,11 +179,12 @@ func (d *Dashboard) Refresh(refresh func(*Snapshot)) {
 	d.refresh = refresh
 }
 
-// Run gathers what snapshots do not hold, until the context ends. Call it after the first. It visits the relays and,
+// Run gathers what snapshots do not hold, until the context ends. Call it after the first. It visits the relays and trackers and,
 // if there is a group, asks the other members through its client.
 func (d *Dashboard) Run(ctx context.Context, members *http.Client) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { every(ctx, visitEvery, func() { d.visitRelays(ctx) }) })
+	tasks.Go(func() { every(ctx, visitEvery, func() { d.visitTrackers(ctx) }) })
 	if members != nil {
 		tasks.Go(func() { every(ctx, Interval, func() { d.askMembers(ctx, members, &tasks) }) })
 	}
@@ -245,7 +249,7 @@ func (d *Dashboard) Record(s Snapshot) {
 		}
 	}
 	d.facts = facts{
-		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(),
+		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(), DownTrackers: d.downTrackers(),
 		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience,
 	}
 	if r := d.encoders.refusal; r != nil {

@@ -66,6 +66,7 @@ const tripMemory = 5
 
 func (d *Dashboard) self(upload float64) Member {
 	s := d.latest
+	d.refresh(&s)
 	return Member{
 		Address: s.Self, Status: s.Status, Problem: s.Problem, Seq: s.Seq, Children: s.Children, Upload: upload, UploadLimit: s.UploadLimit,
 		Machine: s.Machine, Settings: s.Settings,
@@ -144,6 +145,7 @@ func (d *Dashboard) askMembers(ctx context.Context, client *http.Client, tasks *
 					best := slices.MinFunc(m.trips, func(a, b trip) int { return cmp.Compare(a.took, b.took) })
 					m.view.Address, m.view.RoundTrip, m.view.Skew = address, best.took, best.skew
 					d.learn(s, asked)
+					d.facts.Members = d.members(m.heard, d.history[len(d.history)-1].own)
 				}
 			})
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,5 +100,27 @@ func TestARetiredMemberIsNotGreen(t *testing.T) {
 		d.Status, d.Problem = Failing, "it is not one of the group; stop it now"
 		g.pass(t, 5)
 		d.want(t, Warn, MemberUnwell)
+	})
+}
+
+// Each member takes a snapshot once a second, and asks the others once a second. Those waits must not add up.
+func TestAMemberThatHasRecoveredIsShownSoOnceItIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := group{}
+		a, b, _ := g.start("a"), g.start("b"), g.start("c")
+		b.Status = Recovering
+		g.pass(t, 5)
+		shown := func() bool {
+			w := httptest.NewRecorder()
+			a.state(w, httptest.NewRequest(http.MethodGet, "/state", nil))
+			return strings.Contains(w.Body.String(), string(Recovering))
+		}
+		before := shown()
+		b.Refresh(func(s *Snapshot) { s.Status = OnAir })
+		var asking sync.WaitGroup
+		a.askMembers(t.Context(), &http.Client{Transport: g}, &asking)
+		if asking.Wait(); !before || shown() {
+			t.Errorf("it was shown as recovering: %v before, and %v after", before, shown())
+		}
 	})
 }

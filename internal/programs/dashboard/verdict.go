@@ -62,6 +62,8 @@ const (
 	StandbyFlawed    Cause = "standby_flawed"
 	MemberDown       Cause = "member_down"
 	MemberUnwell     Cause = "member_unwell"
+	MembersDiffer    Cause = "members_differ"
+	TrackerDown      Cause = "tracker_down"
 	RelayDown        Cause = "relay_down"
 	CDNDown          Cause = "cdn_down"
 	CDNCapped        Cause = "cdn_capped"
@@ -77,7 +79,7 @@ const (
 var Causes = []Cause{
 	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, AudienceUnknown, NoMatch, Starting, NoAudience,
+	MemberDown, MemberUnwell, MembersDiffer, TrackerDown, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -107,14 +109,15 @@ type facts struct {
 	OnAirFor time.Duration // since the broadcast last was not
 	Overdue  programme.Match
 
-	NoMajority bool
-	Members    []Member // all of them, or none if there is no group
-	Encoders   []encoderView
-	Refusal    *refusal
-	Relays     []relayView
-	CDN        CDN
-	Archive    archive.Status
-	Audience   audience
+	NoMajority   bool
+	Members      []Member // all of them, or none if there is no group
+	Encoders     []encoderView
+	Refusal      *refusal
+	Relays       []relayView
+	DownTrackers []string
+	CDN          CDN
+	Archive      archive.Status
+	Audience     audience
 }
 
 // unwell reports whether a member with this status says nothing of the broadcast.
@@ -127,7 +130,7 @@ func (f facts) onAir() bool {
 
 // judge decides what the operator is told.
 func judge(f facts) Verdict {
-	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeRelays(f), judgeDropping(f), judgeArchive(f))
+	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeSettings(f.Members), judgeTrackers(f), judgeRelays(f), judgeDropping(f), judgeArchive(f))
 	if f.onAir() { // otherwise these would only be the same news again
 		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
 	}
@@ -201,6 +204,9 @@ func judgeOrigin(f facts) (found []Finding) {
 				reached++
 			}
 		}
+		if 2*reached > len(f.Members) { // they answer, but cannot help
+			return append(found, quoting(NoMajority, Bad, "No majority", "", f.Problem))
+		}
 		return append(found, finding(NoMajority, Bad, "No majority", "This member has no majority, so it signs nothing. It reaches %d of the group's %d, itself included.", reached, len(f.Members)).
 			so("Start the missing members, or mend the network between them. If only this one is cut off, the broadcast goes on: look at another's dashboard."))
 	case f.Status == Failing:
@@ -226,6 +232,20 @@ func judgeGroup(f facts) (found []Finding) {
 		}
 	}
 	return found
+}
+
+// judgeSettings names the first setting in which two members differ. What viewers and encoders get then depends on which they call.
+func judgeSettings(members []Member) []Finding {
+	members = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return m.Settings == nil })
+	for _, m := range members {
+		for _, name := range slices.Sorted(maps.Keys(m.Settings)) {
+			if first := members[0]; m.Settings[name] != first.Settings[name] {
+				return []Finding{finding(MembersDiffer, Warn, "Members differ", "The member at %s has %s %q, and the one at %s %q.", m.Address, name, m.Settings[name], first.Address, first.Settings[name]).
+					so("Make that the same on every member, and restart them one at a time.")}
+			}
+		}
+	}
+	return nil
 }
 
 func judgeRelays(f facts) (found []Finding) {
@@ -258,6 +278,9 @@ func judgeDropping(f facts) (found []Finding) {
 }
 
 func judgeEncoders(f facts) (found []Finding) {
+	if !slices.ContainsFunc(f.Encoders, func(e encoderView) bool { return !e.Lost }) {
+		return nil // a segment is on air a moment before its encoder is seen, so who sent it is not yet known
+	}
 	for _, e := range f.Encoders {
 		add := func(one Finding) { found = append(found, one.about(e.Feed)) }
 		switch {

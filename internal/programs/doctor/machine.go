@@ -30,6 +30,8 @@ const (
 	wantedFiles = 16384
 	// spareDisk is for logs, and for whatever else grows during a match.
 	spareDisk = 500e6
+	// longMatch has extra time and penalties.
+	longMatch = 3 * time.Hour
 	// syncTrials is enough that one stall does not decide.
 	syncTrials = 5
 	// A segment's saving comes out of its time to spread, and should take under this part of its length.
@@ -59,16 +61,42 @@ func checkFiles(whose string, limit int) Finding {
 	return ok("%s may open %d", whose, limit)
 }
 
-// checkDisk saves what the origin would, in its data folder or where that will be.
-func checkDisk(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
-	dir := filepath.Clean(cfg.Data)
+// nearest returns a folder, or the one in which it would be made.
+func nearest(dir string) string {
+	dir = filepath.Clean(dir)
 	for _, err := os.Stat(dir); errors.Is(err, os.ErrNotExist) && dir != filepath.Dir(dir); _, err = os.Stat(dir) {
 		dir = filepath.Dir(dir)
 	}
+	return dir
+}
+
+func formatOf(cfg origin.Config, saved origin.Saved) stream.Format {
 	if len(saved.Ladder) > 0 {
 		cfg.LayersKbps = saved.Ladder
 	}
-	format := ledger.WithLadder(cfg.Format())
+	return ledger.WithLadder(cfg.Format())
+}
+
+// checkArchive sees whether the archive's disk, which may not be the ledger's, has room for a match.
+func checkArchive(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
+	root, spare := cfg.Archive()
+	space, err := free(nearest(root))
+	rate := formatOf(cfg, saved).Rate(stream.MaxLayers)
+	const remedy = "Free %.1f GB more there, or set archive_gb = 0 to keep no video."
+	switch lacking := (spare + rate*longMatch.Seconds() - space) / 1e9; {
+	case err != nil:
+		return warn("cannot tell how much room the archive has: %v", err).so("Run this with sudo.")
+	case space <= spare:
+		return fail("%s has only %.1f GB free, so no video would be kept", root, space/1e9).so(remedy, lacking)
+	case lacking > 0:
+		return warn("%s has room for only %.0f more minutes of video", root, (space-spare)/rate/60).so(remedy, lacking)
+	}
+	return ok("%s has room for %.0f more hours of video", root, (space-spare)/rate/3600)
+}
+
+// checkDisk saves what the origin would, in its data folder or where that will be.
+func checkDisk(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
+	dir, format := nearest(cfg.Data), formatOf(cfg, saved)
 	history := max(time.Duration(cfg.HistoryS)*time.Second, time.Duration(ledger.LeastKept(format))*format.Segment)
 	space, err := free(dir)
 	if need := max(0, format.Rate(stream.MaxLayers)*history.Seconds()-sizeOf(saved.Folder)) + spareDisk; err == nil && space < need {
@@ -167,11 +195,11 @@ func foldersAbove(path string) (folders []string) {
 	return folders
 }
 
-// excuseRoot takes what checkOwners found beside a running origin. The newest segment shows who runs that.
+// excuseRoot takes what checkOwners found beside a running origin. The newest ledger shows who runs that.
 func excuseRoot(f Finding, cfg origin.Config, ownerOf func(path string) (user uint32, known bool)) Finding {
 	var newest string
 	var saved time.Time
-	names, _ := fs.Glob(os.DirFS(cfg.Data), "broadcasts/*/*.seg") // which is well formed
+	names, _ := fs.Glob(os.DirFS(cfg.Data), "broadcasts/*/"+ledger.HeadFile) // which is well formed
 	for _, name := range names {
 		if info, err := os.Stat(filepath.Join(cfg.Data, name)); err == nil && info.ModTime().After(saved) {
 			newest, saved = filepath.Join(cfg.Data, name), info.ModTime()

@@ -130,3 +130,11 @@ func TestFFmpeg(t *testing.T) {
 	want(t, checkFFmpeg(t.Context(), noSRT), OK, "encodes with") // the encoder takes SRT itself
 	want(t, checkFFmpeg(t.Context(), noH264), Fail, "no H.264 encoder")
 }
+
+func TestTheArchivesDiskMustHaveRoomForAMatch(t *testing.T) {
+	cfg := origin.DefaultConfig()
+	cfg.Data = t.TempDir()
+	for space, verdict := range map[float64]Verdict{9e8: Fail, 2e9: Warn, 1e10: OK} {
+		want(t, checkArchive(cfg, origin.Saved{}, func(string) (float64, error) { return space, nil }), verdict, "video")
+	}
+}

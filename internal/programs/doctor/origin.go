@@ -73,7 +73,8 @@ func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running 
 
 // checks gives what the dashboard shows too, but for what has a check of its own.
 func (o localOrigin) checks() (checks []Check) {
-	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.OriginFailing, dashboard.OriginRecovering, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell, dashboard.RelayDown}
+	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.OriginFailing, dashboard.OriginRecovering, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell,
+		dashboard.MembersDiffer, dashboard.TrackerDown, dashboard.RelayDown}
 	checks = append(checks, known("origin", o.finding))
 	for _, f := range o.Verdict.Findings {
 		if f.Level != dashboard.Idle && !slices.Contains(elsewhere, f.Cause) {

@@ -44,6 +44,16 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	}
 	o, running := findOrigin(ctx, cfg)
 	checks = append(checks, o.checks()...)
+	if root, _ := cfg.Archive(); root != "" {
+		checks = append(checks, Check{"disk", func(context.Context) Finding { return checkArchive(cfg, resumed, store.Free) }})
+	}
+	if resumed.Lost && !running {
+		checks = append(checks, known("origin", fail("%s has no trace of its broadcast, so nothing would be signed until a viewer or encoder showed how far that had got", cfg.Data).
+			so("Restore the folder, or begin another broadcast with --new.")))
+	}
+	if o.Verdict.Level != "" && len(o.Members) == 0 && len(cfg.Members) > 1 {
+		checks = append(checks, known("group", judgeSize(1).so("Bring in each of the others in its settings with `layermesh group add member`.")))
+	}
 	if refusal != nil {
 		checks = append(checks, known("origin", warn("its key and its folder were not checked: %v", refusal).so("Run this with sudo.")))
 	}

@@ -117,7 +117,7 @@ func (s *Server) openLedger(o Options) error {
 		s.log.Warn("some of what was saved cannot be used; check the disk", "error", damage)
 	}
 	if s.group == nil && !s.isAlone(st) {
-		return fmt.Errorf("%s belongs to a member of the group %v; set member to this one's address", s.saved.path, addresses(st))
+		return notAMember(s.saved.path, addresses(st))
 	}
 	// A disk that says that the origin is alone may be from before it grew. If so, the other members will soon call.
 	for limit := time.Now().Add(catchUpWithin); s.group != nil && time.Now().Before(limit) && (st.Problem != nil || s.isAlone(st)); st = s.keeper.Status() {

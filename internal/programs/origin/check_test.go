@@ -42,3 +42,28 @@ func TestAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
 	}
 	start(t, cfg, false)
 }
+
+func TestCheckKnowsAFolderWithNoTraceOfItsBroadcast(t *testing.T) {
+	cfg := testConfig(t)
+	for i, want := range []bool{false, false, true} {
+		if saved := must(Check(cfg)); saved.Lost != want {
+			t.Errorf("at step %d, it finds %+v", i, saved)
+		}
+		if i == 0 {
+			s := start(t, cfg, false)
+			s.insist(t, 0)
+			s.stop()
+		} else {
+			os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))
+		}
+	}
+}
+
+func TestCheckRefusesAMembersFolderWithALoneOriginsSettings(t *testing.T) {
+	g := newTeam(t, 3)
+	cfg := g.cfgs[0]
+	cfg.Member, cfg.Members = "", nil
+	if _, err := Check(cfg); err == nil || !strings.Contains(err.Error(), "belongs to a member") {
+		t.Errorf("the check says %v", err)
+	}
+}

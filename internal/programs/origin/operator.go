@@ -33,7 +33,7 @@ func (s *Server) watch() {
 		snap := dashboard.Snapshot{
 			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format, Programme: &st.Programme,
 			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
-			Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
+			Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
 			CDN: dashboard.CDN{Address: list.CDN, Cap: s.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(s.roster.allowance().Body)},
 		}
 		if !s.isAlone(st) {

@@ -86,3 +86,18 @@ func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 		t.Errorf("/healthz answers %d %s", code, body)
 	}
 }
+
+func TestWhatAMemberSendsTheOthersIsCounted(t *testing.T) {
+	g := newTeam(t, 3)
+	g.encoder().more(t, 10)
+	var all int64
+	for _, m := range g.members {
+		var snap dashboard.Snapshot
+		m.measure(&snap)
+		all += snap.SentBytes
+	}
+	f := g.cfgs[0].Format()
+	if video := 10 * f.Rate(2) * f.Segment.Seconds(); float64(all) < video {
+		t.Errorf("with no viewers, the members sent %d bytes for %v of video", all, video)
+	}
+}
