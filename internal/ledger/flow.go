@@ -12,7 +12,7 @@ import (
 // flow numbers what raft sends to one member by the bulk lane, and what it gets from that.
 type flow struct {
 	sent, got uint64
-	probe     uint64 // the append that has yet to be answered, or 0
+	probe     uint64 // the append or snapshot that has yet to be answered, or 0
 }
 
 // number returns the lane and the number for a message, which it may first empty. It reports false if that is not to be sent at all.
@@ -27,7 +27,7 @@ func (f *flow) number(c *consensus, msg *pb.Message) (lane Lane, n uint64, wante
 	if f.sent++; probing && f.probe != 0 {
 		msg.Entries = nil
 		return Bulk, f.sent, msg.GetType() == pb.MsgApp
-	} else if probing && len(msg.Entries) > 0 {
+	} else if probing && (len(msg.Entries) > 0 || msg.GetType() == pb.MsgSnap) {
 		f.probe = f.sent
 	}
 	return Bulk, f.sent, true

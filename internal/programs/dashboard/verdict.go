@@ -3,10 +3,12 @@ package dashboard
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 )
@@ -204,7 +206,7 @@ func judgeOrigin(f facts) (found []Finding) {
 				reached++
 			}
 		}
-		if 2*reached > len(f.Members) { // they answer, but cannot help
+		if strings.Contains(f.Problem, ledger.ErrDisk.Error()) { // some answer, but cannot help
 			return append(found, quoting(NoMajority, Bad, "No majority", "", f.Problem))
 		}
 		return append(found, finding(NoMajority, Bad, "No majority", "This member has no majority, so it signs nothing. It reaches %d of the group's %d, itself included.", reached, len(f.Members)).
