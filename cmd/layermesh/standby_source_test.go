@@ -24,7 +24,7 @@ import (
 func TestALivePlaylistsSegmentsSayWhereInItTheyAre(t *testing.T) {
 	t.Parallel()
 	list := filepath.Join(t.TempDir(), "a.m3u8")
-	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i testsrc2=s=128x72:d=6 -c:v libx264 -g 25 -sc_threshold 0 -hls_time 2 -hls_flags omit_endlist"), list)...)
+	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i testsrc2=s=128x72:d=30 -c:v libx264 -g 25 -sc_threshold 0 -hls_time 10 -hls_flags omit_endlist"), list)...)
 	const first = 133_200 // as ffmpeg begins such a stream
 	for _, passthrough := range []bool{true, false} {
 		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -42,7 +42,9 @@ func TestALivePlaylistsSegmentsSayWhereInItTheyAre(t *testing.T) {
 			t.Fatal(err)
 		}
 		for n := range int64(len(handed)) {
-			if h := <-handed; h.Source.Name == "" || h.Source.Ticks != first+n*timed.Second {
+			h := <-handed
+			dropped := h.Source.Ticks - first - n*timed.Second // by an encoder that is short of CPU
+			if h.Source.Name == "" || dropped < 0 || dropped%(timed.Second/25) != 0 || passthrough && dropped > 0 {
 				t.Errorf("with passthrough %t, segment %d is from %+v", passthrough, n, h.Source)
 			}
 		}

@@ -1,10 +1,13 @@
 package rtc
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"testing"
 	"time"
+
+	"layermesh/internal/lab/known"
 
 	"github.com/pion/stun/v4"
 )
@@ -132,5 +135,26 @@ func TestEachCheckIsAnsweredFromTheAddressThatItCameTo(t *testing.T) {
 		if got, rest := m.path(nil, answer, parent), m.path(nil, nil, parent); got.Near != near || rest.Near != proven {
 			t.Errorf("the check of %v is answered from %v, and the rest goes from %v", near, got.Near, rest.Near)
 		}
+	}
+}
+
+func TestAConnectionFollowsItsFarEndToANewAddress(t *testing.T) {
+	if known.Bug(t, "wire-3", `was dropped`) {
+		return
+	}
+	w := newWorld(t)
+	ann, bob := w.viewer(), w.viewer()
+	ann.meet(bob, w.tracker.addr)
+	var l *link
+	ann.stack.mux.mu.Lock()
+	for _, p := range ann.stack.mux.ports {
+		l = cmp.Or(l, p.link)
+	}
+	ann.stack.mux.mu.Unlock()
+	l.mu.Lock()
+	record := l.keys.seal(nil, applicationData, []byte{0})
+	l.mu.Unlock()
+	if bob.stack.mux.route(packet{record, parent}, netip.Addr{}) == [2]*link{} {
+		t.Error("a genuine packet from another address was dropped")
 	}
 }

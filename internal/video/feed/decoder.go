@@ -72,6 +72,7 @@ type piece struct {
 func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
 func (r *run) prepare() {
+	r.near.Store(tsWrap / 2) // so the first time is left as it is, in case the other track is MP4
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)

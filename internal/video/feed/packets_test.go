@@ -1,13 +1,17 @@
 package feed
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -34,6 +38,21 @@ func TestAStreamIsTheSameHoweverItIsCutIntoPackets(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			wantFrames(t, mediatest.Repacket(film, rand.New(rand.NewPCG(seed, 0)), seed%2 == 1), want)
 		})
+	}
+}
+
+func TestTinyPicturesAreAllKeptHoweverTheyAreCutIntoPackets(t *testing.T) {
+	t.Parallel()
+	if version, _ := exec.Command(string(mediatest.Program()), "-version").Output(); !bytes.HasPrefix(version, []byte("ffmpeg version 5.1")) {
+		t.Skip("the fault is in ffmpeg 5.1")
+	} else if known.Bug(t, "feed-221", `frames, and not|differs`) {
+		return
+	}
+	path := mediatest.Cued(t, "ts")
+	film, _ := os.ReadFile(path)
+	want := allFrames(t, config(path))
+	for seed := range uint64(200) {
+		wantFrames(t, mediatest.Repacket(film, rand.New(rand.NewPCG(seed, 0)), false), want)
 	}
 }
 

@@ -4,6 +4,7 @@ package ts
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -83,6 +84,7 @@ type Stamp struct{ Decoded, Shown int64 }
 type PES struct {
 	head []byte // as far as it has come
 	open bool   // a head has been read
+	left int    // of its packet; any more is stuffing
 }
 
 // Add returns a packet's part of the track. If the packet completes a head that has times, it returns those too.
@@ -91,7 +93,7 @@ func (s *PES) Add(p Packet) (*Stamp, []byte) {
 	if p.Begins {
 		s.head, s.open = nil, false
 	} else if s.open {
-		return nil, p.Payload
+		return nil, s.within(p.Payload)
 	} else if s.head == nil {
 		return nil, nil
 	}
@@ -102,13 +104,23 @@ func (s *PES) Add(p Packet) (*Stamp, []byte) {
 	if s.head, s.open = nil, bytes.HasPrefix(h, []byte{0, 0, 1}); !s.open {
 		return nil, nil
 	}
-	times, body := h[fixedLen:][:h[8]], h[fixedLen:][h[8]:]
+	const videoID = 0xe0 // whose packets may be too long for their length to be given
+	if s.left = int(binary.BigEndian.Uint16(h[4:])) - 3 - int(h[8]); s.left < 0 || h[3] >= videoID {
+		s.left = math.MaxInt
+	}
+	times, body := h[fixedLen:][:h[8]], s.within(h[fixedLen:][h[8]:])
 	if h[7]&0x80 == 0 || len(times) < timeLen {
 		return nil, body
 	} else if h[7]&0x40 == 0 || len(times) < 2*timeLen {
 		return &Stamp{timeOf(times), timeOf(times)}, body
 	}
 	return &Stamp{timeOf(times[timeLen:]), timeOf(times)}, body
+}
+
+func (s *PES) within(b []byte) []byte {
+	b = b[:min(len(b), s.left)]
+	s.left -= len(b)
+	return b
 }
 
 func timeOf(b []byte) int64 {
