@@ -85,6 +85,7 @@ func TestRewindingStopsAtTheStartOfTheMatchOnTheScreen(t *testing.T) {
 	b.watch(2)
 	o.match("end")
 	b.until("player.ended")
+	b.insist("player.rewindable > 2")
 	last := eval[int](b, "handed.at(-1).Seq")
 	o.match("start", "Second")
 	b.until(`player.programme.title == "Second"`)

@@ -66,7 +66,7 @@ export class Past {
    */
   earliest(position) {
     const kept = Math.min(this.#reach?.first ?? Infinity, this.#recent.from(0)?.seq ?? Infinity, this.live);
-    return Math.max(kept, ...[...this.#starts].filter((first) => first <= position));
+    return Math.max(kept, ...[...this.#starts].filter((first) => first <= Math.min(position, this.#newest?.seq ?? 0)));
   }
 
   // inTouch reports whether it knows which segment fell due last.
