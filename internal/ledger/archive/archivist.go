@@ -81,6 +81,9 @@ func signal(c chan<- struct{}) {
 
 // pause waits for a time, or for a signal, and reports whether that came.
 func pause(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
+	if d <= 0 {
+		return false // under testing/synctest, timers that have already expired can crash the race detector
+	}
 	select {
 	case <-early:
 		return true
