@@ -1,5 +1,8 @@
 // What the page's scripts share. Whatever they show is set as text, never as HTML.
 
+// An order that has had no answer for so long is given up.
+export const PATIENCE_MS = 15_000;
+
 export const $ = (/** @type {string} */ selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
 /**

@@ -1,7 +1,7 @@
 // Polls the origin once a second, and shows what it says. The verdict is the origin's: this page decides nothing but
 // whether the origin answers.
 import { spark, stack } from "./charts.js";
-import { $, ask, capital, element } from "./common.js";
+import { $, ask, capital, element, PATIENCE_MS } from "./common.js";
 import { playPreview } from "./preview.js";
 import { showProgramme } from "./programme.js";
 
@@ -107,7 +107,7 @@ function showHeader(state) {
   state.actions?.forEach(({ label }, i) => {
     const button = $("#actions").appendChild(element("button", label));
     button.onclick = () => confirmed(button, async () => {
-      const response = await ask(`actions/${i}`, { method: "POST" });
+      const response = await ask(`actions/${i}`, { method: "POST", signal: AbortSignal.timeout(PATIENCE_MS) });
       if (response.status === 409) return (await response.text()).trim();
       return response.ok ? "Started" : "Failed";
     });

@@ -1,38 +1,85 @@
 // The matches, and the operator's orders about them.
-import { $, ask, capital, element } from "./common.js";
+import { $, ask, capital, element, PATIENCE_MS } from "./common.js";
 
 /** @import { Listing, Match } from "./state.js" */
-/** @typedef {{action: string, match?: number, title?: string, planned?: Date}} Order */
+/** @typedef {{title?: string, planned?: string}} Fields */
+/** @typedef {Fields & {action: string, match?: number, was?: Fields}} Order The origin refuses it unless the match is still as it was. */
+
+// The origin carries out no order that is older than LIFE_MS, so after PATIENCE_MS nothing more can come of one.
+const LIFE_MS = 10_000;
 
 const form = /** @type {HTMLFormElement} */ ($("#plan"));
 const [title, planned] = /** @type {HTMLInputElement[]} */ ([$("#title"), $("#planned")]);
 
-/** @type {Match | undefined} The one that the form is changing. */
+/** @type {Match | undefined} The one that the form is changing, as the operator last saw it there. */
 let editing;
+let filled = { title: "", planned: "" }; // what the form began with
+/** @type {Match[]} */
+let matches = [];
+let ahead = 0; // the broadcast's clock, of performance.now()
 let shown = ""; // the list is left alone until it changes, so that its buttons keep the focus
-let busy = false;
+/** @type {Map<string, HTMLElement>} The orders that are on their way, each with the line for its answer. */
+const pending = new Map();
 
 const name = (/** @type {Match} */ m) => m.title || "Untitled broadcast";
-const date = (/** @type {string} */ time) =>
-  new Date(time).toLocaleString(undefined, { weekday: "short", day: "numeric", month: "short", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
+const begins = (/** @type {Match} */ m) =>
+  new Date(m.start ?? m.planned ?? "").toLocaleString(undefined, { weekday: "short", day: "numeric", month: "short", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
+const entered = () => ({ title: title.value, planned: new Date(planned.value).toJSON() });
+const typed = () => JSON.stringify([editing?.id, title.value, planned.value]);
 
 /**
- * Sends an order, and reports whether it was carried out. One that is given while another is on its way is taken for a double click.
- * @param {Order} order
+ * Replaces the answers to earlier orders.
+ * @param {...HTMLElement} lines
  */
-async function give(order) {
-  if (busy) return false;
-  busy = true;
-  $("#refusal").textContent = "";
-  try {
-    const response = await ask("programme", { method: "PATCH", body: JSON.stringify(order) });
-    if (!response.ok) $("#refusal").textContent = `${capital((await response.text()).trim())}.`;
-    return response.ok;
-  } catch {
-    $("#refusal").textContent = "The origin did not answer. See the list before you try again.";
-    return false;
-  } finally {
-    busy = false;
+function answer(...lines) {
+  $("#refusal").replaceChildren(...pending.values(), ...lines);
+}
+
+/**
+ * Sends an order, shows its answer, and reports whether it was carried out. One that is on its way already is taken for a double click.
+ * @param {Order} order
+ * @param {string} done what to say if it was
+ */
+async function give(order, done) {
+  const key = JSON.stringify(order), line = Object.assign(element("span", "Waiting for the origin…"), { className: "calm" });
+  if (pending.has(key)) return false;
+  pending.set(key, line);
+  answer();
+  const body = JSON.stringify({ ...order, expires: new Date(performance.now() + ahead + LIFE_MS) });
+  const refusal = await ask("programme", { method: "PATCH", body, signal: AbortSignal.timeout(PATIENCE_MS) })
+    .then(async (response) => (response.ok ? "" : `${capital((await response.text()).trim() || `error ${response.status}`)}.`))
+    .catch(() => "The origin did not answer. See the list before you try again.");
+  pending.delete(key);
+  Object.assign(line, { textContent: refusal || done, className: refusal ? "" : "calm" });
+  return !refusal;
+}
+
+/**
+ * Gives the form's order, and then empties the form, unless the operator has gone on to something else.
+ * @param {Order} order
+ * @param {string} done
+ */
+async function submit(order, done) {
+  const sent = typed();
+  if ((await give(order, `${done} “${title.value}”.`)) && typed() === sent) edit();
+}
+
+/**
+ * Sends only what was edited. A newer change to the same field is shown first.
+ * @param {Match} was
+ */
+function save(was) {
+  const fields = /** @type {const} */ (["title", "planned"]).filter((field) => ({ title, planned })[field].value !== filled[field]);
+  const only = (/** @type {Fields} */ from) => Object.fromEntries(fields.map((field) => [field, from[field]]));
+  const now = matches.find((m) => m.id === was.id) ?? was;
+  if (!fields.length) {
+    answer();
+    edit();
+  } else if (fields.some((field) => now[field] !== was[field])) {
+    editing = now;
+    answer(element("span", `Match ${now.id} has been changed meanwhile, to “${name(now)}”, ${begins(now)}. Save again to replace that.`));
+  } else {
+    submit({ action: "change", match: was.id, ...only(entered()), was: only(was) }, "Saved");
   }
 }
 
@@ -46,42 +93,48 @@ function edit(match) {
   const at = new Date(match.planned ?? NaN);
   title.value = match.title;
   planned.valueAsNumber = at.setSeconds(0, 0) - 60_000 * at.getTimezoneOffset();
+  filled = { title: title.value, planned: planned.value };
   title.focus();
 }
 
-/** @param {Match} m */
-function row(m) {
+/**
+ * @param {Match} m
+ * @param {boolean} onAir
+ */
+function row(m, onAir) {
   /** @type {(label: string, act: () => unknown, className?: string) => HTMLElement} */
   const button = (label, onclick, className = "") => Object.assign(element("button", label), { onclick, className, ariaLabel: `${label}: ${name(m)}` });
-  /** @type {(action: string, question?: string) => () => unknown} */
-  const order = (action, question) => () => (!question || confirm(question)) && give({ action, match: m.id });
-  const buttons = [button("Edit", () => edit(m))];
+  /** @type {(action: string, done: string, question: string, was?: Fields) => () => unknown} */
+  const order = (action, done, question, was) => () => confirm(question) && give({ action, match: m.id, was }, `${done} “${name(m)}”.`);
+  const was = { title: m.title, planned: m.planned }, held = m.state === "live" && !onAir;
+  const buttons = [button("Edit", () => (answer(), edit(m)))];
   if (m.state !== "scheduled") buttons.unshift(button("Summary", () => location.assign(`summary?match=${m.id}`)));
-  if (m.state === "live") buttons.push(button("End", order("end", `End “${name(m)}” for every viewer?`), "grave"));
-  if (m.state === "scheduled") {
-    buttons.push(button("Cancel", order("cancel", `Take “${name(m)}” off the programme?`)), button("Start", order("start", `Put “${name(m)}” on air now?`), "main"));
-  }
-  const about = element("span", element("bdi", name(m)), element("small", date(m.start ?? m.planned ?? "")));
-  return Object.assign(element("li", element("b", capital(m.state)), about, element("span", ...buttons)), { className: m.state });
+  if (m.state === "live") buttons.push(button("End", order("end", "Ended", `End “${name(m)}” for every viewer?`), "grave"));
+  if (m.state === "scheduled") buttons.push(button("Cancel", order("cancel", "Cancelled", `Take “${name(m)}” off the programme?`, was)));
+  if (m.state === "scheduled" || held) buttons.push(button("Start", order("start", "Started", `Put “${name(m)}” on air now?`, was), "main"));
+  const about = element("span", element("bdi", name(m)), element("small", `Match ${m.id} · ${begins(m)}`)), state = held ? "held" : m.state;
+  return Object.assign(element("li", element("b", capital(state)), about, element("span", ...buttons)), { className: state });
 }
 
 /** @param {Listing | null} listing */
 export function showProgramme(listing) {
   $("#channel").hidden = !listing;
-  const next = JSON.stringify([listing?.on_air, listing?.matches]);
-  if (!listing || next === shown) return;
+  if (!listing) return;
+  [matches, ahead] = [listing.matches, Date.parse(listing.now) - performance.now()];
+  const next = JSON.stringify([listing.on_air, matches]);
+  if (next === shown) return;
   shown = next;
-  const of = (/** @type {string} */ state) => listing.matches.filter((m) => m.state === state);
-  $("#matches").replaceChildren(...[...of("live"), ...of("scheduled"), ...of("ended").reverse()].map(row));
+  const of = (/** @type {string} */ state) => matches.filter((m) => m.state === state);
+  $("#matches").replaceChildren(...[...of("live"), ...of("scheduled"), ...of("ended").reverse()].map((m) => row(m, listing.on_air)));
   $("#unplanned").hidden = listing.matches.length > 0 || !listing.on_air;
   $("#monitor h2").textContent = listing.on_air ? "Going out" : "From the encoder, not going out";
   $("#monitor").classList.toggle("live", listing.on_air);
 }
 
-form.addEventListener("submit", async (event) => {
+form.addEventListener("submit", (event) => {
   event.preventDefault();
-  const order = { action: editing ? "change" : "schedule", match: editing?.id, title: title.value, planned: planned.disabled ? undefined : new Date(planned.value) };
-  if (await give(order)) edit();
+  if (editing) save(editing);
+  else submit({ action: "schedule", ...entered() }, "Scheduled");
 });
-$("#now").onclick = async () => title.reportValidity() && confirm(`Put “${title.value}” on air now?`) && (await give({ action: "start", title: title.value })) && edit();
-$("#discard").onclick = () => edit();
+$("#now").onclick = () => title.reportValidity() && confirm(`Put “${title.value}” on air now?`) && submit({ action: "start", title: title.value }, "Started");
+$("#discard").onclick = () => (answer(), edit());

@@ -4,7 +4,7 @@
 /** @typedef {{cause: string, level: Level, text: string, remedy: string}} Finding */
 /** @typedef {{level: Level, title: string, findings: Finding[]}} Verdict */
 /** @typedef {{id: number, title: string, state: string, planned?: string, start?: string}} Match */
-/** @typedef {{on_air: boolean, matches: Match[]}} Listing */
+/** @typedef {{now: string, on_air: boolean, matches: Match[]}} Listing */
 
 /**
  * One second of the charts.
