@@ -18,8 +18,8 @@ const strayKeys = kb.ArrowUp + "s" + kb.Home + kb.PageUp + kb.ArrowLeft + " "
 // click moves the pointer to one of the player's nodes, and clicks.
 func (b tab) click(id string) {
 	b.Helper()
-	at := eval[[]float64](b, fmt.Sprintf("((r) => [r.x + r.width / 2, r.y + r.height / 2])(player.shadowRoot.getElementById(%q).getBoundingClientRect())", id))
-	b.do(chromedp.MouseEvent("mouseMoved", at[0], at[1]), chromedp.MouseClickXY(at[0], at[1]))
+	x, y := b.middle(id)
+	b.do(chromedp.MouseEvent("mouseMoved", x, y), chromedp.MouseClickXY(x, y))
 }
 
 // press gives one of the player's nodes the focus, and presses keys.

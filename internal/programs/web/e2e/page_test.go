@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/cdp"
@@ -27,7 +26,7 @@ func TestThePageSaysWhatIsHappeningAndObeysTheKeyboard(t *testing.T) {
 	o := startOrigin(t, small, 60, "PAGE=") // served by the origin itself
 	b := newTab(t)
 	b.do(chromedp.EmulateViewport(1100, 678), chromedp.Navigate(o.link.String()))
-	b.await("the peer", func(view) bool { return strings.Contains(eval[string](b, "document.title"), o.link.Stream.Name) })
+	b.await("the peer", func(view) bool { return eval[string](b, `player?.name ?? ""`) == o.link.Stream.Name })
 	held := o.playClip()
 	b.watch(3)
 	b.awaitState("playing")

@@ -46,7 +46,7 @@ func TestCaptionsReachTheScreenAtEveryQuality(t *testing.T) {
 	b := newTab(t)
 	b.before(onlyManaged)
 	b.do(chromedp.Navigate(o.link.String()))
-	b.await("the peer", func(view) bool { return strings.Contains(eval[string](b, "document.title"), o.link.Stream.Name) })
+	b.await("the peer", func(view) bool { return eval[string](b, `player?.name ?? ""`) == o.link.Stream.Name })
 	eval[any](b, alternate)
 	said := []string{"KICK OFF", "A <GOAL>", "HALF TIME"}
 	o.encode(mediatest.Captioned(t, "60000/1001", said...), "--loop", "--size", "640x360", "--layers-kbps", "130,400")

@@ -110,7 +110,7 @@ func TestOnAPhoneHeldSidewaysThePictureFillsTheScreen(t *testing.T) {
 		"page":     o.link.String(),
 		"embedded": article(t, fmt.Sprintf(`<meta name="viewport" content="width=device-width"><body style="margin: 0"><layermesh-player src="%s" autoplay>`, o.link)),
 	} {
-		b := newVisitor(t)
+		b := newTab(t)
 		b.before(fmt.Sprintf(onNetwork, "wifi"))
 		b.do(chromedp.EmulateViewport(780, 360, chromedp.EmulateMobile, chromedp.EmulateTouch, chromedp.EmulateLandscape), chromedp.Navigate(address))
 		b.until("player?.readyState && " + box + `("bar").bottom <= 0`)

@@ -1,4 +1,4 @@
-// What is on: the live match's title on the bar, and on the cover a countdown to the next.
+// What is on: the title of the picture's match on the bar, and on the cover a countdown to the next.
 
 import { write } from "./view.js";
 
@@ -24,18 +24,39 @@ export class Bill {
   /** @type {Programme | null} */
   programme = null;
   #ui;
+  /** @type {Showing | null} As at the live picture. */
+  #showing = null;
+  /** @type {Map<number, Showing["matches"][number]>} The latest about each match that has had video, by its id. */
+  #heard = new Map();
 
   /** @param {UI} ui */
   constructor(ui) {
     this.#ui = ui;
   }
 
+  /** @param {Showing | null} showing or null, to forget the broadcast */
+  hear(showing) {
+    this.#showing = showing;
+    if (!showing) this.#heard.clear();
+    for (const match of showing?.matches ?? []) if (match.first) this.#heard.set(match.id, match);
+  }
+
+  /**
+   * A match is live for as long as its pictures are on the screen. One that the player has not heard of has no title.
+   * @param {number} seq
+   * @returns {Programme | null}
+   */
+  #at(seq) {
+    const own = [...this.#heard.values()].sort((a, b) => b.first - a.first).find(({ first }) => first <= seq);
+    return own && seq <= (own.last || seq) ? { id: own.id, title: own.title, state: "live", start_ms: own.start_ms, next: this.#showing?.programme.next ?? null } : null;
+  }
+
   /**
    * show reports whether the programme has changed.
-   * @param {Showing | null | undefined} showing
+   * @param {number} seq the segment on the screen, or 0 for the live picture
    */
-  show(showing) {
-    const ui = this.#ui, programme = showing?.programme ?? null, next = programme?.state === "live" ? null : programme?.next;
+  show(seq) {
+    const ui = this.#ui, showing = this.#showing, programme = seq ? this.#at(seq) : showing?.programme ?? null, next = programme?.state === "live" ? null : programme?.next;
     if (showing && next) write(ui.countdown, countdown(Math.ceil((next.start_ms - showing.now_ms) / 1000)));
     if (spelt(programme) === spelt(this.programme)) return false;
     this.programme = programme;

@@ -10,9 +10,9 @@ import { setTimeout, sleep } from "./timers.js";
 const PATIENCE = 5000;
 const LONGEST_LINK = 64 << 10;
 
-// Whatever has a key was meant for a whole link, however it has been mangled.
+// Whatever has a key was meant for a whole link, however it has been mangled. A tracking parameter is no key.
 /** @param {string} src */
-export const isBare = (src) => /^https?:\/\/[^/#?]/.test(src) && !/key(=|%3D)/i.test(src);
+export const isBare = (src) => /^https?:\/\/[^/#?]/.test(src) && !/(#|%23).*key(=|%3D)|\bkey=.*\bname=/i.test(src);
 
 /**
  * findLink asks an origin for its link until it answers.

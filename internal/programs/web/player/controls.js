@@ -9,6 +9,8 @@ import { draw, write } from "./view.js";
 
 // The buttons go once the pointer has rested for so many ms.
 const LINGER = 3000;
+// What is mentioned over the picture stays for so many ms.
+const MENTION = 8000;
 const VOLUME_STEP = 0.1;
 const VOLUME = "layermesh.volume", MUTED = "layermesh.muted";
 
@@ -18,6 +20,8 @@ export class Controls {
   #sheets;
   #heard = false;
   #resting = 0;
+  /** @type {Map<string, number>} Each with when it goes. */
+  #mentioned = new Map();
 
   /**
    * @param {Pick<Player, "resume" | "pause" | "paused" | "behind" | "goLive"> & HTMLElement} player
@@ -51,7 +55,20 @@ export class Controls {
     // A tap only brings the buttons back.
     video.onclick = (e) => !video.controls && e.pointerType === "mouse" && pause();
     video.ondblclick = () => video.controls || fill();
-    stage.onpointermove = ui.frame.onpointerdown = () => this.#wake();
+    // A tap goes to whatever is there when the finger lifts, so the buttons do not come until it has.
+    stage.onpointermove = ui.frame.onpointerdown = (e) => {
+      if (!/touch|pen/.test(e.pointerType) || stage.matches(".awake")) this.#wake();
+    };
+    ui.frame.onclick = () => this.#wake();
+    // Nor may the second of two clicks press what the first has put under the pointer.
+    /** @type {EventTarget | null} */
+    let first;
+    /** @param {MouseEvent} e */
+    const keepAim = (e) => {
+      if (e.detail < 2) first = e.target;
+      else if (e.target !== first) (e.preventDefault(), e.stopPropagation());
+    };
+    for (const type of /** @type {const} */ (["mousedown", "click", "dblclick"])) ui.frame.addEventListener(type, keepAim, true);
 
     // Once there has been sound, silence is the viewer's own choice.
     video.onvolumechange = video.onplaying = () => {
@@ -88,9 +105,21 @@ export class Controls {
   show({ state, label, heading, advice, warning }, startable) {
     const ui = this.#ui;
     ui.frame.dataset.state = state;
+    for (const [text, until] of this.#mentioned) if (performance.now() > until) this.#mentioned.delete(text);
+    warning = [warning, ...this.#mentioned.keys()].join(" ").trim();
     for (const [id, text] of Object.entries({ label, heading, words: advice, warning })) write(ui[id], text);
     [ui.cover.hidden, ui.start.hidden, ui.video.controls] = [!heading, !startable, state === "hls"];
     this.#showButtons();
+  }
+
+  /** @param {string} text for the next calls of show */
+  mention(text) {
+    this.#mentioned.set(text, performance.now() + MENTION);
+  }
+
+  clear() {
+    this.#mentioned.clear();
+    this.close();
   }
 
   close() {

@@ -28,10 +28,23 @@ export class Panel {
     bar.className = layers ? "played" : "skipped";
     bar.style.height = `${layers ? (100 * layers) / ladder : 100}%`;
     chart.append(bar);
-    write(this.#ui.layers, layers ? `${layers} of ${ladder}` : "skipped");
+    this.layers(layers, ladder);
     if (!layers) return;
     meter.style.setProperty("--share", `${layers / ladder}`);
     meter.ariaLabel = meter.title = `Quality: ${layers} of ${ladder} layers`;
+  }
+
+  /**
+   * @param {number} layers on the screen
+   * @param {number} ladder or 0 if it is not known
+   */
+  layers(layers, ladder) {
+    write(this.#ui.layers, layers && ladder ? `${layers} of ${ladder}` : layers || "skipped");
+  }
+
+  /** @param {number} seconds since the origin had the picture on the screen, or 0 */
+  age(seconds) {
+    write(this.#ui.delay, seconds ? `${seconds.toFixed(1)} s` : "–");
   }
 
   /** @param {PlayerStats} s */
@@ -43,11 +56,10 @@ export class Panel {
     const traffic = (way) => `${mbps(now[way] - then[way], now.at - then.at)} · ${size(now[way])}`;
     const figures = {
       picture: videoHeight ? `${videoWidth} × ${videoHeight}` : "–",
-      delay: s.delay ? `${s.delay.toFixed(1)} s` : "–",
       skipped: `${s.skipped} of ${s.played + s.skipped}`,
       parents: s.parents, children: s.children,
       down: traffic("received"), up: upTo(s) + traffic("sent"),
-      fromPeers: s.received ? `${Math.round((100 * s.fromPeers) / s.received)}%` : "–",
+      fromPeers: s.received ? `${Math.round((100 * (s.fromPeers - s.fromRelay)) / s.received)}%` : "–",
     };
     for (const [id, text] of Object.entries(figures)) write(this.#ui[id], text);
   }

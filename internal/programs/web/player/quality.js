@@ -8,7 +8,7 @@ import { h, size, write } from "./view.js";
 
 // What is chosen where data costs money is kept apart, so that a choice on Wi-Fi cannot run up a bill.
 const KEY = "layermesh.quality", SPARING_KEY = "layermesh.quality.mobile";
-// On mobile data the default is at most this, which is 720p in the usual ladder, and is never the top layer.
+// On mobile data the default is at most this, which is 720p in the usual ladder, and is never the top layer. So it is the base until the ladder is known.
 const MOBILE_KBPS = 1600;
 // A phone's screen has a shorter side of under so many CSS pixels.
 const PHONE = 600;
@@ -79,7 +79,7 @@ export class Qualities {
   #standing() {
     const usual = recalled(KEY) ?? Infinity;
     if (!isSparing()) return usual;
-    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS, this.offered.at(-2)?.kbps ?? Infinity));
+    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS, this.offered.at(-2)?.kbps ?? 0));
   }
 
   #show() {

@@ -11,6 +11,7 @@ const OWN = {
   unreached: ["queued", "No signal", "The broadcast is not reaching you", "If your internet is working, keep this open, and it will play as soon as it can."],
   base_only: ["base_only", "Basic quality"],
   resting: ["playing", "Paused"],
+  resting_dark: ["waiting", "Paused", "The player is paused", "Press play, and it will start when it can."],
   undecodable: ["waiting", "No picture", "This browser cannot decode the picture", "Try another browser."],
   late: ["waiting", "No picture", "This device is not keeping up", "Close other tabs or programs, and it will play by itself."],
   no_video: ["no_video", "No video", "This broadcast has no picture", "It carries test data, which this page is receiving."],
@@ -27,7 +28,7 @@ const OWN = {
 /** @typedef {keyof typeof OWN} Own */
 
 /** @type {Partial<Record<Own, string>>} */
-const REASONS = { downloading: "no_signal", unreached: "no_signal", resting: "resting" };
+const REASONS = { downloading: "no_signal", unreached: "no_signal" };
 
 // So many skips in a row are more than a hiccup, and get an explanation.
 const SKIPS_EXPLAINED = 3;
@@ -49,10 +50,17 @@ export class Status {
   #skips = 0; // in a row, of the latest segments
   /** @type {Fault} Why the screen showed less than came. */
   #fault = "";
+  #rested = own("resting"); // what it says while it rests
 
   /** @param {Own} standing */
   constructor(standing) {
     this.standing = standing;
+  }
+
+  /** @param {(Description & { obstacle?: string }) | undefined} said until now. A rest neither removes an obstacle nor brings a picture. */
+  rest(said) {
+    this.standing = "resting";
+    this.#rested = { ...(said?.obstacle ? said : own(said?.heading ? "resting_dark" : "resting")), reason: "resting" };
   }
 
   /** @param {Outcome} outcome */
@@ -64,12 +72,15 @@ export class Status {
   /**
    * @param {Peer | null} peer
    * @param {boolean} paused
+   * @param {boolean} held whether the screen has an earlier picture than the live one
    * @returns {Description & { obstacle?: string }}
    */
-  describe(peer, paused) {
+  describe(peer, paused, held) {
+    if (this.standing === "resting") return this.#rested;
     let said = peer && this.#describeBroadcast(peer);
     if (said && said.state !== "joining") this.prelude = false;
     if (this.prelude && this.#skips < SKIPS_EXPLAINED) said = own(this.#fault === "no_video" ? "no_video" : "base_only", "base_only");
+    if (paused && held && (!said || said.heading) && !said?.obstacle) return own("resting", "", said?.warning);
     if (!said) return own(this.standing, REASONS[this.standing]);
     if (!paused || said.obstacle || said.state === "no_video") return said;
     return said.heading ? { ...said, advice: "The player is paused. Press play, and it will start when it can." } : { ...said, label: "Paused" };

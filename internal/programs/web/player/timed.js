@@ -13,14 +13,20 @@ const TYPES = {
 
 // The video is looked at this often, in ms, while any is waiting.
 const TICK = 10, PAUSED_TICK = 200;
+// A video that starts from a picture may say that it began up to so many seconds later.
+const SLACK = 0.1;
 
 /** @param {Bytes} data */
 const attributes = (data) => Object.fromEntries([...new TextDecoder().decode(data).matchAll(/([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))/g)].map(([, name, quoted, bare]) => [name, quoted ?? bare]));
 
 export class Timed {
   #video; #tell;
-  /** @type {{ at: number, detail: TimedData }[]} In order, with their times in the video. */
+  /** @type {{ at: number, index: number, detail: TimedData }[]} In order, with their times in the video and their places in their segments. */
   #waiting = [];
+  /** @type {{ seq: number, index: number } | null} The last that was told, unless the viewer has jumped since. */
+  #told = null;
+  #whole = false; // nothing has interrupted the segment on the screen, so all its pictures count as shown
+  #interrupted = true; // since that segment came, so the next may begin anywhere
   #timer = 0;
 
   /**
@@ -31,31 +37,53 @@ export class Timed {
     this.#video = video;
     this.#tell = tell;
     video.addEventListener("emptied", () => (this.#waiting = []));
+    for (const type of ["emptied", "pause"]) video.addEventListener(type, () => ([this.#whole, this.#interrupted] = [false, true]));
+  }
+
+  // What the viewer asks to see again is told again.
+  jump() {
+    this.#told = null;
   }
 
   /**
-   * add takes a segment that has come on the screen, and where it starts in the video. With no start, it was too late to be shown.
-   * @param {{ seq: number, base: Bytes }} segment
-   * @param {number} start
+   * add takes a segment that has come on the screen, and where it starts in the video.
+   * @param {Replayed} segment
    */
-  add({ seq, base }, start = -Infinity) {
-    for (const missed of this.#waiting) missed.at = -Infinity;
-    for (const { scheme, value, offset, duration, id, data } of messages(base).sort((a, b) => a.offset - b.offset)) {
+  add({ seq, base, start }) {
+    this.#pass(Infinity);
+    [this.#whole, this.#interrupted] = [!this.#interrupted, this.#video.paused];
+    for (const [index, { scheme, value, offset, duration, id, data }] of messages(base).sort((a, b) => a.offset - b.offset).entries()) {
       const type = TYPES[scheme];
-      if (!type) continue;
+      if (!type || (seq === this.#told?.seq && index <= this.#told.index)) continue;
       /** @type {TimedData} */
       const detail = { type, seq, offset, data };
       if (type === "daterange") detail.attributes = attributes(data);
       if (type === "scte35" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
-      this.#waiting.push({ at: start + offset, detail });
+      this.#waiting.push({ at: start + offset, index, detail });
     }
     this.#look();
   }
 
   #look() {
     clearTimeout(this.#timer);
-    const { currentTime, paused, seeking } = this.#video, reached = paused || seeking ? -Infinity : currentTime;
-    while (this.#waiting[0]?.at <= reached) this.#tell(this.#waiting.splice(0, 1)[0].detail);
+    const { currentTime, paused, seeking } = this.#video;
+    if (!paused && !seeking) this.#pass(currentTime);
     if (this.#waiting.length) this.#timer = setTimeout(() => this.#look(), paused ? PAUSED_TICK : TICK);
+  }
+
+  /** @param {number} reached a time in the video */
+  #pass(reached) {
+    while (this.#waiting[0]?.at <= reached) {
+      const [{ at, index, detail }] = this.#waiting.splice(0, 1);
+      if (!this.#whole && !this.#shown(at)) continue;
+      this.#told = { seq: detail.seq, index };
+      this.#tell(detail);
+    }
+  }
+
+  /** @param {number} at */
+  #shown(at) {
+    const { played, currentTime } = this.#video, spans = Array.from({ length: played.length }, (_, i) => [played.start(i), played.end(i)]);
+    return [...spans, [currentTime, currentTime]].some(([from, to]) => from - SLACK <= at && at <= to);
   }
 }

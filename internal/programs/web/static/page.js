@@ -7,8 +7,8 @@ const FROZEN = 10000;
 
 const player = /** @type {import("../player/layermesh-player.js").LayermeshPlayer} */ (document.querySelector("layermesh-player"));
 
-const entitle = () => (document.title = [player.programme?.title || player.name, player.label].filter(Boolean).join(" · "));
-for (const type of ["layermesh:state", "layermesh:stats", "play", "pause"]) player.addEventListener(type, entitle);
+const entitle = () => (document.title = [player.programme?.title || "Live broadcast", player.label].filter(Boolean).join(" · "));
+for (const type of ["layermesh:state", "layermesh:stats", "layermesh:programme", "play", "pause"]) player.addEventListener(type, entitle);
 addEventListener("layermesh:state", ({ detail: { state, reason } }) => Object.assign(document.body.dataset, { state, reason }));
 // The keys work before the player has been given the focus.
 addEventListener("keydown", (e) => e.target === document.body && player.dispatchEvent(new KeyboardEvent("keydown", e)));
