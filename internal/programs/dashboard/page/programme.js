@@ -33,6 +33,7 @@ const typed = () => JSON.stringify([editing?.id, title.value, planned.value]);
  */
 function answer(...lines) {
   $("#refusal").replaceChildren(...pending.values(), ...lines);
+  $("#refusal").lastElementChild?.scrollIntoView({ block: "nearest" });
 }
 
 /**

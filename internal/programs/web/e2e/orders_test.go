@@ -62,7 +62,7 @@ func TestAnEditOnTheDashboardReplacesNoNewerOrderUnseen(t *testing.T) {
 	eval[any](desk, "deaf = false")
 	desk.until(`listed[0].title == "Theirs" && document.querySelector("#matches").textContent.includes("TheirsMatch 1")`)
 	eval[any](desk, "submit.click()")
-	desk.insist(`refusal.textContent.includes("“Theirs”") && orders.length == 1`)
+	desk.insist(`refusal.textContent.includes("“Theirs”") && orders.length == 1 && refusal.getBoundingClientRect().bottom <= innerHeight + 1`)
 	desk.photograph("dashboard-changed-meanwhile")
 	eval[any](desk, "submit.click()")
 	desk.until(`listed[0].title == "Mine" && discard.hidden`)
@@ -70,7 +70,7 @@ func TestAnEditOnTheDashboardReplacesNoNewerOrderUnseen(t *testing.T) {
 	desk.order("Edit", "Mine")
 	eval[any](desk, `planned.value = "2001-01-01T00:00"; submit.click()`)
 	desk.until(`refusal.textContent.includes("has passed")`)
-	desk.insist(`discard.click(), !refusal.textContent`)
+	desk.insist(`(discard.click(), !refusal.textContent)`)
 }
 
 func TestEachOrderToAFrozenOriginGetsAnAnswer(t *testing.T) {

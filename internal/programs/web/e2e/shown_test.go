@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"layermesh/internal/video/timed"
 )
 
@@ -134,10 +136,11 @@ func TestMobileDataNeverGetsTheTopOfASmallLadder(t *testing.T) {
 		return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
 	})
 	cellular := fmt.Sprintf(onNetwork+";", "cellular")
-	b := overhear(t, o.link.String(), cellular, absentWebRTC)
+	b := overhear(t, o.link.String(), cellular, absentWebRTC, onScreen)
 	if v := b.await("two layers", func(v view) bool { return v.lately(2, 2, 2) }); slices.Max(v.Layers) > 2 {
 		t.Errorf("it played %v", v.Layers)
 	}
+	b.insist(`text("fromPeers") == "0%"`)
 	b.close()
 
 	b = overhear(t, o.link.String(), cellular, "delete window.MediaSource; window.expected = () => true;")
@@ -165,4 +168,11 @@ func TestTheBareAddressPlaysWithATrackingParameterThatEndsInKey(t *testing.T) {
 	b := overhear(t, o.link.Trackers[0]+"/?inf_contact_key=0a1b2c")
 	b.until(`player?.stats || player?.error`)
 	b.insist("!player.error")
+}
+
+func TestTheDetailsCountWhatComesFromACDN(t *testing.T) {
+	_, b := lateBehindACDN(t, "all", func(string, []byte) {})
+	b.before(absentWebRTC)
+	b.do(chromedp.Reload())
+	b.until(`player?.stats?.fromCdn > 0 && player.stats.received == player.stats.fromCdn`)
 }

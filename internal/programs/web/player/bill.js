@@ -38,7 +38,12 @@ export class Bill {
   hear(showing) {
     this.#showing = showing;
     if (!showing) this.#heard.clear();
-    for (const match of showing?.matches ?? []) if (match.first) this.#heard.set(match.id, match);
+    for (const match of showing?.matches ?? []) {
+      // A match is announced before its first segment, which then follows all those of the others.
+      const first = match.first || (match.state === "live" && Math.max(0, ...[...this.#heard.values()].map(({ last }) => last)) + 1);
+      if (first) this.#heard.set(match.id, { ...match, first });
+      else this.#heard.delete(match.id);
+    }
   }
 
   /**

@@ -23,7 +23,8 @@ export interface Stats {
   received: number;
   fromOrigin: number;
   fromPeers: number;
-  /** The part of `fromPeers` that came over a relay's WebSocket, and the address of the relay in use, or "". */
+  fromCdn: number;
+  /** The part of `fromPeers` that came from a relay, and the address of the relay or CDN in use, or "". */
   fromRelay: number;
   relay: string;
   /** Bytes of video sent to other viewers. */
@@ -78,7 +79,7 @@ export interface Match {
   start_ms: number;
 }
 
-/** The match that is live, or has lately ended, or else the next. */
+/** The match whose picture is on the screen, which counts as live, or one that has lately ended, or else the next. */
 export interface Programme extends Match {
   /** The soonest that is scheduled, which may be the same one. */
   next: Match | null;
@@ -135,7 +136,7 @@ export class LayermeshPlayer extends HTMLElement {
   /** The word or two on the bar, such as "Live", "Paused" or "Off air". */
   readonly label: string;
   readonly paused: boolean;
-  /** Seconds from the picture on the screen to the live one. Set it to rewind, by up to `rewindable`. */
+  /** Seconds of video from the picture on the screen to the live one, without any time off air. Set it to rewind, by up to `rewindable`. */
   behind: number;
   /** How far behind it can be. Reading this has any relay or CDN asked, so it may be more a moment later. */
   readonly rewindable: number;

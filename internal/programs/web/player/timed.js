@@ -47,7 +47,7 @@ export class Timed {
 
   /**
    * add takes a segment that has come on the screen, and where it starts in the video.
-   * @param {Replayed} segment
+   * @param {{ seq: number, base: Bytes, start: number }} segment
    */
   add({ seq, base, start }) {
     this.#pass(Infinity);

@@ -82,7 +82,7 @@ func stats(v *viewer.Viewer) map[string]any {
 		"diagnosis": v.Diagnosis().String(),
 		"parents":   s.Parents, "children": s.Children,
 		"fromOrigin": s.FromOrigin, "fromPeers": s.FromPeers, "served": s.ServedBytes, "sent": s.SentBytes,
-		"relay": relay, "fromRelay": fromRelay,
+		"relay": relay, "fromRelay": fromRelay, "fromCdn": s.FromCDN,
 		"ticket": map[string]any{"state": t.State.String(), "message": t.Message},
 	}
 }
