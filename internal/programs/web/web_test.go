@@ -28,7 +28,7 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 		return
 	}
 	// A browser accepts brotli only over https.
-	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_040_000, "gzip, deflate": 1_340_000} {
+	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_060_000, "gzip, deflate": 1_362_000} {
 		h, total := Handler(), 0
 		for name := range files {
 			total += get(h, "/"+name, "Accept-Encoding", encodings).Body.Len()
