@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 )
@@ -53,15 +54,17 @@ func TestAMatchIsRunFromTheDashboardAndWatchedAtTheBareAddress(t *testing.T) {
 	o := startOrigin(t, small, 6, "PAGE=", "DELAY_MS=3000")
 	desk := openDashboard(t, o)
 	desk.until(`document.querySelector("#unplanned").checkVisibility()`)
-	const schedule = `title.value = %q; planned.valueAsNumber = new Date().setSeconds(0, 0) + 60000 * (%d - new Date().getTimezoneOffset()); submit.click()`
-	eval[any](desk, fmt.Sprintf(schedule, unruly, -24*60))
+	const schedule = `title.value = %q; planned.valueAsNumber = %d - 60000 * new Date().getTimezoneOffset(); submit.click()`
+	kickOff := time.Now().Truncate(time.Minute).Add(30 * time.Minute)
+	eval[any](desk, fmt.Sprintf(schedule, unruly, kickOff.Add(-24*time.Hour).UnixMilli()))
 	desk.until(`refusal.textContent.startsWith("That start time has passed")`)
-	eval[any](desk, fmt.Sprintf(schedule, unruly, 30))
+	eval[any](desk, fmt.Sprintf(schedule, unruly, kickOff.UnixMilli()))
 	desk.untilVerdict("idle", "No match is live")
 	o.playClip()
 
 	fan := overhear(t, o.link.Trackers[0], `window.endings = 0; addEventListener("ended", (e) => e.target == player && endings++, true);`)
-	fan.until(fmt.Sprintf(`heading?.textContent == %q && /^(29:..|30:00)$/.test(player.shadowRoot.getElementById("countdown").textContent)`, unruly))
+	const counted = `player.shadowRoot.getElementById("countdown").textContent.split(":").reduce((m, s) => 60 * m + +s)`
+	fan.until(fmt.Sprintf(`heading?.textContent == %q && Math.abs(%s - (%d - Date.now() / 1000)) < 3`, unruly, counted, kickOff.Unix()))
 	fan.photographBoth("scheduled")
 	desk.awaitPreview("From the encoder, not going out")
 	desk.photograph("dashboard-scheduled")
