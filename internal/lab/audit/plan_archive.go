@@ -78,7 +78,7 @@ func (s *script) rewind() {
 	for some := range slices.Chunk(slices.Sorted(maps.Keys(past)), 12) {
 		path := fmt.Sprintf("/objects/%x/past/1/%d.layer", tag[:8], some[0])
 		status, body := askRelay(relayHost, path)
-		for limit := time.Now().Add(outageMs * time.Millisecond); status == http.StatusServiceUnavailable && time.Now().Before(limit); {
+		for limit := time.Now().Add(outageMs * time.Millisecond); status == http.StatusTooManyRequests && time.Now().Before(limit); {
 			time.Sleep(200 * time.Millisecond)
 			status, body = askRelay(relayHost, path)
 		}

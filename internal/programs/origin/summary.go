@@ -43,13 +43,12 @@ func countsOf(cfg Config, id stream.Identity) string {
 
 // labelCounts adds the key to the names of release 0.3's folders, since a name may be used again with another key.
 func labelCounts(cfg Config) (failure error) {
-	root := store.Peek(summariesIn(cfg))
-	names, _ := root.List() // there is none before the first viewer
+	names, _ := store.Peek(summariesIn(cfg)).List() // there is none before the first viewer
 	for _, name := range names {
 		if !namePattern.MatchString(name) {
 			continue
 		} else if id, _, err := ReadCatalogue(cfg, name); err == nil {
-			failure = cmp.Or(failure, root.Rename(name, string(archive.LabelOf(id))), root.Sync())
+			failure = cmp.Or(failure, summary.Refile(summariesIn(cfg), name, string(archive.LabelOf(id))))
 		}
 	}
 	return failure
@@ -57,7 +56,7 @@ func labelCounts(cfg Config) (failure error) {
 
 // airOf goes by the catalogue, which has the matches that a lost or restored ledger has forgotten.
 func airOf(now mesh.Time, c archive.Catalogue) summary.Air {
-	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped()}
+	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Witnessed}
 }
 
 func airNow(s *Server) summary.Air { return airOf(s.keeper.Status().Time, s.library.catalogue()) }

@@ -39,6 +39,7 @@ type Air struct {
 	Last      stream.Mark
 	Programme programme.Programme
 	Skipped   archive.Spans // the numbers that were passed over
+	Doubted   archive.Spans // those at which a lost or restored disk took up the broadcast
 }
 
 // Matches returns those that have had video, oldest first. A broadcast with no programme is one match, with no number.

@@ -106,6 +106,9 @@ func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error)
 	if paused := made.seconds() - video; paused > 2*a.Format.Segment.Seconds()+video/1000 {
 		s.FeedPausedS = paused
 	}
+	if a.Skipped.With(a.Doubted).Within(numbers).Len() > 0 {
+		s.Doubts = append(s.Doubts, "The figures may be too low: the origin's disk was lost or restored before the match had ended.")
+	}
 	if damaged := len(sheets) - len(all); damaged > 0 {
 		s.Doubts = append(s.Doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, len(sheets)))
 	}

@@ -284,3 +284,24 @@ func TestNumbersThatWerePassedOverDoNotHideAnOutage(t *testing.T) {
 	skipped := archive.Spans{{First: m.First + 10, Last: m.First + 74}}
 	near(t, "the pause", must(Saved(t.TempDir(), final, Air{Now: m.End, Format: format, Skipped: skipped}, m)).FeedPausedS, 25, 1e-9)
 }
+
+func TestOnlyAMatchInWhichADiskWasLostIsDoubtedForIt(t *testing.T) {
+	m := match(1, 0, 60*s)
+	for at, doubts := range map[uint32]int{m.First + 10: 1, m.Last + 10: 0} {
+		air := Air{Now: m.End, Format: format, Doubted: archive.Spans{{First: at, Last: at}}}
+		if got := must(Saved(t.TempDir(), final, air, m)).Doubts; len(got) != doubts {
+			t.Errorf("with a disk lost at %d, it says %q", at, got)
+		}
+	}
+}
+
+func TestCountsThatAreRefiledJoinThoseThatAreThere(t *testing.T) {
+	root, one, two := t.TempDir(), match(1, 0, 60*s), match(2, 60*s, 120*s)
+	counted(root, one)
+	must(0, Refile(root, final, "final"))
+	counted(root, two)
+	must(0, Refile(root, "final", final))
+	for _, m := range []programme.Match{one, two} {
+		near(t, "seconds", 60*must(Saved(root, final, Air{}, m)).Minutes, 30, 1e-9)
+	}
+}
