@@ -18,6 +18,7 @@ import (
 
 // onScreen names the player's nodes and their words, and keeps its events.
 const onScreen = `window.node = (id) => player.shadowRoot.getElementById(id); window.text = (id) => node(id).textContent;
+	window.lag = () => text("behind").slice(1).split(":").reduce((m, s) => 60 * m + +s, 0);
 	window.events = { segment: [], replayed: [], timed: [], programme: [] }; window.endings = 0;
 	for (const type in events) addEventListener("layermesh:" + type, (e) => events[type].push(e.detail));
 	addEventListener("ended", (e) => e.target == player && endings++, true);`
@@ -41,7 +42,7 @@ func TestAViewerWhoIsBehindIsToldOfItsOwnMatchAndTime(t *testing.T) {
 	b.until(fmt.Sprint("events.segment.filter((s) => s.layers).length > 1 + ", eval[int](b, "events.segment.filter((s) => s.layers).length")))
 	b.insist(`text("title") == "Semi" && document.title.startsWith("Semi") && !endings`)
 	const since = "(performance.now() - pausedAt) / 1000"
-	b.until(`Math.abs(text("behind").slice(1).split(":").reduce((m, s) => 60 * m + +s) - ` + since + `) < 2`)
+	b.until(`Math.abs(lag() - ` + since + `) < 2`)
 	b.until(`Math.abs(parseFloat(text("delay")) - 3 - ` + since + `) < 2`)
 
 	eval[any](b, "player.resume(), 0")
@@ -68,7 +69,8 @@ func TestAPauseThatLosesVideoSaysSo(t *testing.T) {
 	o.playClip()
 	b := overhear(t, o.link.String(), onScreen, refusesToShare)
 	b.pauseOnAPicture()
-	b.until(`document.body.dataset.reason == "resting" && text("behind") >= "−0:15"`)
+	b.until(`document.body.dataset.reason == "resting"`)
+	b.until(fmt.Sprint("lag() >= 5 + ", eval[int](b, "lag()")))
 	b.insist(`document.title == "Live broadcast · Paused"`)
 	eval[any](b, "player.resume(), 0")
 	b.until(`/\d+ s of video .* left out/.test(text("warning"))`)

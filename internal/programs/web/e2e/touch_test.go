@@ -88,7 +88,7 @@ func TestSmallScreensHaveRoomForTheQuestionTheTitleAndTheEnd(t *testing.T) {
 	for _, size := range [][2]int64{{320, 568}, {360, 640}, {667, 300}, {800, 510}} {
 		b.bePhone(size[0], size[1])
 		b.until(fmt.Sprint(`getComputedStyle(node("buttons")).opacity == 1 && innerWidth == `, size[0]))
-		b.insist(coverFits, `box("date").bottom <= box("buttons").top`, `inSight("refuse") && inSight("fill")`)
+		b.insist(coverFits, `box("date").bottom <= box("buttons").top`, `inSight("refuse") && inSight("fill") && box("seek").width >= 44`)
 		b.photograph(fmt.Sprint("small-ended-", size[0]))
 	}
 }
