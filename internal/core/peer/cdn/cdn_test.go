@@ -378,3 +378,17 @@ func TestARelayThatAPageHasAskedHasOneVoteOnTheTime(t *testing.T) {
 	o.after(trip+ms, func() { o.trackerDown = true }) // once it has answered, so that the relay is asked again
 	o.steady(20, "123")
 }
+
+func TestALoneCacheThatIsSlowWithinTheDelayCostsNoBase(t *testing.T) {
+	for _, delay := range []time.Duration{700 * ms, 1300 * ms, 2 * s} {
+		for _, from := range []time.Duration{0, 15 * s} {
+			t.Run(fmt.Sprint(delay, " from ", from), func(t *testing.T) {
+				o := newOffice(t).join(paid)
+				o.run(from)
+				o.tamper = func(_ cdn.Request, a *answer) { a.delay = delay }
+				o.run(25 * s)
+				o.steady(60, "1")
+			})
+		}
+	}
+}

@@ -22,7 +22,7 @@ const (
 	// The round trip is that of the quickest answer lately. Each slower one that was not
 	// held up by video raises it by one part in tripDivisor of the difference, up to longestTrip.
 	tripDivisor = 8
-	longestTrip = time.Second
+	longestTrip = 2500 * time.Millisecond
 )
 
 // gauge measures the viewer's download while it waits for a source. What the mesh brings meanwhile counts too.

@@ -231,6 +231,10 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 	if late >= 0 && (feed != timetable.Paused || p.named > newest.Seq+1) {
 		next, _ := p.Window.Span() // an earlier one would not be kept, and so would be asked for without end
 		p.ask(now, Object{Kind: Manifest, Seq: max(newest.Seq+1, next)}, true)
+		// If a round trip takes about a segment or more, asking for one at a time would fall ever further behind.
+		for seq := newest.Seq + 2; time.Duration(seq-newest.Seq-1)*f.Segment < 2*p.gauge.trip && overdue(seq) >= 0; seq++ {
+			p.ask(now, Object{Kind: Manifest, Seq: max(seq, next)}, true)
+		}
 	}
 	if late >= 0 && p.named > newest.Seq+2 {
 		p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
