@@ -30,7 +30,7 @@ By then `archive_failing` has shown for as long as the last gigabyte took to fil
 
 ## What it costs
 
-- The reserve takes 32 MB and `history_s` of video: 92 MB by default. It exists only on Linux. The archive leaves 1 GB free, where it left 2.8.
+- The reserve takes 32 MB and `history_s` of video: 92 MB by default. It exists only on Linux. The archive leaves 128 MB free, where it left 2.8 GB.
 - Each batch syncs its folder too, and each save of the ledger asks for the free space.
 - Every file is read after each start and once a day, in at most a quarter of the disk's time.
 - A blank member is not ready until it has copied the archive: at least four hours for 20 GB at the default `upload_mbps`.
@@ -41,4 +41,6 @@ By then `archive_failing` has shown for as long as the last gigabyte took to fil
 ## What failed
 
 - At first, the ledger looked for a segment only among its recent ones and its slips. For up to one save, a segment is in neither. The test with power cuts found that, and the book's base now covers the gap.
+- At first, the archive stopped with 1 GB free, and left that to the ledger's backlog. That saved no room, and caused [archive-21](bugs/archive-21.md) and [archive-22](bugs/archive-22.md). It now warns there.
+- An independent test objected that a broadcast with no programme is not recorded once titled matches fill the limit. Protecting its newest hours would let a test pattern delete matches, and the origin cannot tell the two apart. The order stands, and `archive_full` says so.
 - A wrong guess: on a drive with a flush of 150 ms, the feed was often late, and the archive's batches were blamed. Its rest was raised from three times a batch's length to fifteen, and the feed was still late. A trace showed that the dashboard's total was being synced every second. With that left out, eight runs side by side had 101 to 115 segments acknowledged, against 101 to 113 before the redesign. The ledger alone needs nearly all of that drive. The archive lost none, where it had lost 23 to 33.

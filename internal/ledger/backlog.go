@@ -108,6 +108,15 @@ func (d *disk) settle(fs store.FS) {
 	}
 }
 
+// Settle deletes some of what the archive now has, from the backlog of a ledger that is not running. It reports whether any backlog is left.
+func Settle(fs store.FS, owes func(seq uint32) bool) (left bool) {
+	names, _ := fs.List() // the operator may have deleted the folder
+	c := contents{disk: disk{files: map[string]bool{}, owes: owes}}
+	c.findBacklog(names)
+	c.settle(fs)
+	return len(c.backlog) > 0
+}
+
 // remove reports whether the file is gone.
 func remove(fs store.FS, name string) bool {
 	err := fs.Remove(name)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
@@ -67,6 +68,18 @@ func TestABacklogThatFillsTheDiskIsKeptAndStopsNoBroadcast(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfALedgerThatHasStoppedIsSettledToo(t *testing.T) {
+	w, n := unarchived(1, new(uint32))
+	n.start()
+	w.run(40*sec + sec/2)
+	history := n.ledger.History()
+	n.kill()
+	left := ledger.Settle(n.disk, func(seq uint32) bool { return seq > 10 })
+	if held, _ := history.Held(n.disk); !left || held[0] != 11 || len(held) != 30 || ledger.Settle(n.disk, func(uint32) bool { return false }) {
+		t.Errorf("it holds %v", held)
+	}
+}
+
 func TestAFolderTellsOnlyOfWhatIsCommitted(t *testing.T) {
 	w := onAir(1, 3)
 	n := w.leader()
@@ -76,5 +89,21 @@ func TestAFolderTellsOnlyOfWhatIsCommitted(t *testing.T) {
 	n.submit(ledger.Handover{Feed: "feed0", Index: "99", Layers: video("feed0", 99)})
 	if h, err := ledger.PeekHistory(n.disk, n.cfg.Identity(), key); err != nil || h.Last != last || n.saved() != last.Seq+1 {
 		t.Errorf("with %d committed and %d saved, the folder tells of %d (%v)", last.Seq, n.saved(), h.Last.Seq, err)
+	}
+}
+
+func TestVideoThatWaitsInTheLedgerOutlivesItsKey(t *testing.T) {
+	if known.Bug(t, "archive-26", `cannot be archived`) {
+		return
+	}
+	w, n := unarchived(1, new(uint32))
+	n.start()
+	w.run(5 * sec)
+	history, err := ledger.PeekHistory(n.disk, n.cfg.Identity(), nil)
+	if held, _ := history.Held(n.disk); err != nil || len(held) == 0 {
+		t.Fatalf("without its key, the folder tells of no video (%v)", err)
+	}
+	if _, err = history.Read(n.disk, 1); err != nil {
+		t.Errorf("the video cannot be archived: %v", err)
 	}
 }

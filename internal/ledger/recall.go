@@ -67,9 +67,6 @@ func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (Histo
 
 // Held returns, in order, the segments whose video is in the ledger's folder. A member that was away lacks some.
 func (h History) Held(fs store.FS) (numbers []uint32, _ error) {
-	if h.cfg.Key == nil {
-		return nil, nil
-	}
 	names, err := fs.List()
 	for _, name := range names {
 		if s, recent := h.find(numberOf(name)); recent && s.Record.file() == name || hasSlip(names, name) {

@@ -26,6 +26,7 @@ type Config struct {
 	Current Label
 	Limit   int64 // for all broadcasts together; nothing else deletes video, and with 0 none is added or deleted
 	Spare   int64 // nothing is added that would leave less of the disk free
+	Low     int64 // with less free than this, the operator is warned
 
 	Free func(dir string) (float64, error) // [store.Free], if nil
 }
@@ -38,8 +39,10 @@ type Archive struct {
 	mu      sync.Mutex // is never held while the disk is waited for
 	shelves map[Label]*shelf
 	used    int64
-	scanned bool // the shelves are as the disk is
-	trimmed bool // the limit has taken something since
+	scanned bool  // the shelves are as the disk is
+	unread  error // why an earlier broadcast's folder could not all be listed
+	low     bool  // the disk had less free than [Config.Low]
+	trimmed bool  // the limit has taken something since
 }
 
 // shelf is what is known of one broadcast's folder.
@@ -84,14 +87,19 @@ func (a *Archive) scan() error {
 	}
 	labels, err := Labels(a.cfg.Root)
 	shelves, used := map[Label]*shelf{}, int64(0)
+	var unread error
 	for _, label := range labels {
 		s := &shelf{Folder: FolderOf(a.cfg.Root, label)}
-		err = cmp.Or(err, s.walk(func(seq uint32, file os.DirEntry) {
+		failed := s.walk(func(seq uint32, file os.DirEntry) {
 			if info, err := file.Info(); err == nil {
 				s.files.Add(seq)
 				used += blocks(info.Size())
 			}
-		}))
+		})
+		if unread = cmp.Or(unread, failed); label == a.cfg.Current {
+			err = cmp.Or(err, failed)
+		}
+		s.removeDrafts()
 		s.catalogue = s.readCatalogue(s.files)
 		shelves[label] = s
 	}
@@ -100,7 +108,7 @@ func (a *Archive) scan() error {
 	}
 	a.locked(func() {
 		before := a.shelves
-		a.shelves, a.used, a.scanned, a.trimmed = shelves, used, true, false
+		a.shelves, a.used, a.scanned, a.trimmed, a.unread = shelves, used, true, false, unread
 		if own := before[a.cfg.Current]; own != nil {
 			a.shelf(a.cfg.Current).catalogue = a.shelf(a.cfg.Current).catalogue.Merge(own.catalogue)
 		}
@@ -125,6 +133,8 @@ func (a *Archive) learn(known Inventory, saveAfter time.Duration) error {
 	if err := a.scan(); err != nil {
 		return err
 	}
+	free, unknown := a.cfg.Free(a.cfg.Root)
+	a.locked(func() { a.low = unknown == nil && a.cfg.Limit > 0 && int64(free) < a.cfg.Low })
 	var errs error
 	for label, stock := range known {
 		if stock.At == 0 {
@@ -198,10 +208,13 @@ func (s *shelf) judge(seq uint32, sound bool) {
 }
 
 // Owed reports whether the ledger must keep a segment of the current broadcast, since the archive wants it and has no copy that is known to be sound.
-func (a *Archive) Owed(seq uint32) bool {
+func (a *Archive) Owed(seq uint32) bool { return a.OwedOf(a.cfg.Current, seq) }
+
+// OwedOf is [Archive.Owed] for any broadcast.
+func (a *Archive) OwedOf(label Label, seq uint32) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := a.shelves[a.cfg.Current]
+	s := a.shelves[label]
 	return !a.scanned || s == nil || !s.sound.Has(seq) && !s.dropped.Has(seq)
 }
 
@@ -233,6 +246,10 @@ func (a *Archive) wants(offered Inventory) (lots []lot) {
 
 // Put keeps segments that have been checked, in place of any copies, and then keeps to the limit. Once it returns nil, they outlast a power cut.
 func (a *Archive) Put(label Label, segments ...stream.Segment) error {
+	return a.put(label, segments, a.cfg.Spare)
+}
+
+func (a *Archive) put(label Label, segments []stream.Segment, spare int64) error {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	if err := a.scan(); err != nil {
@@ -249,7 +266,7 @@ func (a *Archive) Put(label Label, segments ...stream.Segment) error {
 			growth -= f.size(seg.Seq)
 		}
 	}
-	if err := cmp.Or(store.MakeDir(f.Path), a.roomFor(growth)); err != nil {
+	if err := cmp.Or(store.MakeDir(f.Path), a.roomFor(growth, spare)); err != nil {
 		return err
 	} else if err := f.write(records); err != nil {
 		return err
@@ -264,10 +281,10 @@ func (a *Archive) Put(label Label, segments ...stream.Segment) error {
 	return a.trim()
 }
 
-func (a *Archive) roomFor(growth int64) error {
+func (a *Archive) roomFor(growth, spare int64) error {
 	free, err := a.cfg.Free(a.cfg.Root)
-	if err == nil && growth > 0 && int64(free)-growth < a.cfg.Spare {
-		return fmt.Errorf("%w: its disk has %.0f MB free, and must be left %d", ErrNoRoom, free/1e6, a.cfg.Spare/1e6)
+	if err == nil && growth > 0 && int64(free)-growth < spare {
+		return fmt.Errorf("%w: its disk has %.0f MB free, and must be left %d", ErrNoRoom, free/1e6, spare/1e6)
 	}
 	return err
 }

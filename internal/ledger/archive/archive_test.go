@@ -110,7 +110,7 @@ func runOn(t *testing.T, lines func() Lines, cfg Config, ledger Source, others .
 		}
 		return all
 	}}
-	k := NewArchivist(New(cfg), Sources{ledger, members, 1e9, lines})
+	k := NewArchivist(New(cfg), Sources{Ledgers: ledger, Members: members, Rate: 1e9, Lines: lines})
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(t.Context()) })
 	running.Go(func() { members.Run(t.Context()) })
@@ -170,7 +170,8 @@ func TestTheLimitTakesTheOldestOfAnyBroadcastAndNobodyElsesFiles(t *testing.T) {
 	wantHeld(t, a.disk(), semi, Span{1001, 1002})
 	wantHeld(t, a, final, Span{1, 8})
 
-	a = fill(t, config(root, "final", 10), Span{9, 15}, Span{2, 2})
+	a = fill(t, config(root, "final", 10), Span{9, 15})
+	must(0, a.Put(final, segment("final", 2)))
 	wantHeld(t, a.disk(), semi)
 	wantHeld(t, a, final, Span{6, 15})
 	wantHeld(t, a.disk(), final, Span{6, 15})
@@ -225,14 +226,14 @@ func TestAFullDiskCostsNoRecording(t *testing.T) {
 		cfg.Spare, cfg.Free = 20*blockLen, func(string) (float64, error) { return float64(disk.Load() - sizeOf(cfg.Root)), nil }
 		k := run(t, cfg, ledger)
 		await(t, "all is kept", func() bool { return holds(k, Span{1, 8}) })
-		disk.Store(8 * blockLen)
+		disk.Store((8 + 20) * blockLen)
 		must(0, ledger.Put(final, segment("final", 9)))
 		time.Sleep(time.Minute)
 		if st := k.Status(); !errors.Is(st.Problem, ErrNoRoom) || st.Backlog == 0 || !k.Owed(9) || k.Owed(8) {
 			t.Errorf("with no room, it says %+v", st)
 		}
 		wantHeld(t, k.disk(), final, Span{1, 8})
-		disk.Store(100 * blockLen)
+		disk.Store((8 + 21) * blockLen)
 		await(t, "it has caught up", func() bool { return holds(k, Span{1, 9}) && k.Status() == Status{Segments: 9, Bytes: 9 * blockLen} })
 	})
 }
@@ -245,7 +246,7 @@ func TestACrashAtAnyPointIsMadeUpFromTheLedger(t *testing.T) {
 			cfg := config(t.TempDir(), "final", 10)
 			before := fill(t, cfg, Span{998, 999}, Span{1001, 1001})
 			if written >= 0 {
-				must(0, os.WriteFile(filepath.Join(cfg.Root, string(final), draftFile+"0"), data[:written], 0o600))
+				must(0, os.WriteFile(filepath.Join(cfg.Root, string(final), draftFile+"7"), data[:written], 0o600))
 			}
 			wantHeld(t, before.disk(), final, Span{998, 999}, Span{1001, 1001})
 			k := run(t, cfg, ledger)
@@ -281,6 +282,29 @@ func TestADamagedFileIsFoundUnaskedAndReplaced(t *testing.T) {
 		if wantHeld(t, k, final, Span{1, 1}, Span{3, 9}); k.Status() != (Status{Segments: 8, Bytes: 9 * blockLen, Damaged: 1}) || !k.Owed(2) {
 			t.Errorf("it says %+v", k.Status())
 		}
+		must(0, os.WriteFile(before.file(2), encode(segment("final", 2)), 0o600))
+		await(t, "it sees that the operator has mended it", func() bool { return k.Status().Damaged == 0 })
+	})
+}
+
+func TestABacklogOnTheSameDiskIsMovedThoughThereIsNoRoomToSpare(t *testing.T) {
+	t.Parallel()
+	cfg, ledger := config(t.TempDir(), "final", 100), fill(t, config(t.TempDir(), "final", 100), Span{1, 9})
+	cfg.Spare, cfg.Low, cfg.Free = 2*roomToMove, 3*roomToMove, func(string) (float64, error) { return 2 * roomToMove, nil }
+	k := NewArchivist(New(cfg), Sources{Ledgers: ledger, Movable: func() Inventory { return Inventory{final: {Held: Spans{{1, 6}}}} }})
+	must(0, k.Learn(nil))
+	if _, err := k.copyBatch(t.Context(), must(ledger.List(t.Context()))); !errors.Is(err, ErrNoRoom) || !k.Status().Low {
+		t.Errorf("it says %v, and %+v", err, k.Status())
+	}
+	wantHeld(t, k, final, Span{1, 6})
+}
+
+func TestVideoThatALedgerCannotGiveIsReported(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		ledger := &fickle{Source: fill(t, config(t.TempDir(), "semi", 100), Span{1, 3})}
+		ledger.stingy.Store(true)
+		k := run(t, config(t.TempDir(), "final", 100), ledger)
+		await(t, "it says so", func() bool { return k.Status() == Status{Stranded: 3} })
 	})
 }
 
@@ -311,7 +335,7 @@ func TestABlankMemberSaysWhatItLacksUntilItHasEveryBroadcast(t *testing.T) {
 		other := &fickle{Source: record(t, config(root, "final", 100), told(30), Span{1, 30})}
 		other.silent.Store(true)
 		other.stingy.Store(true)
-		k := run(t, config(t.TempDir(), "final", 100), Union{}, other)
+		k := run(t, config(t.TempDir(), "final", 100), record(t, config(t.TempDir(), "final", 100), told(30)), other)
 		time.Sleep(5 * time.Second)
 		_, unknown := k.Known()
 		_, partial := k.from.Members.List(t.Context())

@@ -3,6 +3,8 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,12 +23,16 @@ const (
 	easyRatio   = 15
 	busyRatio   = 3
 	longestRest = 15 * time.Second
+	// On a disk with no room to spare, movedAtOnce segments are moved at a time, if that leaves roomToMove bytes.
+	movedAtOnce = 4
+	roomToMove  = 8 << 20
 	// What has been fetched from other members is saved within saveWithin.
 	saveWithin = 2 * time.Second
 	// Other members may be asked for catchUpRate times the stream's rate, if that is more than [Sources.Rate].
 	catchUpRate = 3
-	// Every file is checked after a start, and again each checkEvery.
-	checkEvery = 24 * time.Hour
+	// Every file is checked after a start, and again each checkEvery. One that is damaged may be mended by the operator, so it is each recheckEvery.
+	recheckEvery = 10 * time.Second
+	checkEvery   = 24 * time.Hour
 	// What has failed is tried again after retryEvery.
 	retryEvery = time.Second
 )
@@ -34,6 +40,8 @@ const (
 // Sources are where an [Archivist] copies from.
 type Sources struct {
 	Ledgers Source
+	// Movable, if set, returns the segments that take no more room in the archive, since a ledger on the same disk then deletes them.
+	Movable func() Inventory
 	Members *Members
 	Rate    float64 // the bytes a second that the members may be asked for, which cross the same lines as the live video
 	// Lines says how those lines are faring with that video.
@@ -170,9 +178,24 @@ func (k *Archivist) follow(ctx context.Context) {
 	}
 }
 
-func (k *Archivist) copyBatch(ctx context.Context, all Inventory) (copied int, _ error) {
+func (k *Archivist) copyBatch(ctx context.Context, all Inventory) (copied int, err error) {
+	label, batch := k.nextBatch(ctx, all)
+	if err = k.Put(label, batch...); !errors.Is(err, ErrNoRoom) || k.from.Movable == nil {
+		return len(batch), err
+	}
+	// Otherwise the backlog itself could keep the disk too full for ever.
+	movable := k.from.Movable()
+	label, batch = k.nextBatch(ctx, all.without(func(label Label) Spans { return Spans{All}.Without(movable[label].Held) }))
+	for some := range slices.Chunk(batch, movedAtOnce) {
+		if k.put(label, some, roomToMove) != nil {
+			break
+		}
+	}
+	return 0, err
+}
+
+func (k *Archivist) nextBatch(ctx context.Context, all Inventory) (_ Label, batch []stream.Segment) {
 	for _, l := range k.wants(all) {
-		var batch []stream.Segment
 		for seq := range l.Numbers {
 			if seg, err := (ledgers{k}).Read(ctx, l.label, seq); err == nil {
 				batch = append(batch, seg)
@@ -182,10 +205,10 @@ func (k *Archivist) copyBatch(ctx context.Context, all Inventory) (copied int, _
 			}
 		}
 		if len(batch) > 0 {
-			return len(batch), k.Put(l.label, batch...)
+			return l.label, batch
 		}
 	}
-	return 0, nil
+	return k.cfg.Current, nil
 }
 
 // readable returns what the ledgers hold, less what they have failed to read.
@@ -207,7 +230,7 @@ func (k *Archivist) catchUp(ctx context.Context) {
 	own = k.readable(own)
 	began, cost := time.Now(), time.Duration(0)
 	err := k.Learn(offered.With(own))
-	if lots := k.wants(offered.without(func(label Label) Spans { return own[label].Held })); err == nil && len(lots) > 0 {
+	if lots := k.wants(k.settled(offered, own).without(func(label Label) Spans { return own[label].Held })); err == nil && len(lots) > 0 {
 		cost, err = k.fetchBatch(ctx, lots[0])
 	}
 	if k.locked(func() { k.problems.catchingUp = err }); err != nil {
@@ -217,7 +240,7 @@ func (k *Archivist) catchUp(ctx context.Context) {
 }
 
 func (k *Archivist) fetchBatch(ctx context.Context, l lot) (cost time.Duration, _ error) {
-	if err := k.roomFor(blockLen); err != nil {
+	if err := k.roomFor(blockLen, k.cfg.Spare); err != nil {
 		return 0, err
 	}
 	var batch []stream.Segment
@@ -248,8 +271,12 @@ func (k *Archivist) cost(seg stream.Segment) time.Duration {
 
 // check reads every file that has not been read since the start, or for a day, the most valuable first.
 func (k *Archivist) check(ctx context.Context) {
-	for round := time.Now(); time.Since(round) < checkEvery && ctx.Err() == nil; pause(ctx, lookEvery, nil) {
+	for round, rechecked := time.Now(), time.Now(); time.Since(round) < checkEvery && ctx.Err() == nil; pause(ctx, lookEvery, nil) {
 		k.checkAll(ctx, func(s *shelf) Spans { return s.files.Without(s.sound).Without(s.damaged) })
+		if time.Since(rechecked) > recheckEvery {
+			k.checkAll(ctx, func(s *shelf) Spans { return s.damaged })
+			rechecked = time.Now()
+		}
 	}
 	k.checkAll(ctx, func(s *shelf) Spans { return s.files })
 }

@@ -56,25 +56,30 @@ func (c Catalogue) Merge(later Catalogue) Catalogue {
 	later.Count, later.Shared, later.Witnessed = max(c.Count, later.Count), c.Shared || later.Shared, c.Witnessed.With(later.Witnessed)
 	later.Jumped = c.Jumped.With(later.Jumped)
 	both := slices.Concat(c.Matches, later.Matches)
-	slices.SortStableFunc(both, compareMatches)
+	slices.SortStableFunc(both, func(a, b programme.Match) int { return cmp.Compare(a.ID, b.ID) })
 	later.Matches = nil
 	for _, m := range both {
-		if n := len(later.Matches); n > 0 && compareMatches(later.Matches[n-1], m) == 0 {
-			later.Matches[n-1] = mergeMatch(later.Matches[n-1], m)
+		i := len(later.Matches) - 1
+		for i >= 0 && later.Matches[i].ID == m.ID && !same(later.Matches[i], m) {
+			i--
+		}
+		if i >= 0 && same(later.Matches[i], m) {
+			later.Matches[i] = mergeMatch(later.Matches[i], m)
 		} else {
 			later.Matches = append(later.Matches, m)
 		}
 	}
+	slices.SortStableFunc(later.Matches, func(a, b programme.Match) int { return cmp.Compare(a.First, b.First) })
 	return later
 }
 
-func compareMatches(a, b programme.Match) int {
-	return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(a.ID, b.ID))
+// same reports whether two records are of one match. A lost ledger may learn only its first segment, from an encoder, or only its start, from a viewer.
+func same(a, b programme.Match) bool {
+	return a.ID == b.ID && (a.First == b.First || a.Start == b.Start)
 }
 
 func (c Catalogue) lists(m programme.Match) bool {
-	_, found := slices.BinarySearchFunc(c.Matches, m, compareMatches)
-	return found
+	return slices.ContainsFunc(c.Matches, func(own programme.Match) bool { return same(own, m) })
 }
 
 // mergeMatch gives a match its latest title, and its first end. A restored ledger may end it again, and can then only guess where.
@@ -86,7 +91,7 @@ func mergeMatch(a, b programme.Match) programme.Match {
 	if a.State == programme.Live {
 		a.State, a.End, a.Last = b.State, b.End, max(a.Last, b.Last)
 	}
-	a.Title = title
+	a.Title, a.First = title, min(a.First, b.First)
 	return a
 }
 

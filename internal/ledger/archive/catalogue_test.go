@@ -43,6 +43,7 @@ func TestNoLedgerTakesAMatchFromTheCatalogue(t *testing.T) {
 	}{
 		"ends and renames": {told(5, live(1, "Won", 1)), told(12, one, live(2, "Two", 11)), "One ended 1-10, Two live 11-0"},
 		"is copied later":  {told(5, live(1, "One", 1)).reaching(segment("final", 15).Manifest), told(20, one, two), "One ended 1-10, Two ended 11-20"},
+		"resumes one":      {told(15, one, live(2, "Two", 11)), told(90, ended(2, "Two", 70, 90)), "One ended 1-10, Two ended 11-90"},
 		"forgets":          {told(10, one), told(20, two), "One ended 1-10, Two ended 11-20"},
 		"is restored":      {told(20, one, two), told(90, live(1, "One", 1)), "One ended 1-10, Two ended 11-20"},
 		"ends it again":    {told(20, one, two), told(90, ended(1, "", 1, 80), live(9, "Nine", 81)), "One ended 1-10, Two ended 11-20, Nine live 81-0"},

@@ -208,6 +208,16 @@ func (f Folder) write(records map[uint32][]byte) (err error) {
 	return dir.Together(slices.Collect(maps.Values(folders))...)
 }
 
+// removeDrafts deletes any that a crash has left.
+func (f Folder) removeDrafts() {
+	entries, _ := list(f.Path) // they take only space
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), draftFile) {
+			os.Remove(filepath.Join(f.Path, entry.Name()))
+		}
+	}
+}
+
 // A catalogue is stored as a line of JSON, and a line with the digest of that.
 func digestLine(line []byte) []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(line)) }
 

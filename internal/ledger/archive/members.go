@@ -112,7 +112,7 @@ func (m *Members) last(address string) answer {
 func (m *Members) remembered(which func(Member) bool) (all Inventory, err error) {
 	for _, member := range m.Now() {
 		a := m.last(member.Address)
-		if member.InTouch && a.holds == nil && (a.inTouch.IsZero() || time.Since(a.inTouch) < scanWithin) {
+		if member.InTouch && a.holds == nil && a.awaited() {
 			err = fmt.Errorf("%s has yet to say what its archive holds", member.Address)
 		} else if which(member) {
 			all = all.With(a.holds)
@@ -120,6 +120,18 @@ func (m *Members) remembered(which func(Member) bool) (all Inventory, err error)
 	}
 	return all, err
 }
+
+// outdated fails while what is remembered of any member is from before this one was frozen, or cut off from it.
+func (m *Members) outdated() error {
+	for _, member := range m.Now() {
+		if a := m.last(member.Address); member.InTouch && (!a.answers && a.awaited() || time.Since(a.asked) > surveyEvery+2*surveyWithin) {
+			return fmt.Errorf("%s has yet to say what its archive holds now", member.Address)
+		}
+	}
+	return nil
+}
+
+func (a answer) awaited() bool { return a.inTouch.IsZero() || time.Since(a.inTouch) < scanWithin }
 
 // List implements [Source], by the last survey.
 func (m *Members) List(context.Context) (all Inventory, err error) {

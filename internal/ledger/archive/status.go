@@ -22,7 +22,10 @@ type Status struct {
 	Bytes    int64 // of all broadcasts
 	Damaged  int   // files that have yet to be replaced
 	Problem  error // why segments are not being kept
+	Low      bool  // its disk has little room left
 
+	// Stranded counts the segments that the archive lacks and a ledger cannot give, since they are damaged or its key has gone.
+	Stranded int
 	// Backlog is the video that the ledger holds, and the archive has yet to copy.
 	Backlog time.Duration
 	// NextToGo describes the video that the limit will take first, once the archive is nearly full.
@@ -33,7 +36,7 @@ type Status struct {
 func (k *Archivist) Status() (st Status) {
 	var inLedgers Inventory
 	k.locked(func() {
-		st = Status{Bytes: k.used, Problem: cmp.Or(k.problems.following, k.problems.catchingUp)}
+		st = Status{Bytes: k.used, Problem: cmp.Or(k.problems.following, k.problems.catchingUp, k.unread), Low: k.low}
 		for label, s := range k.shelves {
 			if st.Damaged += s.damaged.Len(); label == k.cfg.Current {
 				st.Segments = s.files.Len() - s.damaged.Len()
@@ -51,8 +54,11 @@ func (k *Archivist) Status() (st Status) {
 			}
 		}
 	})
-	inLedgers = k.readable(inLedgers)
-	st.Backlog = length(k.wants(inLedgers), inLedgers)
+	readable := k.readable(inLedgers)
+	for _, l := range k.wants(inLedgers) {
+		st.Stranded += l.Without(readable[l.label].Held).Len()
+	}
+	st.Backlog = length(k.wants(readable), readable)
 	return st
 }
 
@@ -100,7 +106,7 @@ func (k *Archivist) own() (Inventory, error) {
 // Lacks says what this member has yet to copy from those that are in touch, or returns nil. It never waits for a disk.
 func (k *Archivist) Lacks() error {
 	offered, err := k.from.Members.remembered(func(m Member) bool { return m.InTouch })
-	if err != nil || len(offered) == 0 {
+	if err = cmp.Or(err, k.from.Members.outdated()); err != nil || len(offered) == 0 {
 		return err
 	}
 	own, err := k.own()
@@ -109,7 +115,11 @@ func (k *Archivist) Lacks() error {
 	}
 	offered = k.settled(offered, own)
 	if lacking := length(k.wants(offered.without(func(label Label) Spans { return own[label].Held })), offered); lacking > 0 {
-		return fmt.Errorf("this member has yet to copy %v of the archive from the others", lacking)
+		err := fmt.Errorf("this member has yet to copy %v of the archive from the others", lacking)
+		if problem := k.Status().Problem; problem != nil {
+			return fmt.Errorf("%w, and cannot: %w", err, problem)
+		}
+		return err
 	}
 	for label, stock := range offered {
 		for _, m := range stock.Matches {

@@ -23,13 +23,19 @@ func judgeArchive(f facts) (found []Finding) {
 	case a.Backlog > longestBacklog:
 		warn(ArchiveFailing, "The archive is behind", fmt.Sprintf("This origin has yet to archive %v of video. Live viewers are not affected.", a.Backlog.Round(time.Second)),
 			"If that grows, check the archive's disk."+meanwhile)
+	case a.Low:
+		warn(ArchiveFailing, "The archive's disk is nearly full", "This origin's archive has under 1 GB of its disk left, and stops recording when that is gone.",
+			"Free some space on its disk, or lower archive_gb.")
+	case a.Stranded > 0:
+		warn(ArchiveFailing, "Some video cannot be archived", fmt.Sprintf("This origin has %d segments in broadcasts/ that are damaged, or were broadcast under an earlier key.", a.Stranded),
+			"If the key has changed, export that broadcast with the key setting naming the earlier one. Then stop the origin, and delete its folder in broadcasts/.")
 	case a.Damaged > 0:
 		warn(ArchiveFailing, "The archive is damaged", fmt.Sprintf("The disk has damaged %d of this origin's archived segments, and no other member has replaced them.", a.Damaged),
-			"Check the disk. An export names the segments; restore their files from a backup, or delete them, and restart the origin.")
+			"Check the disk. An export names the segments; restore their files from a backup, or delete them.")
 	}
 	if next := f.Archive.NextToGo; next != "" {
 		warn(ArchiveFull, "The archive is nearly full", "To keep within archive_gb, this origin deletes its oldest video. The next to go is "+next+".",
-			"Export what you want to keep, or raise archive_gb.")
+			"Export what you want to keep, or raise archive_gb. Untitled video goes first, however new it is, so start each match with a title.")
 	}
 	return found
 }

@@ -10,7 +10,8 @@ import (
 
 func TestAnArchiveThatFailsIsAWarning(t *testing.T) {
 	for status, want := range map[archive.Status]Cause{
-		{}: "", {Backlog: 3 * time.Second}: "", {Problem: archive.ErrNoRoom}: ArchiveFailing, {Backlog: time.Minute}: ArchiveFailing, {Damaged: 1}: ArchiveFailing, {NextToGo: "match 1"}: ArchiveFull,
+		{}: "", {Backlog: 3 * time.Second}: "", {Problem: archive.ErrNoRoom}: ArchiveFailing, {Backlog: time.Minute}: ArchiveFailing,
+		{Low: true}: ArchiveFailing, {Stranded: 1}: ArchiveFailing, {Damaged: 1}: ArchiveFailing, {NextToGo: "match 1"}: ArchiveFull,
 	} {
 		d := New()
 		d.Record(Snapshot{Status: OnAir, Archive: status})

@@ -44,13 +44,13 @@ const (
 type Hole struct {
 	At       time.Duration // in the file
 	Length   time.Duration
-	Segments archive.Span // zero for a pause, which uses no numbers
+	Segments archive.Span // zero if they are unknown, or for a pause, which uses none
 	Cause    Cause
 }
 
 func (h Hole) String() string {
 	what := fmt.Sprintf("segments %d to %d, ", h.Segments.First, h.Segments.Last)
-	if h.Cause == Pause {
+	if h.Segments.First == 0 {
 		what = ""
 	} else if h.Segments.First == h.Segments.Last {
 		what = fmt.Sprintf("segment %d, ", h.Segments.First)
@@ -91,6 +91,9 @@ type Selection struct {
 	want   archive.Span
 	held   archive.Spans
 	sample *stream.Manifest // of the first that can be read
+
+	// from and to are the due times at which it was cut out of more video, or 0.
+	from, to mesh.Time
 }
 
 // Select returns the segments of a span. An end that is 0 stands for as far as the broadcast is known to go.
@@ -121,6 +124,12 @@ func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 	}
 	if to != (Moment{}) {
 		want.Last = min(want.Last, s.firstAfter(ctx, to.due(began, s.sample.Format))-1)
+	}
+	if want.First > s.want.First {
+		s.from = from.due(began, s.sample.Format)
+	}
+	if want.Last < s.want.Last {
+		s.to = to.due(began, s.sample.Format)
 	}
 	if s.want, s.held = want, s.held.Within(want); len(s.held) == 0 {
 		return ErrEmpty
@@ -188,6 +197,9 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 		case err != nil:
 			continue
 		default:
+			if seq == s.want.First {
+				w.Holes = s.before(seg.Manifest)
+			}
 			err = w.add(seg, layer)
 		}
 		if err == nil && w.movie.Size() > synced+syncEvery {
@@ -198,12 +210,32 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 		}
 	}
 	w.skipTo(s.want.Last+1, NotKept)
+	if m := w.last; m != nil && m.Seq == s.want.Last && s.to > m.Due+2*w.length {
+		w.Holes = append(w.Holes, Hole{At: w.Length, Length: s.to - m.Due - w.length, Cause: Pause})
+	}
 	if err := w.movie.Finish(); err != nil {
 		return Result{}, err
 	}
 	w.Bytes = w.movie.Size()
 	return w.Result, file.Sync()
 }
+
+// before returns any hole that comes before the first segment that is wanted, and has no numbers.
+func (s *Selection) before(first *stream.Manifest) []Hole {
+	if s.from != 0 && first.Due > s.from+first.Length() {
+		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
+	}
+	for _, m := range s.known.Matches {
+		// A ledger that was lost in mid-match takes its next segment for the match's first.
+		if gap := first.Due - first.Format.Delay - first.Length() - m.Start; m.First == first.Seq && afterJump(first) && gap > first.Format.Delay {
+			return []Hole{{Length: gap, Cause: NotKept}}
+		}
+	}
+	return nil
+}
+
+// afterJump reports whether a segment is the first of a ledger that had lost count, which takes every number before it for a break.
+func afterJump(m *stream.Manifest) bool { return m.Breaks == m.Seq }
 
 type writer struct {
 	Result
@@ -245,8 +277,7 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 	allBut := func(why Cause) {
 		w.Holes, w.next = append(w.Holes, Hole{w.Length, max(rest(), 0), archive.Span{First: w.next, Last: next.Seq - 1}, why}), next.Seq
 	}
-	// A ledger that has lost count takes every number before its next for a break.
-	if jumped := next.Breaks == next.Seq; jumped {
+	if afterJump(next) {
 		if w.skipTo(w.witnessed.Within(archive.Span{First: w.next, Last: next.Seq - 1}).Last()+1, NotKept); w.next < next.Seq {
 			allBut(Skipped)
 			return

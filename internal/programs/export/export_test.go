@@ -164,6 +164,19 @@ func TestNoHoleHidesAnother(t *testing.T) {
 	wantHoles(t, got, "at 0:00:00, 1s is missing (segment 9, not in the archive)", "at 0:00:00, 1m40s is missing (segments 10 to 109, skipped after a lost disk)")
 }
 
+func TestTimeThatIsMissingAtEitherEndIsAHole(t *testing.T) {
+	t.Parallel()
+	s := broadcast(t, "vppppvvppppv", theClip).choose(t, archive.Span{})
+	must(0, s.Trim(t.Context(), Moment{given: true, into: 2 * time.Second}, Moment{given: true, into: 9 * time.Second}))
+	got, _ := write(t, s, 1)
+	wantHoles(t, got, "at 0:00:00, 3s is missing (the feed paused)", "at 0:00:02, 2s is missing (the feed paused)")
+
+	a := broadcast(t, "xxxxxxxxxxxjvv", theClip)
+	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, Start: time.Duration(kickOff.UnixNano()), First: 112, Last: 113}}
+	got, _ = write(t, a.choose(t, archive.Span{First: 112}), 1)
+	wantHoles(t, got, "at 0:00:00, 12s is missing (not in the archive)")
+}
+
 func TestATimeIntoAMatchIsRefusedIfItsStartIsUnknown(t *testing.T) {
 	t.Parallel()
 	s := broadcast(t, "vxxppppxvvvv", theClip).choose(t, archive.Span{First: 2})

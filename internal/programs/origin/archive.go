@@ -22,8 +22,9 @@ import (
 const (
 	// archiveDir, in the data folder, has a folder for each broadcast that has been kept.
 	archiveDir = "archive"
-	// spareDisk is what the archive, the ledger's reserve and exports leave free. The ledger's backlog may then use it, so the operator has half an hour's warning at 4 Mbps.
+	// The ledger's reserve and exports leave spareDisk free. With less, the operator is warned, half an hour at 4 Mbps before the archive stops at leastFree.
 	spareDisk = 1e9
+	leastFree = 128e6
 	// The ledger reserves leastReserve bytes, and its history up to mostReserve. What it has used of that is taken again within reserveEvery.
 	leastReserve = 32 << 20
 	mostReserve  = 1 << 30
@@ -45,7 +46,7 @@ func (c Config) archiveRoot() string { return filepath.Join(c.Data, archiveDir) 
 
 // newLibrary must come before the ledger is opened, since that deletes no segment without asking the archive.
 func newLibrary(s *Server) *library {
-	l := &library{server: s, limits: archive.Config{Root: s.cfg.archiveRoot(), Current: archive.LabelOf(s.broadcast.Identity()), Spare: spareDisk}}
+	l := &library{server: s, limits: archive.Config{Root: s.cfg.archiveRoot(), Current: archive.LabelOf(s.broadcast.Identity()), Spare: leastFree, Low: spareDisk}}
 	if !s.cfg.Synthetic {
 		l.limits.Limit = int64(s.cfg.ArchiveGB * 1e9)
 	}
@@ -69,9 +70,12 @@ func (l *library) open() {
 		return all
 	}))
 	l.members = &archive.Members{Now: l.others}
-	l.kept = archive.NewArchivist(l.archive, archive.Sources{Ledgers: ledgers, Members: l.members, Rate: catchUpShare * s.cfg.upload(), Lines: func() archive.Lines { return linesOf(s.keeper.Status()) }})
+	l.kept = archive.NewArchivist(l.archive, archive.Sources{
+		Ledgers: ledgers, Movable: l.movable, Members: l.members, Rate: catchUpShare * s.cfg.upload(), Lines: func() archive.Lines { return linesOf(s.keeper.Status()) },
+	})
 	s.tasks.Go(func() { l.kept.Run(s.ctx) })
 	s.tasks.Go(l.reserve)
+	s.tasks.Go(l.settleEarlier)
 	if s.group != nil {
 		s.membersMux.Handle(archive.Path, archive.Handler(l.kept.Own()))
 		s.tasks.Go(func() { l.members.Run(s.ctx) })
@@ -101,8 +105,41 @@ func broadcastsIn(cfg Config, key ed25519.PrivateKey) ([]archive.Label, error) {
 }
 
 func peekLedger(cfg Config, label archive.Label, key ed25519.PrivateKey) archive.Source {
-	id := label.Identity()
-	return keeper.Peek(store.Peek(filepath.Join(cfg.Data, broadcastsDir, id.Name)), id, key)
+	return keeper.Peek(ledgerOf(cfg, label), label.Identity(), key)
+}
+
+func ledgerOf(cfg Config, label archive.Label) store.FS {
+	return store.Peek(filepath.Join(cfg.Data, broadcastsDir, label.Identity().Name))
+}
+
+// movable returns the segments that are past the ledger's history, if that shares the archive's disk.
+func (l *library) movable() archive.Inventory {
+	s := l.server
+	last := int64(s.keeper.Status().Last.Seq) - int64(max(s.broadcast.Keep, ledger.LeastKept(s.broadcast.Format)))
+	if last < 1 || !store.SameDisk(s.saved.path, l.limits.Root) {
+		return nil
+	}
+	return archive.Inventory{l.limits.Current: {Held: archive.Spans{{First: 1, Last: uint32(last)}}}}
+}
+
+// settleEarlier deletes the backlogs of earlier broadcasts, as the archive copies them.
+func (l *library) settleEarlier() {
+	s := l.server
+	labels, _ := broadcastsIn(s.cfg, s.broadcast.Key) // the archive reports a folder that cannot be read
+	labels = slices.DeleteFunc(labels, func(label archive.Label) bool {
+		_, err := ledger.PeekHistory(ledgerOf(s.cfg, label), label.Identity(), nil)
+		return err != nil || label == l.limits.Current
+	})
+	for ticks := time.Tick(reserveEvery); len(labels) > 0 && l.limits.Limit > 0; {
+		select {
+		case <-ticks:
+		case <-s.ctx.Done():
+			return
+		}
+		labels = slices.DeleteFunc(labels, func(label archive.Label) bool {
+			return !ledger.Settle(ledgerOf(s.cfg, label), func(seq uint32) bool { return l.archive.OwedOf(label, seq) })
+		})
+	}
 }
 
 // reserve keeps room for the ledger, so that the broadcast goes on when another program fills the disk.
