@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -263,4 +264,19 @@ func TestModelNoFarewellLetsAnOldDiskIn(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+func TestTwoMembersThatStopCleanlyBesideADeadOneStartAgain(t *testing.T) {
+	if known.Bug(t, "group-30", `the broadcast went only`) {
+		return
+	}
+	w := onAir(1, 3)
+	w.nodes[2].kill()
+	w.run(2 * sec)
+	w.nodes[0].stop()
+	w.nodes[1].stop()
+	w.nodes[0].start()
+	w.nodes[1].start()
+	w.run(3 * sec)
+	w.wantKept(t, false)
 }

@@ -36,7 +36,7 @@ const (
 )
 
 // protocols names what a connection carries: a lane, by its number, or else HTTP.
-var protocols = []string{"layermesh-group-1/0", "layermesh-group-1/1", "layermesh-group-1/2", Lanes: "layermesh-group-1/http"}
+var protocols = []string{"layermesh-group-2/0", "layermesh-group-2/1", "layermesh-group-2/2", Lanes: "layermesh-group-2/http"}
 
 // Config describes one member's end of the link.
 type Config struct {

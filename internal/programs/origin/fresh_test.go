@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -143,6 +144,10 @@ func (g *laggard) questions() map[string][]question {
 	}
 }
 
+func refuses(w *httptest.ResponseRecorder) bool {
+	return w.Code == http.StatusServiceUnavailable || w.Code == objectserver.StatusLater
+}
+
 // askAll puts every question to the member at once. While it is stale, it may refuse. After that, it is asked until it answers.
 func (g *laggard) askAll(stale bool) {
 	m, questions := g.members[g.i], g.questions()
@@ -174,10 +179,10 @@ func (g *laggard) askAll(stale bool) {
 				}
 				all.Go(func() {
 					w := ask(rt, q)
-					for limit := time.Now().Add(time.Minute); !stale && w.Code == http.StatusServiceUnavailable && time.Now().Before(limit); w = ask(rt, q) {
+					for limit := time.Now().Add(time.Minute); !stale && refuses(w) && time.Now().Before(limit); w = ask(rt, q) {
 						time.Sleep(10 * time.Millisecond)
 					}
-					if refused := w.Code == http.StatusServiceUnavailable; refused && !stale || !refused && !q.right(w.Code, w.Body.String()) {
+					if refused := refuses(w); refused && !stale || !refused && !q.right(w.Code, w.Body.String()) {
 						g.Errorf("stale: %v: %s: %d %.300q", stale, q.request, w.Code, w.Body)
 					}
 				})
