@@ -32,7 +32,7 @@ One older rule remains: a member that is a second behind, or has had no majority
 
 ## Cost
 
-A read takes one round trip between members at the leader, and two at a follower. It waits through an election, and is refused after 2 s. With no majority in touch it is refused at once, where the time and the news used to be served for a second more.
+A read takes one round trip between members at the leader, and two at a follower. It waits through an election, and is refused after 2 s. Once there has been no majority for a second, it is refused at once. Without that second, a machine that stalled for 400 ms refused orders.
 On one busy machine, the median of 300 reads of the programme went from 1.7 ms to 4.0 ms at the leader, and to 6.3 ms at a follower. That is one run of each.
 
 ## What failed

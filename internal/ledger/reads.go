@@ -21,6 +21,8 @@ const (
 	LongestRead = 2 * time.Second
 	// askAgain is how long an inquiry is given before another is made, since raft drops those that find no leader.
 	askAgain = 100 * time.Millisecond
+	// hopelessAfter is how long an obstacle must last before reads are refused at once. A busy machine seems out of touch for a moment.
+	hopelessAfter = time.Second
 )
 
 var errUnconfirmed = fmt.Errorf("%w, who have not confirmed that it is up to date", ErrCatchingUp)
@@ -38,6 +40,7 @@ type reads struct {
 	open            []read // oldest first
 	asked, answered uint64 // the last inquiries
 	askedAt         mesh.Time
+	hopeless        mesh.Time // from when, or 0 if there is no obstacle
 }
 
 // Confirm answers nil once this member has applied all that the group had committed before the call, so that its [Status]
@@ -74,13 +77,18 @@ func (rs *reads) learn(answer raft.ReadState, boot uint64) {
 // serveReads answers those that can be answered.
 func (l *Ledger) serveReads(now mesh.Time) {
 	m := &l.member
+	if l.obstacle(now) == nil {
+		m.reads.hopeless = 0
+	} else if m.reads.hopeless == 0 {
+		m.reads.hopeless = now + hopelessAfter
+	}
 	m.reads.open = slices.DeleteFunc(m.reads.open, func(r read) bool {
 		switch {
 		case l.rival:
 			r.answer(ErrRival)
 		case m.raft != nil && (m.alone() || r.index != 0 && r.index <= m.book.at):
 			r.answer(nil)
-		case now >= r.until || l.obstacle(now) != nil || r.index != 0 && m.saveError != nil:
+		case now >= r.until || m.reads.hopeless != 0 && now >= m.reads.hopeless || r.index != 0 && m.saveError != nil:
 			r.answer(cmp.Or(l.problem(now), errUnconfirmed))
 		default:
 			return false

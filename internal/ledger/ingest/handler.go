@@ -22,6 +22,11 @@ import (
 // buffers. It is less than an encoder waits before it tries again.
 const staleFor = 50 * time.Millisecond
 
+// sendOnEvery is how often a member sends on an encoder whose segments reach it too slowly. The encoder's own line may be at fault.
+const sendOnEvery = 30 * time.Second
+
+var errTrickle = errors.New("segments take longer to reach this member than they last; ask another member")
+
 var errHeldUp = errors.New("this request may have been held up, which would make its age wrong; send it again")
 
 // Ledger is a running one, which may be called from many goroutines.
@@ -40,6 +45,10 @@ type Handler struct {
 	mu    sync.Mutex
 	heard mesh.Time // when a segment last arrived here
 	fresh mesh.Time // after a silence, when requests can be believed again
+	owed  bool      // a request has been refused for that, and none has come since
+
+	slow   int       // segments in a row that took too long to arrive
+	sentOn mesh.Time // when an encoder last was
 }
 
 // ServeHTTP implements [http.Handler].
@@ -120,6 +129,8 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 	own := digest(feed+"/"+index, handover.Layers...)
 	if handover.Again = shown.place.Seq > 0 && shown.own == own; !handover.Again && h.heldUp(arrived) {
 		return Ack{}, errHeldUp
+	} else if h.trickles(node.Now() - arrived) {
+		return Ack{}, errTrickle
 	}
 	// The encoder's figures are as of the headers, and the body may have been slow.
 	reading := node.Now() - arrived
@@ -141,11 +152,27 @@ func (h *Handler) heldUp(arrived mesh.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	heard := max(h.heard, node.Now()-(st.Time-st.Fed))
-	if st.Fed != 0 && arrived > heard+st.Format.Segment+ledger.Patience(st.Format) {
+	// The encoder may come back by way of a member that hangs. To take that for another silence would refuse it for ever.
+	if st.Fed != 0 && !h.owed && arrived > heard+st.Format.Segment+ledger.Patience(st.Format) {
 		h.fresh = arrived + staleFor
 	}
-	h.heard = max(h.heard, arrived)
-	return arrived < h.fresh
+	h.heard, h.owed = max(h.heard, arrived), arrived < h.fresh
+	return h.owed
+}
+
+// trickles takes the time that a segment took to arrive, and reports whether its encoder would fare better at another member.
+func (h *Handler) trickles(took time.Duration) bool {
+	st := h.Ledger.Status()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.slow++; took <= st.Format.Segment || len(st.Members) < 2 {
+		h.slow = 0
+	}
+	if h.slow < 2 || node.Now() < h.sentOn+sendOnEvery {
+		return false
+	}
+	h.sentOn = node.Now()
+	return true
 }
 
 func badHeader(r *http.Request, header, want string) error {

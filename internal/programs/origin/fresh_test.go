@@ -62,7 +62,7 @@ func newLaggard(t *testing.T, leads bool) *laggard {
 	g, base := &laggard{team: &team{T: t}}, longConfig(t)
 	base.LayersKbps = []int{1, 1}
 	g.begin(base, 3, func(i int) Options { return Options{line: g.taps[i].carry} })
-	must(g.client(0).Order(t.Context(), Order{Action: programme.Start, Title: "Old"}))
+	g.air(0, "Old")
 	g.members[0].insist(t, 0)
 	for _, m := range g.members {
 		await(t, "each has the old match", func() bool { return m.condition().seq == 1 })
@@ -73,13 +73,30 @@ func newLaggard(t *testing.T, leads bool) *laggard {
 	return g
 }
 
+// air has a member end any other match, and start one. A busy machine may leave an order unconfirmed.
+func (g *laggard) air(i int, title string) {
+	await(g.T, "the match is live", func() bool {
+		if g.members[i].keeper.Confirm() != nil {
+			return false
+		}
+		live, _ := g.members[i].keeper.Status().Programme.Live()
+		if live.ID == 0 {
+			g.client(i).Order(g.Context(), Order{Action: programme.Start, Title: title})
+		} else if live.Title != title {
+			g.client(i).Order(g.Context(), Order{Action: programme.End, Match: live.ID})
+		}
+		return live.Title == title
+	})
+}
+
 // moveOn has the others make the changes.
 func (g *laggard) moveOn() {
 	other := (g.i + 1) % 3
-	await(g.T, "the others have a leader", func() bool { return g.members[other].keeper.Confirm() == nil })
-	must(g.client(other).Order(g.Context(), Order{Action: programme.End}))
-	must(g.client(other).Order(g.Context(), Order{Action: programme.Start, Title: "New"}))
-	must(g.client(other).Change(g.Context(), Change{Role: RoleRelay, Add: newRelay}))
+	g.air(other, "New")
+	await(g.T, "the relay is added", func() bool {
+		_, err := g.client(other).Change(g.Context(), Change{Role: RoleRelay, Add: newRelay})
+		return err == nil
+	})
 	g.seq = g.members[other].insist(g.T, 1).Seq
 }
 
