@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -83,5 +84,17 @@ func TestALaterRunReplacesOneWhoseNumbersItUsesAgain(t *testing.T) {
 	s := newSite(lost, nil).play(again[4:], nil)
 	if text := s.ask("1.m3u8").Body.String(); !strings.Contains(text, "/16-") {
 		t.Errorf("the playlist is\n%s", text)
+	}
+}
+
+func TestAMatchEndsAtAServerThatCanNeverGetItsLastSegments(t *testing.T) {
+	if known.Bug(t, "relay-216", `never ends`) {
+		return
+	}
+	all := steady(10)
+	s := newSite(all[:8], nil)
+	s.Post(endedWith(all[9]))
+	if s.SetTime(all[9].Due+time.Hour, true); !strings.HasSuffix(s.ask("1.m3u8").Body.String(), endList) {
+		t.Error("the playlist never ends")
 	}
 }

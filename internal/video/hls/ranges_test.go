@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -80,5 +81,15 @@ func TestAnOpenBreakOutlastsAnyNumberOfShortRanges(t *testing.T) {
 	}
 	if tags := string(all.tags([]entry{last}, 0)); !strings.Contains(tags, "SCTE35-OUT") || len(all) > mostRanges {
 		t.Errorf("it keeps %d, and lists\n%s", len(all), tags)
+	}
+}
+
+func TestAServerThatStartsInABreakListsItAsTheOthersDo(t *testing.T) {
+	if known.Bug(t, "relay-217", `lacks the break`) {
+		return
+	}
+	all := cued(20, map[int]timed.Event{2: {Kind: timed.SCTE35, Data: mediatest.Splice(1, true, 0)}})
+	if !strings.Contains(newSite(all[10:], nil).ask("1.m3u8").Body.String(), "SCTE35-OUT") {
+		t.Error("its playlist lacks the break")
 	}
 }

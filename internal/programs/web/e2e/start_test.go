@@ -263,7 +263,9 @@ func TestPreludeBeginsWithTheFirstSegmentAfterABreak(t *testing.T) {
 				}
 				return nil, nil
 			}
-			s.awaitPicture(3)
+			if n := s.await("a picture", func(n *notes) bool { return len(n.Handed) > 0 }); uint32(n.Handed[0].Seq) < first.Load() {
+				t.Error("it began before the break")
+			}
 		})
 	}
 }
@@ -273,7 +275,7 @@ func TestPreludePlaysNothingByARelaysTimeThatATrackerContradicts(t *testing.T) {
 	tracker := httptest.NewServer(http.HandlerFunc(s.serveObject))
 	t.Cleanup(tracker.Close)
 	ahead := &stage{link: s.link, segment: s.segment, reading: func(r *cdn.Reading) {
-		r.Earliest, r.Latest = r.Earliest+7*time.Second, r.Latest+7*time.Second
+		r.Earliest, r.Latest = r.Earliest+4*time.Second, r.Latest+4*time.Second
 	}}
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for until := time.Now().Add(patience / 4); s.readings.Load() == 0 && path.Ext(r.URL.Path) != "" && time.Now().Before(until); {
