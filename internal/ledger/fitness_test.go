@@ -58,9 +58,9 @@ func TestAFarewellIsGoodForOneStart(t *testing.T) {
 		n, first, second := w.nodes[2], w.nodes[i%2], w.nodes[1-i%2]
 		n.stop()
 		image := n.disk.Snapshot()
-		if n.start(); i >= 2 {
-			w.run(sec) // so both hear of this start
-		}
+		w.isolate(second, i < 2) // or else both hear of this start
+		n.start()
+		w.run(sec)
 		w.isolate(second, true)
 		before := w.audit.last
 		if w.run(5 * sec); w.audit.last > before+1 {
