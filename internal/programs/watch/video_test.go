@@ -10,6 +10,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -52,6 +53,22 @@ func TestARecordingKeepsItsPitchThroughChangesOfFormat(t *testing.T) {
 		}
 		if hz < 995 || hz > 1005 {
 			t.Errorf("in second %d, the tone is at %d Hz", second, hz)
+		}
+	}
+}
+
+// Chromium stops at a packet whose sample rate is not the header's.
+func TestARecordingHoldsOnlySoundThatItsHeaderDescribes(t *testing.T) {
+	if known.Bug(t, "feed-222", `one file has`) {
+		return
+	}
+	v := Video{Pipe: output.NewPipe(new(bytes.Buffer))}
+	for _, rate := range []int{48000, 44100} {
+		f, timeline, err := v.next(withTone(t, rate, 2))
+		if v.piped = timeline; err != nil || v.Pipe.Write(t.Context(), f) != nil {
+			t.Fatal(err)
+		} else if f.Sound.Rate != 48000 {
+			t.Errorf("one file has a header of 48000 Hz, and sound of %d", f.Sound.Rate)
 		}
 	}
 }
