@@ -9,3 +9,5 @@ Without timestamps, an encoder that is 0.3 s later looks just like one that cuts
 Each repeat puts the broadcast further behind, which a live encoder makes up by dropping a segment once it is more than one ahead.
 
 A standby replaces an encoder that has fallen behind only if it is not behind itself. A slow line counts as behind after two late segments that spent most of their time on the way. To go by lateness alone would blame an encoder for an election or a slow disk.
+
+The first fix still let two encoders take turns on busy cores, in 4 runs of 5, while both worked off a backlog. So one that has been held up in the last half of the delay takes over only from silence.

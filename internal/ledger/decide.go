@@ -174,8 +174,8 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.until-LongestHold-l.turnSeen)
 	case s.covers(f, next, p.hasty):
 		err = ErrCovered
-	case now < l.turnEnds(f, natural):
-		l.nextLook = min(l.nextLook, l.turnEnds(f, natural))
+	case now < l.turnEnds(f, natural, p):
+		l.nextLook = min(l.nextLook, l.turnEnds(f, natural, p))
 		return nil, errWait
 	default:
 		at, err = s.follow(f, t, natural, 0)
@@ -194,15 +194,15 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	f.Began, f.Clock = began(f, at.Mark), m.clock.name()
 	made := r.record
 	s.fill(&made, at, f, h.Long)
-	return &entry{Format: f, Segment: &made, Turn: &next}, errWait
+	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq)}, errWait
 }
 
 // turnEnds returns when another feed may take over, with a segment that would naturally be due at a time: once the one whose turn
 // it is has fallen silent, or at once if that has fallen behind and this has not, since that costs viewers some of the delay.
-func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time) mesh.Time {
+func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time, p pace) mesh.Time {
 	s := &l.member.book.now
 	behind := s.Last.Due + behindBy(f)
-	if s.Turn.Feed == "" || (s.Turn.Handed+f.Delay > behind || s.Turn.Lags > 1) && natural <= behind+f.Segment {
+	if s.Turn.Feed == "" || (s.Turn.Handed+f.Delay > behind || s.Turn.Lags > 1) && natural <= behind+f.Segment && p.ready >= p.rested {
 		return 0
 	}
 	return max(l.turnSeen+f.Segment, l.member.raft.ledSince) + max(f.Segment/2, leastGrace)

@@ -127,3 +127,25 @@ func TestAnEncoderThatIsBackAMomentAfterFiveEighthsOfTheDelayLosesNothing(t *tes
 		t.Errorf("it got %+v, %v", got, err)
 	}
 }
+
+// Here the feed stalls when only the first encoder has finished a segment, and both then work their backlog off gradually.
+func TestTwoEncodersThatAreBothCatchingUpDoNotTakeTurns(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		w := newWorld(seed, 1, format)
+		w.startAll()
+		stall := w.between(2*sec, 3*sec)
+		for _, lag := range []time.Duration{0, 300 * ms} {
+			e := w.addEncoder(time.Hour)
+			for i, back := time.Duration(1), 10*sec+stall-lag; i < 24; i++ {
+				ready := i*sec + lag
+				if ready > 10*sec {
+					ready, back = max(ready, back), back+w.between(200*ms, 700*ms)
+				}
+				w.after(ready, e.make)
+			}
+		}
+		w.run(19 * sec)
+		t.Run(fmt.Sprint(seed), w.wantWholeMatch)
+	}
+}

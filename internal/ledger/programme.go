@@ -65,6 +65,14 @@ func (s *state) after(o *obeyed) (programme.Programme, error) {
 	return s.Programme.Obey(o.Order, air)
 }
 
+// billOnceFed returns the bulletin that goes with a match's first segment, so that viewers can show where that began. Any other has none.
+func (s *state) billOnceFed(t mesh.Time, seq uint32) *Bulletin {
+	if !s.Programme.Between() {
+		return nil
+	}
+	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq).Bill().Encode(), nil)
+}
+
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
 func (s *state) applyProgramme(e *entry) {
 	if e.Learned != nil {

@@ -270,3 +270,24 @@ func TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness(t *testing.T) {
 		t.Error("it has gone on air by itself")
 	}
 }
+
+func TestViewersAreToldWhereTheLiveMatchBegan(t *testing.T) {
+	_, n := inMatch(t)
+	bill, _ := programme.Decode(n.posts[len(n.posts)-1].Body)
+	if got, _ := bill.Live(); got.First == 0 || !slices.Contains(n.status().Programme.Matches, got) {
+		t.Errorf("a blank disk would learn %+v from them", got)
+	}
+}
+
+func TestARestoredOriginPromisesAPauseBetweenMatches(t *testing.T) {
+	if known.Bug(t, "order-41", "no signal") {
+		return
+	}
+	w, n := inMatch(t)
+	n.obey(t, w.order(programme.End, ""))
+	n.comeBack(n.disk.Copy(), 10*sec)
+	before := len(w.audit.notices)
+	if w.run(20 * sec); len(w.audit.notices) == before {
+		t.Error("viewers have no signal")
+	}
+}

@@ -69,14 +69,14 @@ func (c *Client) Programme(ctx context.Context) (dashboard.Listing, error) {
 	return call[dashboard.Listing](ctx, c, http.MethodGet, programmePath, nil)
 }
 
-// Order changes the programme, and returns the matches after that. Wherever the order is held up, it expires before the call gives up.
+// Order changes the programme, and returns the matches after that. An order that is held up expires before the call gives up.
 func (c *Client) Order(ctx context.Context, o Order) (dashboard.Listing, error) {
 	began := time.Now()
-	before, err := c.Programme(ctx)
-	if err != nil {
+	if before, err := c.Programme(ctx); err == nil {
+		o.Expires = before.Now.Add(changeWithin - time.Since(began))
+	} else if time.Since(began) > changeWithin { // one that refuses sooner may only be electing a leader, and will wait for that
 		return before, err
 	}
-	o.Expires = before.Now.Add(changeWithin - time.Since(began))
 	body, err := json.Marshal(o)
 	if err != nil {
 		return dashboard.Listing{}, err

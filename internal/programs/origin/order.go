@@ -56,21 +56,27 @@ type errand struct {
 	once   ledger.Once
 	limit  time.Time     // as once.Until
 	found  ledger.Status // how the group stood when it was given
+	waited bool          // or rather, when this member was next in touch
 }
 
 // begin ties a change to the present time, and to the group's present state.
 func (o orders) begin(ctx context.Context, expires time.Time) (*errand, error) {
 	s := o.server
-	limit := time.Now().Add(changeWithin)
-	if err := s.keeper.Confirm(); err != nil {
+	e := &errand{server: s, ctx: ctx, limit: time.Now().Add(changeWithin)}
+	err := e.insist(func() error {
+		err := s.keeper.Confirm()
+		e.waited = e.waited || err != nil
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("nothing has been changed: %w", err)
 	}
 	st := s.keeper.Status()
-	left := time.Until(limit)
+	left := time.Until(e.limit)
 	if !expires.IsZero() {
 		left = min(left, max(instant(expires), 0)-st.Time)
 	}
-	e := &errand{s, ctx, ledger.Once{ID: rand.Uint64(), Until: st.Time + left}, time.Now().Add(left), st}
+	e.once, e.limit, e.found = ledger.Once{ID: rand.Uint64(), Until: st.Time + left}, time.Now().Add(left), st
 	if time.Sleep(hangUpWithin); left <= 0 || ctx.Err() != nil {
 		return nil, fmt.Errorf("nothing has been changed: %w", ledger.ErrExpired)
 	}
@@ -122,13 +128,18 @@ func (e *errand) await(sign func() error) error {
 // obey has the group carry out an order.
 func (o orders) obey(ctx context.Context, given Order) error {
 	s := o.server
+	meant := programme.Order{
+		Action: given.Action, Match: given.Match, Title: given.Title, Planned: instant(given.Planned), WasTitle: given.Was.Title, WasPlanned: instant(given.Was.Planned),
+	}
+	seen := s.keeper.Status().Programme
 	e, err := o.begin(ctx, given.Expires)
 	if err != nil {
 		return err
 	}
-	order := e.found.Programme.Aim(programme.Order{
-		Action: given.Action, Match: given.Match, Title: given.Title, Planned: instant(given.Planned), WasTitle: given.Was.Title, WasPlanned: instant(given.Was.Planned),
-	})
+	order := e.found.Programme.Aim(meant)
+	if e.waited && order.Match != seen.Aim(meant).Match {
+		return errors.New("nothing has been changed: the programme moved on while this member was out of touch; look at it, and try again")
+	}
 	if order.Match == 0 { // one that fits nothing now must not wait for a state that it does fit
 		if _, err := e.found.Programme.Obey(order, programme.Air{Now: e.found.Time, Last: e.found.Last.Seq}); err != nil && !errors.Is(e.found.Problem, ledger.ErrLost) {
 			return invalid("%v", err)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,8 +41,11 @@ func TestAMemberWithNoMajorityConfirmsNoChange(t *testing.T) {
 	must(g.client(0).Change(t.Context(), Change{Role: RoleRelay, Add: aRelay}))
 	g.crash(1)
 	g.crash(2)
-	wantRefusal(t, g.client(0), Change{Role: RoleRelay, Add: aRelay}, "nothing has been changed")
-	wantRefusal(t, g.client(0), Change{Role: RoleMember, Add: g.cfgs[0].Member}, "nothing has been changed")
+	var both sync.WaitGroup
+	for _, c := range []Change{{Role: RoleRelay, Add: aRelay}, {Role: RoleMember, Add: g.cfgs[0].Member}} {
+		both.Go(func() { wantRefusal(t, g.client(0), c, "nothing has been changed") })
+	}
+	both.Wait()
 }
 
 func TestAnOrderThatNobodyWaitsForIsNotCarriedOut(t *testing.T) {
