@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -25,6 +26,25 @@ func (s *script) exportAll(match listedMatch) {
 	each(upTo(3), func(m int) { s.export(export{host: memberHost + m, match: match, layer: m + 1}) })
 }
 
+// awaitRefilled is awaitWhole for a member that has lost its disk. It has as long to get the log, and then copyingMs for the archive.
+func (s *script) awaitRefilled(m int) {
+	const copyingMs = 60_000
+	began, newest := time.Now(), slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
+	for limit := int64(recoveryMs); time.Since(began).Milliseconds() < limit; time.Sleep(100 * time.Millisecond) {
+		var said struct {
+			Seq   int
+			Cause string
+		}
+		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
+		if status == http.StatusOK {
+			break
+		} else if json.Unmarshal(body, &said) == nil && said.Seq >= newest && said.Cause == "catching_up" {
+			limit = recoveryMs + copyingMs
+		}
+	}
+	s.expectHealth("", upTo(s.plan.members)...)
+}
+
 // archives takes every member's disk in turn, and then the power from all. A new relay then replays older video.
 // Last, each member exports from its own disk alone.
 var archives = archived(groupPlan("archives", 3, func(s *script) {
@@ -34,7 +54,7 @@ var archives = archived(groupPlan("archives", 3, func(s *script) {
 	s.strike(14, 26, onAck(death), 0)
 	s.strike(30, 41, freezing, 0)
 	for m, lose := range []fault{blanking, rollingBack, blanking} {
-		s.at(float64(48+27*m), func() { onAck(lose)(s, m)() }, s.awaitWhole, everything)
+		s.at(float64(48+27*m), func() { onAck(lose)(s, m)() }, func() { s.awaitRefilled(m) }, everything)
 	}
 	s.strike(118, 130, onAck(powerCut), 0, 1, 2)
 	s.at(140, everything)

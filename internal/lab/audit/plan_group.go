@@ -3,8 +3,6 @@
 package main
 
 import (
-	"encoding/json"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -232,20 +230,13 @@ var churn = groupPlan("churn", 3, func(s *script) {
 })
 
 // awaitWhole waits until every member is well, as the guide says to between restarts.
-// Each must have the log within recoveryMs. One that has lost its disk then copies the archive, which is given copyingMs.
 func (s *script) awaitWhole() {
-	const copyingMs = 60_000
-	began, newest := time.Now(), slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
-	hasLog := func(m int) bool {
-		var h struct{ Seq int }
-		_, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
-		return json.Unmarshal(body, &h) == nil && h.Seq >= newest
-	}
-	each(upTo(s.plan.members), func(m int) {
-		for !well(m) && (time.Since(began).Milliseconds() < recoveryMs || hasLog(m) && time.Since(began).Milliseconds() < recoveryMs+copyingMs) {
+	limit := time.Now().Add(recoveryMs * time.Millisecond)
+	for m := range s.plan.members {
+		for !well(m) && time.Now().Before(limit) {
 			time.Sleep(100 * time.Millisecond)
 		}
-	})
+	}
 	s.expectHealth("", upTo(s.plan.members)...)
 }
 

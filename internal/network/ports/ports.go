@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// Linux gives out ports from 32768, and other systems from higher still.
-	first, count = 10000, 5000
-	twinAbove    = 10000
+	// Linux gives out ports from 32768, and other systems from higher still. The browser tests count theirs from 20000.
+	first, count = 10000, 4000
+	twinAbove    = count
 	tries        = 100
 )
 
