@@ -15,7 +15,7 @@ Requests share inquiries, of which at most one begins every 5 ms, so a flood of 
 
 | need | routes | if the member cannot confirm |
 | --- | --- | --- |
-| current | the programme, summaries, the preview, `GET /ingest/`, relays' reports, the time, the news, rewind, video that is not here | 503, `no-store` |
+| current, or for the ingest prompt | the programme, summaries, the preview, `GET /ingest/`, relays' reports, the time, the news, rewind, video that is not here | 503, `no-store` |
 | candid | `/healthz`, `/state`, `/metrics`, `GET /group` | It answers that it is unwell. The dashboard leaves out the programme. |
 | referred | segments, orders, the archive | They go to the group themselves. |
 | ageless | the pages, the link, the tracker's socket, signed video that is here | It answers. |

@@ -92,6 +92,9 @@ func (w *world) startGroup() {
 
 func (w *world) presentLink(m int) string {
 	said, err := w.operate(m, "list")
+	for limit := time.Now().Add(10 * time.Second); err == nil && !strings.Contains(said, "#key=") && time.Now().Before(limit); { // a new group's comes a moment after its leader
+		said, err = w.operate(m, "list")
+	}
 	must(err)
 	words := strings.Fields(said)
 	return words[len(words)-1]

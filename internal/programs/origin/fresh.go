@@ -84,6 +84,8 @@ type need int
 const (
 	// current routes are refused unless the member is up to date.
 	current need = iota
+	// prompt routes are too, but need only the ledger. An encoder gives up on a member that a busy mesh holds up.
+	prompt
 	// candid routes say how the member is, which matters most when it is not up to date. They wait to find out, and then say so.
 	candid
 	// referred routes go to the group themselves, as a segment or an order does.
@@ -107,11 +109,19 @@ func (rt *router) ServeHTTP(w http.ResponseWriter, r *http.Request) { rt.mux.Ser
 func (rt *router) handle(pattern string, door func(http.Handler) http.Handler, n need, h http.Handler) {
 	rt.needs[pattern] = n
 	rt.mux.Handle(pattern, door(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n == current || n == candid {
-			if err := rt.fresh.confirm(r.Context()); err != nil && (n == current || r.Context().Err() != nil) {
-				unavailable(w, err.Error()+"; ask another member")
-				return
-			}
+		var err error
+		switch n {
+		case current:
+			err = rt.fresh.confirm(r.Context())
+		case prompt:
+			err = rt.fresh.keeper.Confirm()
+		case candid:
+			_ = rt.fresh.confirm(r.Context()) // the member's condition has the outcome
+			err = r.Context().Err()
+		}
+		if err != nil {
+			unavailable(w, err.Error()+"; ask another member")
+			return
 		}
 		h.ServeHTTP(w, r)
 	})))

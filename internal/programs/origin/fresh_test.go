@@ -7,12 +7,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/objects"
@@ -80,13 +82,24 @@ func (g *laggard) air(i int, title string) {
 			return false
 		}
 		live, _ := g.members[i].keeper.Status().Programme.Live()
+		var err error
 		if live.ID == 0 {
-			g.client(i).Order(g.Context(), Order{Action: programme.Start, Title: title})
+			_, err = g.client(i).Order(g.Context(), Order{Action: programme.Start, Title: title})
 		} else if live.Title != title {
-			g.client(i).Order(g.Context(), Order{Action: programme.End, Match: live.ID})
+			_, err = g.client(i).Order(g.Context(), Order{Action: programme.End, Match: live.ID})
 		}
+		g.wantOnlyStalls(err)
 		return live.Title == title
 	})
+}
+
+// wantOnlyStalls fails for any refusal but those of a member that has lost touch for a moment.
+func (g *laggard) wantOnlyStalls(err error) {
+	if err != nil && !slices.ContainsFunc([]string{ledger.ErrNoMajority.Error(), ledger.ErrCatchingUp.Error(), ledger.ErrBusy.Error(), "not confirmed"}, func(words string) bool {
+		return strings.Contains(err.Error(), words)
+	}) {
+		g.Fatalf("the healthy majority refused an order: %v", err)
+	}
 }
 
 // moveOn has the others make the changes.
@@ -95,6 +108,7 @@ func (g *laggard) moveOn() {
 	g.air(other, "New")
 	await(g.T, "the relay is added", func() bool {
 		_, err := g.client(other).Change(g.Context(), Change{Role: RoleRelay, Add: newRelay})
+		g.wantOnlyStalls(err)
 		return err == nil
 	})
 	g.seq = g.members[other].insist(g.T, 1).Seq
@@ -161,8 +175,8 @@ func (g *laggard) questions() map[string][]question {
 	}
 }
 
-func refuses(w *httptest.ResponseRecorder) bool {
-	return w.Code == http.StatusServiceUnavailable || w.Code == objectserver.StatusLater
+func (q question) refusedBy(w *httptest.ResponseRecorder) bool {
+	return w.Code == http.StatusServiceUnavailable || w.Code == objectserver.StatusLater && strings.Contains(q.request, objects.PastName)
 }
 
 // askAll puts every question to the member at once. While it is stale, it may refuse. After that, it is asked until it answers.
@@ -181,13 +195,14 @@ func (g *laggard) askAll(stale bool) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	for _, rt := range []*router{m.public.routes, m.admin.routes} {
-		for pattern, n := range rt.needs {
+		for pattern := range rt.needs {
 			timeless := pattern == "/" || pattern == "GET "+streamlink.LinkPath || pattern == streamlink.TrackerPath
+			saysSo := slices.Contains([]string{"GET /healthz", "GET /state", "GET /metrics", controlPath, archive.Path}, pattern)
 			if len(questions[pattern]) == 0 && !timeless {
 				g.Errorf("the route %q has no question", pattern)
 			}
 			for _, q := range questions[pattern] {
-				if path, isGet := strings.CutPrefix(q.request, "GET "); isGet && stale && n == current {
+				if path, isGet := strings.CutPrefix(q.request, "GET "); isGet && stale && !saysSo {
 					all.Go(func() {
 						if w := ask(rt, question{request: "HEAD " + path}); w.Code != http.StatusServiceUnavailable || w.Header().Get("Cache-Control") != "no-store" {
 							g.Errorf("HEAD %s: %d, %v", path, w.Code, w.Header())
@@ -196,10 +211,10 @@ func (g *laggard) askAll(stale bool) {
 				}
 				all.Go(func() {
 					w := ask(rt, q)
-					for limit := time.Now().Add(time.Minute); !stale && refuses(w) && time.Now().Before(limit); w = ask(rt, q) {
+					for limit := time.Now().Add(time.Minute); !stale && q.refusedBy(w) && time.Now().Before(limit); w = ask(rt, q) {
 						time.Sleep(10 * time.Millisecond)
 					}
-					if refused := refuses(w); refused && !stale || !refused && !q.right(w.Code, w.Body.String()) {
+					if refused := q.refusedBy(w); refused && !stale || !refused && !q.right(w.Code, w.Body.String()) {
 						g.Errorf("stale: %v: %s: %d %.300q", stale, q.request, w.Code, w.Body)
 					}
 				})
@@ -246,4 +261,37 @@ func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 			g.askAll(false)
 		})
 	}
+}
+
+func TestOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
+	g := newTeam(t, 3)
+	want := func(i int, problem error, code int) {
+		t.Helper()
+		m := g.members[i]
+		await(t, "it has that problem", func() bool { return errors.Is(m.keeper.Status().Problem, problem) })
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, ingest.Path, nil)
+		r.Header.Set("Authorization", "Bearer "+must(m.folder.token(ingestTokenFile)))
+		if m.admin.routes.ServeHTTP(w, r); w.Code != code {
+			t.Errorf("with the problem %v, it answers %d", problem, w.Code)
+		}
+	}
+	last := g.members[0].insist(t, 0)
+	want(g.recruit(), ledger.ErrOutside, 503)
+	for i := range 3 {
+		g.crash(i + 1)
+	}
+	want(0, ledger.ErrNoMajority, 503)
+	g.crash(0)
+	g.start(0)
+	want(0, ledger.ErrCatchingUp, 503)
+	g.crash(0)
+	must(0, os.RemoveAll(g.members[0].saved.path))
+	g.cfgs[0].Member, g.cfgs[0].Members = "", nil
+	g.start(0)
+	want(0, ledger.ErrLost, 200)
+	await(t, "a receipt has shown how far it had got", func() bool {
+		g.members[0].encoder().Put(t.Context(), ingest.Segment{Feed: "late", Ready: time.Now().Add(-time.Hour), Layers: make([][]byte, 2)}, last.Receipt)
+		return !g.members[0].keeper.Status().Lost
+	})
+	want(0, ledger.ErrDoubt, 200)
 }

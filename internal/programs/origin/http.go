@@ -108,7 +108,7 @@ func adminRoutes(s *Server, ingestToken, adminToken string) *router {
 		})
 	}
 	rt, servers, matches := newRouter(s.fresh), s.controls(), channel{s}.programmeControls()
-	rt.handle(ingest.Path, encoder, current, feed)
+	rt.handle(ingest.Path, encoder, prompt, feed)
 	rt.handle("PUT "+ingest.Path, encoder, referred, feed)
 	rt.handle("GET /healthz", anyone, candid, http.HandlerFunc(s.health))
 	rt.handle(controlPath, operator, candid, servers)

@@ -21,7 +21,7 @@ func longConfig(t *testing.T) Config {
 
 func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 	s := start(t, longConfig(t), false)
-	must(s.put(t, 0))
+	s.insist(t, 0)
 	metrics := strings.Replace(s.admin.url, "//", "//any:"+must(s.folder.token(adminTokenFile))+"@", 1) + "/metrics"
 	if _, body := get(http.DefaultClient, metrics); !strings.Contains(body, `layermesh_status{status="on_air"} 1`) {
 		t.Errorf("just after an acknowledgement, the status is %s", s.condition().status)
