@@ -25,3 +25,10 @@ The log now names such members. The cost is that two lost disks of three always 
 - A clock that is slow by less than the time since the last known segment looks like a shorter outage. One that is over a minute behind that segment is refused.
 - A blank machine that is given a used name with `--new` has nothing to check it against. A random ID in each link would mend that, but a link could then not be made from a key and a name (new-9).
 - A segment goes out whole or not at all, so the one that is being made at `match start` either loses the match's first moment or shows the one before. It goes out.
+
+## What an independent test of these fixes found
+
+- The match was first joined to the receipt with no space, and released encoders then kept no segments.
+- Dropping the matches that a viewer's programme passes over deleted one that had been postponed. They now stay.
+- Slack for drift grew with each refused segment, until a held match aired. It is gone, and a restarted encoder no longer says `on`.
+- A held match offered a free ladder, and then refused it.

@@ -11,3 +11,5 @@ Each repeat puts the broadcast further behind, which a live encoder makes up by 
 A standby replaces an encoder that has fallen behind only if it is not behind itself. A slow line counts as behind after two late segments that spent most of their time on the way. To go by lateness alone would blame an encoder for an election or a slow disk.
 
 The first fix still let two encoders take turns on busy cores, in 4 runs of 5, while both worked off a backlog. So one that has been held up in the last half of the delay takes over only from silence.
+
+Timestamps were first believed up to 30 s apart. Two packagers at one address then cost 21 s, so the limit is 5 s. Within that they can still mislead.

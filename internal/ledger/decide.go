@@ -68,6 +68,8 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		f.Ladder = s.Recent[i].receipt(s.Format).Format.Ladder
 	} else if h.Again {
 		f.Ladder = h.Receipt.Format.Ladder
+	} else if s.Programme.Held && len(h.Ladder) > 0 { // it may be of a match that the log has not heard of
+		f.Ladder = h.Ladder
 	}
 	f, err := agree(f, h)
 	if err != nil {

@@ -46,8 +46,8 @@ type Source struct {
 const (
 	ticksPerSecond = 90_000
 	tickBits       = 33
-	// furthestApart is how far two encoders of one source may be from each other. Beyond that, its clock has jumped.
-	furthestApart = 30 * time.Second
+	// furthestApart is how far two encoders of one source may be from each other. Beyond that, its clock has jumped, or is not the same.
+	furthestApart = 5 * time.Second
 )
 
 // since returns how much later in the source one segment is than another, if that is known.

@@ -103,7 +103,7 @@ func (l *Ledger) admit(now mesh.Time, r *request) (*entry, error) {
 	case s.unclaimed():
 		return &entry{Claim: true}, errWait
 	case s.Programme.Held:
-		return nil, errHeld
+		return nil, ErrHeld
 	}
 	if s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {
 		l.turnSeen = now // so that a standby does not begin the next match
@@ -115,7 +115,6 @@ func (l *Ledger) admit(now mesh.Time, r *request) (*entry, error) {
 }
 
 // isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.
-// So may one that a log in doubt has not heard of.
 func (s *state) isAtRest(t mesh.Time) bool {
-	return s.Programme.Between() && (s.Doubt || t > s.Last.Due+s.Format.Segment) || s.Programme.Held
+	return s.Programme.Between() && (s.Doubt || t > s.Last.Due+s.Format.Segment)
 }

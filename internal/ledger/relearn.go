@@ -14,8 +14,8 @@ import (
 // witnesses: the programme that viewers were last sent, and the match that an encoder's receipt names. The match goes on only
 // on the operator's word, or if an encoder shows that it was on air to the last. See journal/a-programme-in-doubt.md.
 
-// errHeld is unlike [ErrOffAir] in its words, from which an encoder would conclude that its match had ended.
-var errHeld error = answered{
+// ErrHeld is unlike [ErrOffAir] in its words, from which an encoder would conclude that its match had ended.
+var ErrHeld error = answered{
 	Refusal: newAnswered(0, Receipt{}, ErrOffAir).Refusal,
 	Reason:  "the origin has been restored, and does not know whether the match has ended; go on with `layermesh match start`",
 }
@@ -82,7 +82,7 @@ func (s *state) learnBill(shown *Bulletin) *entry {
 	if err != nil {
 		return nil
 	}
-	return learned(s.Programme.LearnBill(bill, s.air(s.At)), *shown)
+	return learned(s.Programme.Learn(bill, s.air(s.At)), *shown)
 }
 
 // learnMatch returns the entry that takes in what an encoder shows of the programme, or nil.
@@ -117,7 +117,7 @@ func (s *state) goesOn(h *Handover, ready mesh.Time) bool {
 	r, f := h.Receipt, s.Format
 	slack := f.Segment / 2
 	if h.Air == OnAir { // another encoder may count among those that it skipped the ones that were refused
-		slack = Patience(f) + time.Duration(h.Skipped)*(f.Segment+slew(f))
+		slack = Patience(f) + time.Duration(h.Skipped)*f.Segment
 	}
 	live, _ := s.Programme.Live()
 	return h.Air != OffAir && live.Has(r.Seq) && ready+f.Delay <= r.Due+f.Segment+slack

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -289,5 +290,35 @@ func TestARestoredOriginPromisesAPauseBetweenMatches(t *testing.T) {
 	before := len(w.audit.notices)
 	if w.run(20 * sec); len(w.audit.notices) == before {
 		t.Error("viewers have no signal")
+	}
+}
+
+func TestAHeldMatchKeepsItsLadderAndStaysHeld(t *testing.T) {
+	w, n := inMatch(t)
+	e := w.encoders[0]
+	e.stopped, n.cfg.Format.Ladder = true, nil
+	n.comeBack(n.disk.Copy(), 4*sec)
+	w.run(2000 * sec)
+	h := segment(0)
+	h.Receipt, h.Air, h.Skipped = e.receipt, ledger.OnAir, 2000
+	if _, err := n.submit(h); fmt.Sprint(err) != ledger.ErrHeld.Error() || !slices.Equal(n.status().Format.Ladder, format.Ladder) {
+		t.Errorf("it got %v, with the ladder %v", err, n.status().Format.Ladder)
+	}
+}
+
+func TestAViewersProgrammeDeletesNoPostponedMatch(t *testing.T) {
+	w, n := inMatch(t)
+	n.obey(t, w.fixture("semi"))
+	semi := n.status().Programme.Count
+	n.obey(t, w.fixture("final"))
+	backup, postpone := n.disk.Copy(), w.fixture("")
+	postpone.Order.Action, postpone.Order.Match = programme.Change, semi
+	n.obey(t, postpone)
+	bill := n.posts[len(n.posts)-1]
+	n.comeBack(backup, sec)
+	n.call(func(now mesh.Time) { n.ledger.WitnessProgramme(now, bill) })
+	w.run(sec)
+	if _, kept := n.status().Programme.Find(semi); !kept {
+		t.Error("it is gone")
 	}
 }

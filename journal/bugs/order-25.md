@@ -4,6 +4,6 @@
 
 **Cause.** They were only in the last ledger.
 
-**Fix.** The data folder notes them, for a log that has no list yet.
+**Fix.** The data folder notes them, for a log that has no list yet. Only one origin does this: in a group, a member that had missed a retire brought the relay back.
 
 **Test:** `TestACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast`.

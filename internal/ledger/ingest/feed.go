@@ -206,7 +206,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			return err
 		}
 		news.report(s, ack, err, s.Index-f.owed, f.Backlog())
-		if err == nil || is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) {
+		if err == nil || is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) {
 			f.owed = s.Index + 1
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.

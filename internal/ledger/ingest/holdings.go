@@ -60,9 +60,11 @@ func (f *Feed) past() extras {
 	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
 		f.memory.post(f.holdings)
 	}
-	air := ledger.OnAir
+	var air ledger.Air
 	if f.offAir {
 		air = ledger.OffAir
+	} else if !f.taken.IsZero() { // it cannot speak for the time before this run
+		air = ledger.OnAir
 	}
 	return extras{air: air, keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
 }

@@ -36,8 +36,8 @@ var airs = []string{ledger.OnAir: "on", ledger.OffAir: "off"}
 // the clock's name, the breaks and the run; and the ladder. Times are in milliseconds.
 const (
 	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
-	// If the segment is in a match, its ID and its first segment follow.
-	withinFormat = "~%d-%d"
+	// If the segment is in a match, its ID and its first segment follow. What comes before the space is a receipt too.
+	withinFormat = " %d-%d"
 	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
 	receiptFormat02 = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
 )

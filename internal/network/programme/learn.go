@@ -44,11 +44,3 @@ func (p Programme) Learn(shown Programme, air Air) Programme {
 	}
 	return next
 }
-
-// LearnBill is Learn for a later [Programme.Bill], which also shows that nothing before its next match is still scheduled.
-func (p Programme) LearnBill(bill Programme, air Air) Programme {
-	next, scheduled := bill.Next()
-	p = p.Learn(bill, air)
-	p.Matches = slices.DeleteFunc(p.Matches, func(m Match) bool { return m.State == Scheduled && (!scheduled || m.Planned < next.Planned) })
-	return p
-}

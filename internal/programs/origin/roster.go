@@ -169,7 +169,7 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
-	if b.Version == 0 {
+	if b.Version == 0 && len(st.Members) == 1 { // a member of a group may have missed a command
 		d.list.Servers, d.memo.Commanded = slices.Concat(d.list.Servers, r.carried.Added.Servers), r.carried.Named
 	}
 	d.apply(r.applied(d, st), r.settings)
