@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
@@ -93,17 +92,20 @@ func TestAFolderTellsOnlyOfWhatIsCommitted(t *testing.T) {
 }
 
 func TestVideoThatWaitsInTheLedgerOutlivesItsKey(t *testing.T) {
-	if known.Bug(t, "archive-26", `cannot be archived`) {
-		return
-	}
-	w, n := unarchived(1, new(uint32))
+	var copied uint32
+	w, n := unarchived(1, &copied)
 	n.start()
-	w.run(5 * sec)
-	history, err := ledger.PeekHistory(n.disk, n.cfg.Identity(), nil)
-	if held, _ := history.Held(n.disk); err != nil || len(held) == 0 {
-		t.Fatalf("without its key, the folder tells of no video (%v)", err)
-	}
-	if _, err = history.Read(n.disk, 1); err != nil {
-		t.Errorf("the video cannot be archived: %v", err)
+	w.run(25 * sec)
+	for _, copied = range []uint32{0, 100} {
+		some, failed := n.ledger.History().SaveManifests(n.disk, n.cfg.Owes)
+		keyless, err := ledger.PeekHistory(n.disk, n.cfg.Identity(), nil)
+		if failed != nil || err != nil || some != (copied == 0) {
+			t.Fatal(some, failed, err)
+		}
+		for _, seq := range []uint32{1, 20} {
+			if seg, err := keyless.Read(n.disk, seq); (err == nil) != some || some && !bytes.Equal(seg.Raw, w.audit.manifests[seq].Raw) {
+				t.Errorf("with %d archived, segment %d gives %v", copied, seq, err)
+			}
+		}
 	}
 }

@@ -23,6 +23,7 @@ type History struct {
 	Shared    bool   // the broadcast has had more than one member
 
 	cfg Config
+	id  stream.Identity // if that has no key
 	// A segment that has just left the recent ones has no slip until the next save, but the book's base still tells of it.
 	now, base state
 }
@@ -31,7 +32,7 @@ type History struct {
 func (l *Ledger) History() History { return historyOf(l.cfg, l.member.book.now, l.member.book.Base) }
 
 func historyOf(cfg Config, s, base state) History {
-	return History{s.Format, s.Last, s.At, s.Programme, s.Doubt, s.Jumped, len(s.Members) > 1 || len(s.Former) > 0, cfg, s, base}
+	return History{s.Format, s.Last, s.At, s.Programme, s.Doubt, s.Jumped, len(s.Members) > 1 || len(s.Former) > 0, cfg, stream.Identity{}, s, base}
 }
 
 func (h History) find(seq uint32) (_ slip, recent bool) {
@@ -43,7 +44,7 @@ func (h History) find(seq uint32) (_ slip, recent bool) {
 	return slip{}, false
 }
 
-// PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, its segments cannot be read.
+// PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, only segments whose manifests were saved can be read.
 func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (History, error) {
 	var h head
 	data, err := fs.Read(HeadFile)
@@ -62,7 +63,9 @@ func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (Histo
 	if key != nil && !id.Key.Equal(key.Public()) {
 		key = nil
 	}
-	return historyOf(Config{Key: key, Name: id.Name}, s, h.Book.Base), nil
+	history := historyOf(Config{Key: key, Name: id.Name}, s, h.Book.Base)
+	history.id = id
+	return history, nil
 }
 
 // Held returns, in order, the segments whose video is in the ledger's folder. A member that was away lacks some.
@@ -79,9 +82,6 @@ func (h History) Held(fs store.FS) (numbers []uint32, _ error) {
 // Read signs a segment again, from the ledger's folder, with the same bytes as before. The error is
 // [os.ErrNotExist] if its video has gone since, or if this member was away and never had it.
 func (h History) Read(fs store.FS, seq uint32) (_ stream.Segment, err error) {
-	if h.cfg.Key == nil {
-		return stream.Segment{}, os.ErrNotExist
-	}
 	s, recent := h.find(seq)
 	if !recent {
 		if s, err = readSlip(fs, seq); err != nil {
@@ -96,6 +96,9 @@ func (h History) Read(fs store.FS, seq uint32) (_ stream.Segment, err error) {
 	layers, whole := cut(video, r.Sizes)
 	if !whole || r.sum(video) != r.Sum {
 		return stream.Segment{}, fmt.Errorf("segment %d is damaged, or is still being saved", seq)
+	}
+	if h.cfg.Key == nil {
+		return readSigned(fs, h.id, seq, video)
 	}
 	heading := r.receipt(s.Format).heading()
 	heading.Extras = r.Extras

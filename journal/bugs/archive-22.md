@@ -4,6 +4,6 @@
 
 **Cause:** The redesigned archive stopped at 1 GB, so a member could not copy what it had missed.
 
-**Fix:** It warns at 1 GB, and stops at 128 MB. Below that, such a member is still unready, and says why: to call it ready would invite the replacement of the only copy.
+**Fix:** Only in part. It warns at 1 GB, and stops at 128 MB. Below that, such a member is still unready, and says why: to call it ready would invite the replacement of the only copy. A full fix needs separate answers for "can serve" and "may be relied on for the next replacement".
 
-**Test:** `TestAnArchiveThatFailsIsAWarning`.
+**Test:** `TestAnArchiveThatFailsIsAWarning`, and for what is open, `TestAMemberWithNoRoomDoesNotStayUnready`.

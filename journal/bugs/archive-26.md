@@ -4,6 +4,6 @@
 
 **Cause:** The ledger keeps no signatures, and makes them again with the key.
 
-**Fix:** Only in part. `archive_failing` reports such video, and an export with the earlier key reads it. It is still not archived by itself. That needs a signature in each record, before it is committed, or a second write for each segment.
+**Fix:** While the archive is failing, and at a stop, the manifests of the waiting video are saved beside it. If the origin is killed, and is next started with another key, its last seconds may have none. `archive_failing` reports those, and an export with the earlier key reads them.
 
-**Test:** `TestVideoThatALedgerCannotGiveIsReported`, and for what is open, `TestVideoThatWaitsInTheLedgerOutlivesItsKey`.
+**Test:** `TestVideoThatWaitsInTheLedgerOutlivesItsKey` and `TestVideoThatALedgerCannotGiveIsReported`.

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -305,6 +306,21 @@ func TestVideoThatALedgerCannotGiveIsReported(t *testing.T) {
 		ledger.stingy.Store(true)
 		k := run(t, config(t.TempDir(), "final", 100), ledger)
 		await(t, "it says so", func() bool { return k.Status() == Status{Stranded: 3} })
+	})
+}
+
+func TestAMemberWithNoRoomDoesNotStayUnready(t *testing.T) {
+	if known.Bug(t, "archive-22", `still unready.*no room`) {
+		return
+	}
+	simulated(t, func(t *testing.T) {
+		cfg := config(t.TempDir(), "final", 100)
+		cfg.Spare, cfg.Free = blockLen, func(string) (float64, error) { return 0, nil }
+		ledger, other := record(t, config(t.TempDir(), "final", 100), told(30), Span{5, 30}), record(t, config(t.TempDir(), "final", 100), told(30), Span{1, 30})
+		k := run(t, cfg, ledger, other)
+		if time.Sleep(time.Minute); k.Lacks() != nil {
+			t.Errorf("it is still unready: %v", k.Lacks())
+		}
 	})
 }
 

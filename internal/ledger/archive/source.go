@@ -116,15 +116,10 @@ func decode(id stream.Identity, seq uint32, data []byte) (stream.Segment, error)
 		return damaged()
 	}
 	rest := bytes.NewBuffer(data[prefixLen:])
-	m, err := id.Open(rest.Next(int(binary.BigEndian.Uint16(data))))
-	if err != nil || m.Seq != seq {
+	manifest := rest.Next(int(binary.BigEndian.Uint16(data)))
+	seg, err := id.Assemble(manifest, rest.Bytes())
+	if err != nil || seg.Seq != seq {
 		return damaged()
-	}
-	seg := stream.Segment{Manifest: m, Pieces: [][]byte{m.Raw}}
-	for piece := 1; piece < m.Pieces(); piece++ {
-		if seg.Pieces = append(seg.Pieces, rest.Next(m.Len(piece))); !id.Check(m, piece, seg.Pieces[piece]) {
-			return damaged()
-		}
 	}
 	return seg, nil
 }

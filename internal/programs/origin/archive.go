@@ -73,7 +73,14 @@ func (l *library) open() {
 	l.kept = archive.NewArchivist(l.archive, archive.Sources{
 		Ledgers: ledgers, Movable: l.movable, Members: l.members, Rate: catchUpShare * s.cfg.upload(), Lines: func() archive.Lines { return linesOf(s.keeper.Status()) },
 	})
-	s.tasks.Go(func() { l.kept.Run(s.ctx) })
+	stopped := make(chan struct{})
+	s.tasks.Go(func() {
+		defer close(stopped)
+		l.kept.Run(s.ctx)
+	})
+	if l.limits.Limit > 0 {
+		s.tasks.Go(func() { l.saveManifests(stopped) })
+	}
 	s.tasks.Go(l.reserve)
 	s.tasks.Go(l.settleEarlier)
 	if s.group != nil {
@@ -96,6 +103,8 @@ func broadcastsIn(cfg Config, key ed25519.PrivateKey) ([]archive.Label, error) {
 	labels, err := archive.Labels(cfg.archiveRoot())
 	folders, _ := os.ReadDir(filepath.Join(cfg.Data, broadcastsDir)) // the operator may have deleted it
 	for _, folder := range folders {
+		noted, _ := archive.Labels(filepath.Join(cfg.Data, broadcastsDir, folder.Name())) // by [library.saveManifests]
+		labels = append(labels, noted...)
 		if key != nil && namePattern.MatchString(folder.Name()) {
 			labels = append(labels, archive.LabelOf(ledger.Config{Key: key, Name: folder.Name()}.Identity()))
 		}
@@ -120,6 +129,21 @@ func (l *library) movable() archive.Inventory {
 		return nil
 	}
 	return archive.Inventory{l.limits.Current: {Held: archive.Spans{{First: 1, Last: uint32(last)}}}}
+}
+
+// saveManifests lets video that is kept waiting outlive the key. It goes on until the archivist has stopped.
+func (l *library) saveManifests(stopped <-chan struct{}) {
+	for ticks, some, last := time.Tick(reserveEvery), false, false; !last; {
+		select {
+		case <-ticks:
+		case <-stopped:
+			last = true
+		}
+		if st := l.kept.Status(); some || st.Problem != nil || last && st.Backlog > 0 {
+			_ = l.server.saved.Mkdir(string(l.limits.Current))      // which tells the key, if the archive has no folder that does
+			some, _ = l.server.keeper.SaveManifests(l.archive.Owed) // it is tried again, and the ledger reports its disk
+		}
+	}
 }
 
 // settleEarlier deletes the backlogs of earlier broadcasts, as the archive copies them.

@@ -167,6 +167,8 @@ func TestWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testin
 	must(0, os.Remove(cfg.archiveRoot()))
 	wantEvery(t, must(OpenArchive(t.Context(), cfg, "", "")), 3)
 
+	cfg.Key = filepath.Join(t.TempDir(), "another.key")
+	must(CreateKey(cfg.Key))
 	next := start(t, cfg, true)
 	await(t, "it is archived", func() bool { return next.archived(t, first.library.limits.Current, 3) })
 	next.stop()
