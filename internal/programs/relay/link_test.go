@@ -142,6 +142,23 @@ func TestADipToATrickleCostsViewersOnlyWhatTheyDidNotHaveInHand(t *testing.T) {
 	}
 }
 
+func TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces(t *testing.T) {
+	if known.Bug(t, "relay-102", `after \d+s, \d+ are queued`) {
+		return
+	}
+	for dip := 3 * time.Second; dip < 12*time.Second; dip += 2 * time.Second {
+		c := newCrowd(uint64(dip), 200, 100)
+		c.seat(10)
+		c.pass(10 * time.Second)
+		link := c.link
+		c.link = 3 * format.Rate(1)
+		c.pass(dip)
+		if c.link = link; len(c.places.placed) < 10 {
+			t.Errorf("after %v, %d are queued", dip, 10-len(c.places.placed))
+		}
+	}
+}
+
 func TestARelayThatOverstatesItsUploadGivesUpOtherLayersBeforeAnyBase(t *testing.T) {
 	for _, link := range []float64{15, 30, 60} {
 		c := newCrowd(1, 200, link)

@@ -58,6 +58,8 @@ func (e endings) around(seq uint32) (after uint32, ended programme.Match) {
 	for _, m := range slices.Backward(e) {
 		if m.Last < seq {
 			return m.Last, ended
+		} else if m.Has(seq) { // the server may have missed the end of the one before
+			return m.First - 1, m
 		}
 		ended = m
 	}

@@ -98,3 +98,12 @@ func TestAMatchEndsAtAServerThatCanNeverGetItsLastSegments(t *testing.T) {
 		t.Error("the playlist never ends")
 	}
 }
+
+func TestAServerThatMissedAnEndDoesNotListTwoMatchesAsOne(t *testing.T) {
+	all := steady(12)
+	s, second := newSite(nil, nil), endedWith(all[11])
+	second.Matches[0].First = 9
+	if s.Post(second); len(s.play(all, nil).list("1.m3u8")) != 4 {
+		t.Errorf("the playlist is\n%s", s.ask("1.m3u8").Body)
+	}
+}

@@ -18,7 +18,7 @@ const TICK = 20, LONG_GAP = 1000;
 // Until there is a peer, nobody counts what a viewer takes or holds it to the broadcaster's cap. So it ends after LONGEST.
 const LONGEST = 30000;
 // The peer waits so long for what is on its way, which it would otherwise ask for again.
-const LAST_CALL = 200;
+const LAST_CALL = 1000;
 // A busy computer takes up to START_UP to start the peer, so a segment that is wanted by then is handed over first.
 const START_UP = 400;
 // No manifest or reading of the time has more bytes.
@@ -53,6 +53,7 @@ export class Prelude {
   #reading;
   #trustedFrom = 0; // when it may be played by
   #looked = 0; // when it last used that
+  #ahead = AHEAD;
   #sooner = 0; // than the player asks for them
   #next = 0; // the number after the last that was played or skipped, or 0 before a first picture
 
@@ -78,7 +79,9 @@ export class Prelude {
 
   // finish resolves once it has stopped, to a function that gives the peer its head start, as ../wasm/headstart.go reads it.
   async finish() {
-    await Promise.race([Promise.all([...this.#fetches.values()].map((f) => f.pending)), sleep(LAST_CALL)]);
+    this.#ahead = 0;
+    // It counts ticks, since nothing can arrive while the page itself stands still.
+    for (let waited = 0; waited < LAST_CALL && [...this.#fetches.values()].some((f) => f.pending); waited += TICK) await sleep(TICK);
     this.#sooner = START_UP;
     if (this.#next) await sleep(TICK);
     this.#stop();
@@ -129,7 +132,7 @@ export class Prelude {
         seq++;
         continue;
       }
-      if (base || this.#next) for (let n = 1; Math.max(left, 0) + n * segment < AHEAD; n++) this.#fetch(identity, seq + n);
+      if (base || this.#next) for (let n = 1; Math.max(left, 0) + n * segment < this.#ahead; n++) this.#fetch(identity, seq + n);
       else if (!pending) return;
       if (base) this.#giveWay();
 
