@@ -322,3 +322,19 @@ func TestAViewersProgrammeDeletesNoPostponedMatch(t *testing.T) {
 		t.Error("it is gone")
 	}
 }
+
+func TestARestoreOntoAClockThatIsALittleSlowReusesNoNumber(t *testing.T) {
+	if known.Bug(t, "lim-14", "signed twice") {
+		return
+	}
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	backup := n.disk.Copy()
+	w.run(60 * sec)
+	w.encoders[0].stopped, n.wall = true, -40*sec
+	n.cutPower()
+	n.comeBack(backup, 10*sec)
+	w.addEncoder(0)
+	w.run(5 * sec)
+	w.wantKept(t, true)
+}
