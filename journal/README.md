@@ -58,6 +58,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [congested-uplinks](congested-uplinks.md) | A viewer whose requests queue in its own uplink stops dialling and serving. |
 | [partition-recovery](partition-recovery.md) | Idle viewers invite strangers until shares are even. |
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
+| [whose-link-is-narrow](whose-link-is-narrow.md) | A sender tells its children's narrow links from its own. |
 
 ## The origin, and the time
 
@@ -69,6 +70,11 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [real-power-cuts](real-power-cuts.md) | Whether a group on real disks loses anything that it acknowledged when their power is cut. |
 | [members-link](members-link.md) | Members prove themselves with the broadcaster's key, over mutual TLS. |
 | [bad-lines-and-stale-answers](bad-lines-and-stale-answers.md) | A leader on a slow connection stands aside, a read waits for a majority, and viewers repeat their last report. |
+| [fresh-reads](fresh-reads.md) | A member answers only after raft's ReadIndex has shown that it is up to date. |
+| [fit-members](fit-members.md) | A member counts only if it can save, keeps up, and has the same settings. |
+| [orders-happen-once](orders-happen-once.md) | Each order has an ID and an end, and names the state that it is for. |
+| [a-programme-in-doubt](a-programme-in-doubt.md) | A restored log holds its match off air, and learns from witnesses. |
+| [take-overs](take-overs.md) | A standby's segment goes out only if the broadcast has not had the moment that it shows. |
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
 | [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
 | [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |
@@ -111,6 +117,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [renditions](renditions.md) | Each layer is a whole H.264 rendition. |
 | [go-owns-the-bytes](go-owns-the-bytes.md) | The encoder takes the feed apart itself, and ffmpeg only decodes. |
 | [passthrough](passthrough.md) | An existing ladder is cut at key frames and matched by timestamps, with no encoding. |
+| [what-the-bytes-mean](what-the-bytes-mean.md) | No reader goes by where a packet was cut, or by which copy of a playlist came last. |
 | [timed-data](timed-data.md) | SCTE-35, ID3 and date ranges travel as boxes in the base layer. |
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
 
@@ -125,6 +132,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [relay-slack](relay-slack.md) | Viewers of a relay or a CDN keep video in hand, and the relay counts on it. |
 | [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
 | [hls-players](hls-players.md) | A relay holds an early reload by Chromium's own player. hls.js needs a setting to return to a variant that has failed. |
+| [unknown-is-not-none](unknown-is-not-none.md) | "I cannot tell" is a value of its own, from the object server to the screen. |
 
 ## The page
 
@@ -145,6 +153,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [one-link-for-good](one-link-for-good.md) | A match is a range of one lasting broadcast, and the ledger signs nothing between matches. |
 | [two-matches](two-matches.md) | One process runs several channels, and divides its upload by their children, with the base first. |
 | [the-archive](the-archive.md) | The archive pulls what it lacks from the ledger and the other members, and an export is a plain MP4. |
+| [the-archive-loses-nothing](the-archive-loses-nothing.md) | Only `archive_gb` deletes video, and the ledger keeps a segment until the archive has it. |
 | [rewind](rewind.md) | A replay borrows the page's video, and takes older segments over HTTPS, outside the peer. |
 | [the-summary](the-summary.md) | Viewers send what they saw since their last answer, and members keep the fullest count of each minute. |
 

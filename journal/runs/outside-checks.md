@@ -1,0 +1,13 @@
+# The promises, tried from outside
+
+Three independent tests, written by models, ran the unchanged programs of 47688dc1 as separate processes. "Held" mostly means one run. Each break showed at least twice, and not with its trigger left out.
+Those have their entries in [the bugs](../bugs/README.md).
+
+| part | held | broke | not tried |
+| --- | --- | --- | --- |
+| The group, by one record of every request | Five members and a standby encoder under 32 overlapping faults. Failovers in a tight mesh, with none of 7,530 bases missed. About 35 changes of members, raced with faults. Receipts after a lost disk. | 13 ways, the worst with a retired member beside lost disks | An encoder of 0.2, the members' proof of the key, a disk image, rival origins, and real power cuts |
+| Viewers, relays and tickets | A relay's places, dips and counters. Tickets, sessions and `until`. A relay that forges video. The page's consent, limits and policy. Recordings. Dead trackers. | 15 ways, the worst a ticket that was never renewed | A false server that borrows a ticket, full trackers, `--rewind-mb`, hidden tabs, and a refused layer |
+| The operator's tools and the ingest | Own certificates, settings, and upgrades under 25 kills. Repeats, tokens, and full and frozen disks. The programme's limits. The admin token. The metrics. | 19 ways, three of which signed numbers twice | The README's commands, Compose, and the package |
+
+Four more tests then read the fixes, and tried to break them: the archive and summaries; the ledger and orders; the feed and relays; and the screens and the mesh.
+The one of the ledger found no gap, reuse, stale answer, or lost or doubled order in 131 random faults. What they did break is among the bugs too.
