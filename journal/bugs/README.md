@@ -108,6 +108,29 @@ The design decisions are in [the journal](../README.md).
 | [watch-hls](watch-hls.md) | Any web page could read `watch --hls`. |
 | [num-13](num-13.md) | `keygen` did not sync the key's folder. |
 | [ops-6](ops-6.md) | `ticket --check ""` signed a token. |
+| [feed-200](feed-200.md) | One stale copy of a playlist made up to 8 s go out again. |
+| [feed-201](feed-201.md) | Passthrough damaged a picture that spanned two PES packets. |
+| [feed-202](feed-202.md) | Passthrough lost AAC that straddled PES packets. |
+| [feed-203](feed-203.md) | A splice was lost if announced again, or went with an earlier clip. |
+| [feed-204](feed-204.md) | A cancelled splice was sent. |
+| [feed-205](feed-205.md) | A splice in MP4 segments came three times if repeated, and never if late. |
+| [feed-206](feed-206.md) | A sender that restarted at another size lost all later captions. |
+| [feed-207](feed-207.md) | A recording played a later match's sound at the first one's sample rate. |
+| [feed-208](feed-208.md) | Cookies and headers went to any host that a playlist named. |
+| [feed-209](feed-209.md) | Cable's subtitles silenced a broadcast, and its MPEG-2 was refused. |
+| [feed-210](feed-210.md) | A plain AES-128 key beside another format was refused as DRM. |
+| [feed-211](feed-211.md) | Passthrough lost a second of sound after a discontinuity. |
+| [feed-212](feed-212.md) | The wrap of a transport stream's clock changed what came out. |
+| [feed-213](feed-213.md) | If only the sound's clock jumped, the sound was lost. |
+| [feed-214](feed-214.md) | A recording had more pictures than watch reported, after a failed write. |
+| [feed-215](feed-215.md) | An outage of its server ended a film, or cost its sound. |
+| [feed-216](feed-216.md) | A killed or hung decoder lost the rest of a film. |
+| [feed-217](feed-217.md) | The HLS address of watch ran two matches together, and played in any page's video element. |
+| [feed-218](feed-218.md) | A standby on a live playlist repeated or dropped seconds. |
+| [feed-219](feed-219.md) | An encoder that started between matches changed the ladder unasked. |
+| [feed-220](feed-220.md) | Watch left video from a CDN out of what it had received. |
+| [feed-221](feed-221.md) | With ffmpeg 5.1, pictures in PES packets of a few bytes can lose a frame. |
+| [feed-222](feed-222.md) | Chromium stops playing a recording where its sample rate changes (open). |
 
 ## Time, skips and states
 
@@ -172,6 +195,30 @@ The design decisions are in [the journal](../README.md).
 | [test-5](test-5.md) | Room under the page's limit of size. |
 | [K49](K49.md) | A tab keeps to a small upload limit by taking fewer layers, and below the base's own cost by leaving. |
 | [K50](K50.md) | A tab that does not share is no longer asked to, over and over. Open: on a very thin stream it still sends over a tenth of what it receives. |
+| [screen-200](screen-200.md) | Pressing play in an outage threw away the paused video. |
+| [screen-201](screen-201.md) | One wrong bit in a CDN's reach stopped rewinding. |
+| [screen-202](screen-202.md) | A replay left out good segments. |
+| [screen-203](screen-203.md) | Rewinding went into the match before. |
+| [screen-204](screen-204.md) | The quick start failed at kick-off, or flooded a stale cache. |
+| [screen-205](screen-205.md) | A download that broke off twice stopped the page. |
+| [screen-206](screen-206.md) | One wrong relay outvoted the origin's time. |
+| [screen-207](screen-207.md) | A base was fetched twice as the peer took over from the quick start. |
+| [screen-300](screen-300.md) | Renaming a match on the dashboard moved its start. |
+| [screen-301](screen-301.md) | An order to a frozen origin had no answer, and later ones were dropped. |
+| [screen-302](screen-302.md) | The dashboard's refusals named a number that its list lacked, and stayed after Discard. |
+| [screen-303](screen-303.md) | A pause lost video with no word, and its time stuck. |
+| [screen-304](screen-304.md) | A viewer who was behind had the live match's title, state and delay. |
+| [screen-305](screen-305.md) | The timeline said Live off air, and the tab's title was an internal name. |
+| [screen-306](screen-306.md) | A tap or a double click pressed a control that had not been seen. |
+| [screen-307](screen-307.md) | Small screens hid the question, the title and the closing message. |
+| [screen-308](screen-308.md) | Going back to live after a rest reported a segment twice. |
+| [screen-309](screen-309.md) | Mobile data got the top layer, and the version for televisions ignored the cap. |
+| [screen-310](screen-310.md) | Timed data fired twice after a pause, or for a picture that was never shown. |
+| [screen-311](screen-311.md) | A resting player with no picture said that it was playing. |
+| [screen-312](screen-312.md) | A player could start two peers. |
+| [screen-313](screen-313.md) | The page refused a bare address with a parameter that ends in key. |
+| [screen-314](screen-314.md) | The page's figures left out the CDN, and took a relay for viewers. |
+| [screen-315](screen-315.md) | Restarting the only encoder was reported as a standby's take-over. |
 
 ## Relays, HLS and the operator's answers
 
@@ -236,6 +283,24 @@ The design decisions are in [the journal](../README.md).
 | [K51](K51.md) | Made-up viewers could outvote real ones in the census (partly open). |
 | [K42](K42.md) | Open in part: many addresses can take a relay's places. |
 | [K48](K48.md) | Relays could disagree about where a change of frame rate falls. |
+| [relay-200](relay-200.md) | A relay that was cut off between matches ended the next one. |
+| [relay-201](relay-201.md) | A relay that was frozen ended a match ten segments early. |
+| [relay-202](relay-202.md) | A restarted relay denied archived video. |
+| [relay-203](relay-203.md) | A relay kept and served a member's damaged video. |
+| [relay-204](relay-204.md) | Four viewers who rewound blacked out the CDN. |
+| [relay-205](relay-205.md) | A stale cache kept viewers from a relay that was well. |
+| [relay-206](relay-206.md) | A lone tracker could get the paid video. |
+| [relay-207](relay-207.md) | With `own_tracker = false`, a relay never found the origin. |
+| [relay-208](relay-208.md) | A relay was lost at its first restart after every member had been replaced. |
+| [relay-209](relay-209.md) | An expired ticket opened the next match. |
+| [relay-210](relay-210.md) | A viewer that had reached only a relay never renewed its ticket. |
+| [relay-211](relay-211.md) | One tracker's refusal set the clock by which tickets are judged. |
+| [relay-212](relay-212.md) | A relay dropped an open break from its playlists. |
+| [relay-213](relay-213.md) | A relay's playlists stood still after a restored origin used numbers again. |
+| [relay-214](relay-214.md) | `watch --download-mbps` was not kept at a relay. |
+| [relay-215](relay-215.md) | A CDN that added 2 s cost its viewers half their segments. |
+| [relay-216](relay-216.md) | A relay that cannot fetch a match's missed end never ends its playlist. |
+| [relay-217](relay-217.md) | A relay that starts during a break does not list it. |
 
 ## Strangers on the network
 
@@ -325,3 +390,122 @@ The design decisions are in [the journal](../README.md).
 | [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are fixed; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
 | [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |
 | [test-9](test-9.md) | A test of the ingest raced with itself. |
+
+## The archive and summaries
+
+| bug | in short |
+| --- | --- |
+| [archive-1](archive-1.md) | A full disk, an export or a longer `history_s` deleted recorded matches. |
+| [archive-2](archive-2.md) | The ledger forgot segments that the archive had not copied. |
+| [archive-3](archive-3.md) | Replacing each member in turn lost earlier broadcasts. |
+| [archive-4](archive-4.md) | A blank member looked ready before it had the archive. |
+| [archive-5](archive-5.md) | A damaged file was never replaced. |
+| [archive-6](archive-6.md) | Damaged video was served to caches as immutable. |
+| [archive-7](archive-7.md) | The limit deleted the wrong video, with no warning. |
+| [archive-8](archive-8.md) | An export lost or mixed matches when the ledger's folder was deleted or stale. |
+| [archive-9](archive-9.md) | A segment was acknowledged with its video on one disk of five. |
+| [archive-10](archive-10.md) | A short export said "no holes". |
+| [archive-11](archive-11.md) | A blank member said that the match's start did not exist. |
+| [archive-12](archive-12.md) | Rewind reached a rehearsal from before `rewind_s`. |
+| [archive-13](archive-13.md) | `export --from` cut the wrong part once a match's start was deleted. |
+| [archive-14](archive-14.md) | An export misnamed holes, left some out, or stopped at one. |
+| [archive-15](archive-15.md) | An export judged every match by the first one's ladder. |
+| [archive-16](archive-16.md) | An export from a blank member ended with `EOF`. |
+| [archive-17](archive-17.md) | `export` refused times that `match` accepted. |
+| [archive-18](archive-18.md) | Refilling a blank member's archive cost viewers 40% of the picture. |
+| [archive-19](archive-19.md) | An archive whose own disk hung lost video, with no warning. |
+| [archive-20](archive-20.md) | A match that was resumed after a lost ledger exported only its second half. |
+| [archive-21](archive-21.md) | After a full disk, the backlog kept the archive from ever resuming. |
+| [archive-22](archive-22.md) | With under 1 GB free, every member that restarted stayed unready. |
+| [archive-23](archive-23.md) | An export that was cut inside a pause was short, and said "no holes". |
+| [archive-24](archive-24.md) | An earlier broadcast's backlog was never deleted. |
+| [archive-25](archive-25.md) | The alarm outlasted a damaged file that had been put back. |
+| [archive-26](archive-26.md) | A change of key silently stranded video that was waiting in the ledger. |
+| [summary-1](summary-1.md) | A power cut emptied a summary's old minutes. |
+| [summary-2](summary-2.md) | Reports that were answered just before a crash were lost. |
+| [summary-3](summary-3.md) | Growing a group lost part of a minute. |
+| [summary-4](summary-4.md) | A member never copied the summaries that it had missed. |
+| [summary-5](summary-5.md) | A member with a failed disk, or a stopped one, gave a short summary as if it were whole. |
+| [summary-6](summary-6.md) | Summaries went with the ledger, or passed to another match. |
+| [summary-7](summary-7.md) | After a restore, a summary showed an outage of 25 s as none. |
+| [summary-8](summary-8.md) | `saved_bytes_total` fell after a power cut or a full disk. |
+| [summary-9](summary-9.md) | A minute is short if no one member heard all of it (open). |
+| [summary-10](summary-10.md) | After going back to 0.3 and upgrading again, earlier summaries said that nobody had watched. |
+| [summary-11](summary-11.md) | After a restore, a summary had half of the viewing and did not say so. |
+
+## Orders and the group
+
+| bug | in short |
+| --- | --- |
+| [group-10](group-10.md) | A member with a full disk said that an ended match was live. |
+| [group-11](group-11.md) | A member that was back from a freeze or a cut said that it was well, and gave an old programme. |
+| [group-12](group-12.md) | A restarted group answered without a confirmed order. |
+| [group-13](group-13.md) | A reboot, or the loss of every disk, put the clock back, and viewers played late. |
+| [group-14](group-14.md) | With no majority that could save, the leader was healthy and blamed the encoder. |
+| [group-15](group-15.md) | A leader whose disk slowed by degrees kept the lead. |
+| [group-16](group-16.md) | One member on a thin or lossy line stopped the broadcast. |
+| [group-17](group-17.md) | A clean restart beside a dead member stopped the group. |
+| [group-18](group-18.md) | One member's wrong delay kept the other two down. |
+| [group-19](group-19.md) | A member that had missed a change of ladder could not start. |
+| [group-20](group-20.md) | A retired machine's log replaced that of a group which had lost its disks. |
+| [group-21](group-21.md) | An image from a time alone signed beside the group that had grown again. |
+| [group-22](group-22.md) | A member never caught up on a line of 1.6 times the stream. |
+| [group-23](group-23.md) | A member could be retired beside one that could not keep up. |
+| [group-24](group-24.md) | A log that nobody read hung the origin, an encoder or a tracker. |
+| [group-25](group-25.md) | A hung disk stopped every TLS handshake. |
+| [group-26](group-26.md) | The verdict was green with every listed tracker dead. |
+| [group-27](group-27.md) | A group's metrics said 17 MB sent, for 64. |
+| [group-28](group-28.md) | Doctor passed four set-ups that cannot work. |
+| [group-29](group-29.md) | An encoder went round a group for ever, because one member was slow. |
+| [group-30](group-30.md) | Two members that are stopped together beside a dead one do not start again. |
+| [group-31](group-31.md) | With full archive disks, every member that restarted stayed unwell. |
+| [order-1](order-1.md) | A new ladder dropped the history, and repeats were refused. |
+| [order-2](order-2.md) | A restore after a new ladder stopped the encoders. |
+| [order-3](order-3.md) | `group add` was confirmed, and added nothing. |
+| [order-4](order-4.md) | A restart, a backup or a blank member undid a retire. |
+| [order-5](order-5.md) | A refused replacement retired the old member. |
+| [order-6](order-6.md) | An abandoned order ran when a member woke. |
+| [order-7](order-7.md) | One order ran twice. |
+| [order-8](order-8.md) | A backup of release 0.1 passed for the original. |
+| [order-9](order-9.md) | A group that was restored from one copy used numbers again. |
+| [order-10](order-10.md) | Old secrets put a group on air under an earlier link. |
+| [order-11](order-11.md) | An upgrade filled a tight disk, and neither release started. |
+| [order-12](order-12.md) | An encoder's backlog from before the start went out. |
+| [order-13](order-13.md) | A lost or restored disk aired the test card, or served nobody. |
+| [order-14](order-14.md) | Matches' IDs were used again after a restore. |
+| [order-15](order-15.md) | An upgrade published a secret link. |
+| [order-16](order-16.md) | A new key kept a retired member's tokens. |
+| [order-17](order-17.md) | A second take-over left out a segment. |
+| [order-18](order-18.md) | A stalled feed interleaved two encoders. |
+| [order-19](order-19.md) | A standby ignored a main encoder on a slow line. |
+| [order-20](order-20.md) | A file at full speed was thrown away. |
+| [order-21](order-21.md) | A short, silent cut lost a segment. |
+| [order-22](order-22.md) | A used name was begun again. |
+| [order-23](order-23.md) | A backup from the day of setting up began the numbers again. |
+| [order-24](order-24.md) | The link lagged a command, and named members that had gone. |
+| [order-25](order-25.md) | Another broadcast dropped the relays that commands had added. |
+| [order-26](order-26.md) | `group alone` ran at a retired or stale member. |
+| [order-27](order-27.md) | `match` misread a short day, summer time and match 0. |
+| [order-28](order-28.md) | `group import` failed with `key` in the settings. |
+| [order-29](order-29.md) | A new ladder was refused after a quick stop. |
+| [order-30](order-30.md) | A restore onto a slow clock used numbers again. |
+| [order-31](order-31.md) | A request that was held up aired twice after a lost disk. |
+| [order-32](order-32.md) | A number that an image used again kept its address in HLS. |
+| [order-33](order-33.md) | A match that was recovered from a viewer lost its first half. |
+| [order-40](order-40.md) | A backup from before the first match airs whatever it is fed. |
+| [order-41](order-41.md) | After a restore between matches, waiting viewers have the reason `no_signal`. |
+
+## Tests that failed by chance
+
+| bug | in short |
+| --- | --- |
+| [test-20](test-20.md) | The test of random kills failed on a busy machine. |
+| [test-21](test-21.md) | Tests and the group's demo gave a port back before they used it. |
+
+## Connections
+
+| bug | in short |
+| --- | --- |
+| [wire-1](wire-1.md) | A server that could be reached only at its second address fed nobody. |
+| [wire-2](wire-2.md) | One stalled interface starved the viewers on another. |
+| [wire-3](wire-3.md) | At a delay of 4 s, a router's new address can cost a viewer segments. |
