@@ -19,7 +19,8 @@ const (
 type clocks struct {
 	last, step [2]int64 // of each track
 	begun      [2]bool
-	lead       int64 // of the sound, once moved, over the pictures that came with it
+	latest     Kind
+	lead       int64 // of the sound, once moved, over a picture that came just before it
 	leap       int64 // by how much more the sound's clock has jumped than theirs, since then
 	shift      int64
 	doubted    bool
@@ -37,7 +38,7 @@ func (c *clocks) advance(kind Kind, at int64) {
 	} else if c.begun[kind] {
 		c.step[kind], c.ran[kind] = step, c.ran[kind]+step
 	}
-	c.last[kind], c.begun[kind] = at, true
+	c.last[kind], c.begun[kind], c.latest = at, true, kind
 }
 
 // picture takes the time at which the next is decoded.
@@ -49,17 +50,17 @@ func (c *clocks) picture(at int64, to Sink) {
 
 // sound takes the time of the next of it. If that raises a doubt, it first has all before it put.
 func (c *clocks) sound(at int64, flush func()) {
-	known := c.begun == [2]bool{true, true}
+	known, beside := c.begun == [2]bool{true, true}, c.begun[Picture] && c.latest == Picture
 	c.advance(Sound, at)
 	lead := timed.Since(c.last[Picture], at+c.shift)
 	switch {
-	case !known:
-		c.leap = 0
-	case c.leap == 0 || abs(lead-c.lead) <= mostApart || abs(lead) <= mostApart:
-		c.lead, c.leap, c.doubted = lead, 0, false
+	case !known || c.leap == 0 || abs(lead-c.lead) <= mostApart || abs(lead) <= mostApart:
+		if c.leap, c.doubted = 0, false; beside {
+			c.lead = lead
+		}
 	case !c.doubted:
 		flush()
-		c.doubted = true
+		c.doubted, c.ran = true, [2]int64{} // pictures that came in a block may yet be caught up with
 	case min(c.ran[Picture], c.ran[Sound]) >= doubtFor:
 		if abs(timed.Since(c.leap, lead-c.lead)) > mostApart/2 { // there was a gap too
 			c.leap = lead - c.lead
