@@ -51,6 +51,7 @@ type Follower struct {
 	told    map[dateRange]bool
 	had     history
 	doubted list // the first of a run of lists that may be old copies
+	doubts  int  // how long that run is
 }
 
 // Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.

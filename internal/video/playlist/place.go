@@ -16,6 +16,8 @@ const (
 	mostRemembered = 4096
 	// A list that grows through what has been had is a mirror that will catch up, if it is within mostLag. Otherwise it is being played again.
 	mostLag = 30 * time.Second
+	// A live list is given up for one that may be an old copy only when so many readings in a row have not shown it.
+	mostDoubts = 6
 )
 
 // label is what a list says of a segment. It leaves out all of the address but its name, since the rest may have a token that is new each time.
@@ -59,7 +61,7 @@ func (l list) join() int64 {
 }
 
 // reload reads the list again, and finds the follower's place in it. One that lacks the place is either new or a cache's old copy, which is ignored.
-// Numbers and names cannot tell which, since a packager that is restarted uses them again. But a new list has other bytes, and an old copy never grows.
+// Numbers and names cannot tell which, since a packager that is restarted uses them again. But a new list has other bytes, and old copies soon give way to the true list.
 func (f *Follower) reload(ctx context.Context) error {
 	l, err := f.Client.load(ctx, f.Address)
 	switch {
@@ -78,17 +80,23 @@ func (f *Follower) reload(ctx context.Context) error {
 		return nil
 	}
 	known, alike, err := f.recognise(ctx, l)
-	if len(f.doubted.entries) == 0 || l.end() < f.doubted.end() {
+	if len(f.doubted.entries) == 0 {
+		f.doubts = 0
+	}
+	if f.doubts++; f.doubts == 1 || l.end() < f.doubted.end() {
 		f.doubted = l
 	}
-	behind, grown := f.next-l.end(), l.end() > f.doubted.end()
+	lost := f.list.ended || f.doubts >= mostDoubts
+	behind, grown := f.next-l.end(), lost && l.end() > f.doubted.end()
+	// A mirror that lags has a full list. A packager that has begun again has next to nothing at first.
+	young := len(f.doubted.entries) < min(fromEnd, len(f.list.entries)) && f.next-f.doubted.end() > fromEnd
 	switch {
 	case err != nil && !grown:
 		return err
 	case alike && known.number < f.next && behind < 0: // only its words for the last segment have changed
 		f.list, f.doubted = l, list{}
-	case alike && (!grown || time.Duration(behind)*known.length <= mostLag):
-	case known == label{} && behind > 0 && !grown && !l.ended:
+	case alike && (!grown || !young && time.Duration(behind)*known.length <= mostLag):
+	case known == label{} && (l.ended && !lost || !l.ended && behind > 0 && !grown):
 	case f.next < l.first:
 		f.warn(fmt.Errorf("%d segments expired before they could be fetched", l.join()-f.next))
 		f.move(l, l.join())
