@@ -15,8 +15,10 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/video/media/mediatest"
 )
 
 // runEncoder runs the test pattern into an origin, until the test ends or the encoder does.
@@ -63,5 +65,25 @@ func TestEncoderOutlivesAnFFmpegThatHangs(t *testing.T) {
 		t.Fatal(err)
 	case <-time.After(40 * time.Second):
 		t.Fatal("the encoder has made nothing for 40 s, and is still running")
+	}
+}
+
+func TestAFilmIsWholeThoughAnFFmpegThatEncodesHangs(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-228", `only \d+ of the film's 12 segments`) {
+		return
+	}
+	c, handed := encoding(t, 200)
+	// The first such ffmpeg only tries the codec. The second hangs.
+	script := "#!/bin/sh\ncase \"$*\" in *force_key_frames*) ! mkdir \"$0.tried\" && mkdir \"$0.once\" && kill -STOP $$;; esac\nexec '" + c.FFmpeg + "' \"$@\"\n"
+	c.Input, c.FFmpeg = filepath.Join(t.TempDir(), "film.mp4"), filepath.Join(t.TempDir(), "ffmpeg")
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2=d=12:r=30[out0];sine=d=12[out1]", c.Input)
+	if err := os.WriteFile(c.FFmpeg, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.run(t.Context(), slog.New(slog.DiscardHandler)); err != nil {
+		t.Fatal(err)
+	} else if len(*handed) < 12 {
+		t.Errorf("only %d of the film's 12 segments went out", len(*handed))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 )
@@ -22,11 +23,7 @@ func TestAFilmGoesOnFromWhereItsDecoderFailed(t *testing.T) {
 			dir := t.TempDir()
 			c := config(filepath.Join(dir, name))
 			brightening(t, c.Input)
-			// No process may be started while the script is open for writing, or it could not be run.
-			syscall.ForkLock.Lock()
-			os.WriteFile(dir+"/ffmpeg", fmt.Appendf(nil, "#!/bin/sh\ncase \"$*\" in *bwdif*) echo $$ >\"$0.pid\"; esac\nexec %q \"$@\"\n", c.FFmpeg), 0o700)
-			syscall.ForkLock.Unlock()
-			c.FFmpeg, c.Size, c.Hurry, c.openLimit = ffmpeg.Program(dir+"/ffmpeg"), media.Size{Width: 640, Height: 360}, true, 5*time.Second
+			c.FFmpeg, c.Size, c.Hurry, c.openLimit = wrapped(dir, c.FFmpeg, `*bwdif*) echo $$ >"$0.pid"`), media.Size{Width: 640, Height: 360}, true, 5*time.Second
 			frames, log := until(t, c, func(frames []media.Frame) bool {
 				if text, _ := os.ReadFile(dir + "/ffmpeg.pid"); len(frames) == 30 {
 					if pid, _ := strconv.Atoi(strings.TrimSpace(string(text))); pid > 0 {
@@ -40,4 +37,25 @@ func TestAFilmGoesOnFromWhereItsDecoderFailed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFilmKeepsItsSoundThoughItsDecoderHangs(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "feed-227", `frame \d+ has no sound`) {
+		return
+	}
+	dir := t.TempDir()
+	c := config(filepath.Join(dir, "a.mp4"))
+	brightening(t, c.Input)
+	c.FFmpeg = wrapped(dir, c.FFmpeg, `*-bsf:a*) mkdir "$0.once" && kill -STOP $$`)
+	wantWhole(t, allFrames(t, c))
+}
+
+// wrapped returns an ffmpeg that first tries its arguments on one arm of a shell's case.
+func wrapped(dir string, program ffmpeg.Program, arm string) ffmpeg.Program {
+	// No process may be started while the script is open for writing, or it could not be run.
+	syscall.ForkLock.Lock()
+	defer syscall.ForkLock.Unlock()
+	os.WriteFile(dir+"/ffmpeg", fmt.Appendf(nil, "#!/bin/sh\ncase \"$*\" in %s; esac\nexec %q \"$@\"\n", arm, program), 0o700)
+	return ffmpeg.Program(dir + "/ffmpeg")
 }
