@@ -48,3 +48,13 @@ func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestTheSameFilmIsFollowedThoughItsRestartIsSeenLate(t *testing.T) {
+	if known.Bug(t, "feed-229", `got "0 1 2 3 4 5 6 7 8"`) {
+		return
+	}
+	f := follow(t, nil, slices.Concat([]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 3, "")}, slices.Repeat([]string{listOf(0, 4, "")}, 8), []string{listOf(4, 9, ended)})...)
+	if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2 3 4 5 6 7 8" {
+		t.Errorf("got %q", got)
+	}
+}
