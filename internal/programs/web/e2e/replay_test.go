@@ -94,3 +94,21 @@ func TestRewindingStopsAtTheStartOfTheMatchOnTheScreen(t *testing.T) {
 	b.until("replayed.length")
 	b.insist(fmt.Sprint("replayed[0].seq > ", last))
 }
+
+func TestAPageThatRestedPlaysTheNextBroadcastAtTheBareAddress(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 4, "PAGE=", "DELAY_MS=3000")
+	held := o.playClip()
+	b := overhear(t, o.link.Trackers[0], `localStorage["layermesh.sharing"] = -1;`)
+	b.watch(7)
+	b.press("stage", "k")
+	b.until(`document.body.dataset.reason == "resting"`)
+	held.Store(true)
+	o.kill()
+	o.args = append(o.args, "--new", "--name", "second")
+	o.start()
+	b.press("stage", "l")
+	b.until(`player.name == "second" && player.rewindable < 3`)
+	o.playClip()
+	b.until("!player.paused && video.played.length && video.played.end(0) > video.played.start(0) + 1")
+}
