@@ -94,6 +94,7 @@ type Pacer struct {
 
 	free    mesh.Time // when all that was sent will have left
 	allowed mesh.Time // the same, at the limit
+	rested  mesh.Time // when the last rest ends
 	sent    int64
 	idleAt  int64 // what had been sent when the queue was last empty
 
@@ -179,8 +180,11 @@ func (p *Pacer) Time(bytes int64) time.Duration {
 
 // Next returns when there will be room for another slice.
 func (p *Pacer) Next() mesh.Time {
-	return max(p.free-p.standing, p.allowed-limitLead, p.heldUntil())
+	return max(p.free-p.standing, p.allowed-limitLead, p.heldUntil(), p.rested)
 }
+
+// Rest holds slices back until the link has, by the model, been empty for a while.
+func (p *Pacer) Rest(now mesh.Time, d time.Duration) { p.rested = min(p.free, now+longQueue) + d }
 
 // Thin reports whether the link's buffer is likely to hold only a few packets.
 func (p *Pacer) Thin() bool { return p.rate < thinRate }

@@ -13,17 +13,30 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// The viewer is queued in a full mesh. Then Bob leaves, Ann is queued too, and the origin has
-// ten base layers for it alone.
-func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
+// queuedViewer has waited for 20 s in a full mesh.
+func queuedViewer(t *testing.T) *viewer {
 	v := newViewer(t, mesh.Origin, ann, bob)
-	base := v.show.Format.Rate(1)
 	v.cover, v.refuses = 0.8, onStandby
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: r.Share} }
 	v.join(0.7).run(20 * time.Second)
-	for wait := 0; wait < 20 && v.reason != status.NoRoom; wait++ { // it may be trying again
-		v.run(time.Second / 2)
+	return v
+}
+
+func TestAViewerThatWaitsInAFullMeshKeepsSayingThatThereIsNoRoom(t *testing.T) {
+	v := queuedViewer(t)
+	for waited := 20 * time.Second; waited < 3*time.Minute; waited += time.Second {
+		if v.reason != status.NoRoom {
+			t.Fatalf("after %v it says %v", waited, v.reason)
+		}
+		v.run(time.Second)
 	}
+}
+
+// The viewer is queued in a full mesh. Then Bob leaves, Ann is queued too, and the origin has
+// ten base layers for it alone.
+func TestAViewerLeftWithAnIdleOriginAndAnotherWhoIsQueuedIsLetIn(t *testing.T) {
+	v := queuedViewer(t)
+	base := v.show.Format.Rate(1)
 	v.wantReason(status.NoRoom)
 
 	v.parent(mesh.Origin).report = func(r *wire.Report) { *r = wire.Report{Upload: 1e6, Share: 10 * base} }

@@ -57,7 +57,7 @@ func (p *Peer) forFetch(now mesh.Time) fetch.Policy {
 	policy := fetch.Policy{
 		Aim: p.aim(), Starting: p.starting(now), Started: p.playout.Started(),
 		Room: p.ownRoom(now), Ease: p.plan.Ease(now), Waited: p.waited(now), Standby: p.gate.State() == admission.Standby && p.cfg.Rules.Layers == nil,
-		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now), Deep: p.trackers.LargeAudience(),
+		Supply: p.tide.Supply(), Upload: p.budget.Upload(), Brings: p.gate.Brings(), CatchingUp: p.plan.CatchingUp(now),
 	}
 	if p.budget.Strained(now) || !policy.Started && !policy.Starting {
 		policy.Most = 1
@@ -83,12 +83,9 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 	// In a tight mesh, parents' own queues look like a narrow download, and without the origin a few parents could not supply the base.
 	narrow := p.downlink.Cramped(1) && (p.room() > surelyRoomy || p.parents.Has(mesh.Origin))
 	p.view = neighbours.Situation{
-		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Unsure: p.unsure(now), Narrow: narrow, Deep: p.trackers.LargeAudience(),
+		Now: now, Format: p.window.Format(), Aim: p.aim(), Supply: p.tide.Supply(), Room: p.room(), Unsure: p.unsure(now), Narrow: narrow,
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
-	}
-	if p.view.InHand = 1; p.playout.Watching() && p.trackers.LargeAudience() {
-		p.view.InHand = p.plan.InHand(now)
 	}
 	p.view.Lopsided = p.tide.Lopsided()
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)

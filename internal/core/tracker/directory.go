@@ -37,6 +37,11 @@ type visitor struct {
 	seen, expiry mesh.Time
 }
 
+// suits reports whether v is worth introducing to another visitor. Two who share nothing have no use for each other.
+func (v visitor) suits(to visitor) bool {
+	return v.addr != 0 && v.addr != to.addr && (v.upload > 0 || to.upload > 0)
+}
+
 // directory holds the visitors, and chooses among them.
 type directory struct {
 	rng      *rand.Rand
@@ -90,7 +95,9 @@ func (d *directory) isVouched(addr mesh.Addr) bool { return d.vouched.has(addr) 
 func (d *directory) meetFellows(now mesh.Time, list []mesh.Addr, most int, to visitor) []mesh.Addr {
 	d.fellows = slices.DeleteFunc(d.fellows, func(v visitor) bool { return v.source == to.source || now-v.seen >= fellowFresh })
 	for _, v := range d.fellows[max(len(d.fellows)-most/fellowDivisor, 0):] {
-		list = append(list, v.addr)
+		if v.suits(to) {
+			list = append(list, v.addr)
+		}
 	}
 	if !serving.TooSlow(to.upload) {
 		d.fellows = append(d.fellows, to)
@@ -145,7 +152,7 @@ func (d *directory) present(now mesh.Time, v visitor) bool {
 func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visitor, stranded bool) []mesh.Addr {
 	if before := d.visitors.find(to.addr); stranded && before != nil && before.stranded {
 		for range min(elderContacts, (most-len(list))/2) {
-			if v := d.drawElder(now); v.addr != 0 && v.addr != to.addr && !slices.Contains(list, v.addr) {
+			if v := d.drawElder(now); v.suits(to) && !slices.Contains(list, v.addr) {
 				list = append(list, v.addr)
 			}
 		}
@@ -170,7 +177,7 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visit
 				}
 			}
 		}
-		if v.addr != 0 && v.addr != to.addr && !slices.Contains(list, v.addr) {
+		if v.suits(to) && !slices.Contains(list, v.addr) {
 			list = append(list, v.addr)
 		}
 	}

@@ -259,7 +259,7 @@ func TestContactsLeanToFastViewersAndToThoseSeenLately(t *testing.T) {
 	}
 	var all, fast, recent float64
 	for range 500 {
-		for _, addr := range d.contacts(1, nil, wire.MaxContacts, visitor{addr: ann}, false) {
+		for _, addr := range d.contacts(1, nil, wire.MaxContacts, visitor{addr: ann, upload: 1}, false) {
 			v := d.visitors.find(addr)
 			all, fast, recent = all+1, fast+v.upload, recent+float64(v.seen)
 		}

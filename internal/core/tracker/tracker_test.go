@@ -43,7 +43,7 @@ func (d *fixture) hello(from mesh.Addr, m wire.Hello) *wire.Introduction {
 
 func (d *fixture) wantContacts(of mesh.Addr, want ...mesh.Addr) {
 	d.T.Helper()
-	if got := slices.Sorted(slices.Values(d.hello(of, wire.Hello{}).Contacts)); !slices.Equal(got, want) {
+	if got := slices.Sorted(slices.Values(d.hello(of, wire.Hello{Upload: 1e5}).Contacts)); !slices.Equal(got, want) {
 		d.T.Errorf("%d was introduced to %v, want %v", of, got, want)
 	}
 }
@@ -188,20 +188,29 @@ func TestAViewerWithAFeebleUplinkIsAnsweredButNotIntroducedToOthers(t *testing.T
 	d.wantContacts(bob, mesh.Origin)
 }
 
+func TestAViewerWhoSharesNothingIsIntroducedOnlyToThoseWhoShare(t *testing.T) {
+	d := newFixture(t, 0)
+	d.hello(ann, wire.Hello{})
+	d.wantContacts(bob, mesh.Origin, ann) // whom he may invite
+	if got := d.hello(cat, wire.Hello{Seeded: true}).Contacts; !slices.Equal(got, []mesh.Addr{bob}) {
+		t.Errorf("cat was introduced to %v, want only %d", got, bob)
+	}
+}
+
 func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 	d, next := newFixture(t, 60*mesh.Mbps), mesh.Addr(1000)
 	arrive := func(perSecond int) (contacts int) {
 		for range 3 * perSecond {
 			d.Run(time.Second / time.Duration(perSecond))
 			next++
-			contacts = len(d.hello(next, wire.Hello{First: true}).Contacts)
+			contacts = len(d.hello(next, wire.Hello{Upload: 1e5, First: true}).Contacts)
 		}
 		return contacts
 	}
 	if calm, surge := arrive(300), arrive(1100); calm != wire.MaxContacts || surge != surgeContacts {
 		t.Errorf("a newcomer got %d contacts, and in a surge %d", calm, surge)
 	}
-	settled, stranded := d.hello(ann, wire.Hello{Seeded: true}), d.hello(bob, wire.Hello{Stranded: true})
+	settled, stranded := d.hello(ann, wire.Hello{Upload: 1e5, Seeded: true}), d.hello(bob, wire.Hello{Upload: 1e5, Stranded: true})
 	if len(settled.Contacts) != 0 || len(stranded.Contacts) != surgeContacts {
 		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
 	}
@@ -218,11 +227,11 @@ func TestASmallHostGivesTheStrandedOnlyTheContactsThatItCanRelay(t *testing.T) {
 	d, contacts := newFixture(t, upload), 0
 	for i := range mesh.Addr(audience) {
 		d.Run(time.Second)
-		d.hello(1000+i, wire.Hello{First: true})
+		d.hello(1000+i, wire.Hello{Upload: 1e5, First: true})
 	}
 	for i := range mesh.Addr(audience) {
 		d.Run(50 * time.Millisecond)
-		contacts += len(d.hello(1000+i, wire.Hello{Stranded: true}).Contacts)
+		contacts += len(d.hello(1000+i, wire.Hello{Upload: 1e5, Stranded: true}).Contacts)
 	}
 	if contacts > audience*wire.MaxContacts/2 {
 		t.Errorf("%d viewers were given %d contacts in 4 s", audience, contacts)
@@ -234,8 +243,8 @@ func TestTheHellosOfItsAudienceLeaveASmallHostLessForNewcomers(t *testing.T) {
 	d, contacts := newFixture(t, 1.2*mesh.Mbps), 0
 	for i := range mesh.Addr(250) {
 		d.Run(20 * time.Millisecond)
-		if d.hello(1000+i, wire.Hello{Seeded: true}); i%8 == 0 {
-			contacts = len(d.hello(2000+i, wire.Hello{First: true, Seeded: true}).Contacts)
+		if d.hello(1000+i, wire.Hello{Upload: 1e5, Seeded: true}); i%8 == 0 {
+			contacts = len(d.hello(2000+i, wire.Hello{Upload: 1e5, First: true, Seeded: true}).Contacts)
 		}
 	}
 	if contacts != surgeContacts {
@@ -248,7 +257,7 @@ func TestACrowdThatAsksAgainIsGivenOneContactEach(t *testing.T) {
 	d, contacts := newFixture(t, 1.2*mesh.Mbps), 0
 	for i := range mesh.Addr(crowd) {
 		d.Run(20 * time.Millisecond)
-		got := len(d.hello(1000+i, wire.Hello{Stranded: true, Seeded: true}).Contacts)
+		got := len(d.hello(1000+i, wire.Hello{Upload: 1e5, Stranded: true, Seeded: true}).Contacts)
 		if i >= crowd/2 {
 			if contacts += got; got == 0 {
 				t.Fatal("a stranded viewer was given nobody")

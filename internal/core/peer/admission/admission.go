@@ -47,6 +47,7 @@ const (
 	forbearance = 0.7
 	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
 	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
+	// That goes by the most that the viewer has shown, since a new estimate of an uplink can halve for several seconds.
 	heavyLack  = 0.75
 	heavyTrial = 2
 
@@ -98,6 +99,7 @@ type Gate struct {
 	readings      int
 	cover, inHand float64 // smoothed
 	brings        float64
+	shown         float64 // the most that it has been measured to bring, after leastTrial
 	watching      bool
 	behind        bool // see heavyLack
 	seated        bool // it has ever watched from a place
@@ -138,6 +140,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	weight := max(smoothing, 1/float64(g.readings))
 	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
+	if r.Measured && tried > leastTrial {
+		g.shown = max(g.shown, r.Brings)
+	}
 	g.cover += weight * (r.Cover - g.cover)
 	g.inHand += weight * (r.InHand - g.inHand)
 	lack := paysItsWay - g.brings
@@ -184,7 +189,7 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 			return Standby
 		}
 	case Placed:
-		if g.behind || g.full && (!r.Watching || yields || lack > heavyLack && tried < heavyTrial) {
+		if g.behind || g.full && (!r.Watching || yields || min(lack, paysItsWay-g.shown) > heavyLack && tried < heavyTrial) {
 			return Standby
 		}
 	case Standby:

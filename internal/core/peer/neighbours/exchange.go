@@ -65,9 +65,13 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	}
 	e.Rand.Shuffle(len(suppliers), func(i, j int) { suppliers[i], suppliers[j] = suppliers[j], suppliers[i] })
 
-	children := e.Server.Children()
+	children, asker := e.Server.Children(), e.Server.Child(to)
 	for range min(len(children), namedChildren) {
-		if c := children[e.Rand.IntN(len(children))]; c.Addr != to && c.Aim > 0 && !c.Throttled && !serving.TooSlow(c.Upload) && !slices.Contains(audience, c.Addr) {
+		c := children[e.Rand.IntN(len(children))]
+		if asker != nil && asker.Upload == 0 && c.Upload == 0 {
+			continue // neither could serve the other
+		}
+		if c.Addr != to && c.Aim > 0 && !c.Throttled && !serving.TooSlow(c.Upload) && !slices.Contains(audience, c.Addr) {
 			audience = append(audience, c.Addr)
 		}
 	}

@@ -95,6 +95,7 @@ func (v *viewer) poll() {
 }
 
 func TestStories(t *testing.T) {
+	settled := strings.Repeat("3", 16)
 	for _, c := range []struct {
 		name, story string
 		place       playout.Place
@@ -106,9 +107,11 @@ func TestStories(t *testing.T) {
 		{"nothing else does", "33-----", roomy, "33", status.NoSignal},
 		{"a first picture waits until the next has begun to come", "3033", roomy, "33", status.Playing},
 		{"but not for ever", "3030303", roomy, "30303", status.Playing},
-		{"two skips are sat through", "3300", roomy, "3300", status.Playing},
-		{"but not three", "33000", roomy, "33000", status.NotReceiving},
-		{"nor a third of all, however scattered", "33033033033030", roomy, "33033033033030", status.NotReceiving},
+		{"a newcomer sits through one skip", "330", roomy, "330", status.Playing},
+		{"but not two, whatever the votes say", "3300", roomy, "3300", status.NotReceiving},
+		{"later, two skips are sat through", settled + "00", roomy, settled + "00", status.Playing},
+		{"but not three", settled + "000", roomy, settled + "000", status.NotReceiving},
+		{"nor a third of all, however scattered", settled + "033033033030", roomy, settled + "033033033030", status.NotReceiving},
 		{"though a few are", "330333303333033330", roomy, "330333303333033330", status.Playing},
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},

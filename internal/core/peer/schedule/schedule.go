@@ -30,7 +30,6 @@ type Round struct {
 	Allowance  float64       // the bytes that the viewer's download has room for
 	Speed      float64       // doublings by which its upload exceeds what it plays
 	Haste      float64       // from 0 in a mesh that barely covers the base, to 1 in one with room
-	Deep       bool          // the audience is so large that a block needs many hops
 	Ease       float64       // from 0 with too little of the base in hand, to 1 with enough
 	Cramped    bool          // its download has little to spare
 	Starting   bool          // it is hurrying to a first picture

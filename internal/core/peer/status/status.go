@@ -106,6 +106,8 @@ func (r Reason) Next(f Facts) Reason {
 		return NoRoom
 	case dark && f.Choked:
 		return SlowUplink
+	case r == NoRoom && !stalled && !f.Starved:
+		return NoRoom // it is trying again, and only a picture shows that there is room
 	case stalled, dark && f.Failing, dark && f.LeftOut && (r.Interrupted() || r == Resuming):
 		return NotReceiving
 	case r == NoSignal && f.Starved:
