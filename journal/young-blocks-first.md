@@ -8,7 +8,7 @@ That replaces the four guards that acted only in large audiences, and the extra 
 
 ## The cause
 
-Depth matters, and size does not. With 500 viewers, 500 more arriving, and an origin of 3 Mbps, the fault shows in a minute of one core. `make test-deep` now runs that.
+Depth matters, and size does not. With 500 viewers, 500 more arriving, and an origin of 3 Mbps, the fault shows in a minute of one core. `go test ./internal/lab/sim -run Deep -deep` now runs that.
 A similar run, of 600 and 600 on 4 Mbps with no guards, was traced after its crowd had arrived:
 
 | second | net cover | base buffered at the median, as a part of the delay | upload idle |

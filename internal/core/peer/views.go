@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/admission"
+	"layermesh/internal/core/peer/congestion"
 	"layermesh/internal/core/peer/fetch"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/parents"
@@ -87,7 +88,7 @@ func (p *Peer) forNeighbours(now mesh.Time) *neighbours.Situation {
 		Started: p.playout.Started(), Starved: p.timetable.Starved(now),
 		Joined: p.joined, Since: p.gate.Since(), CutOff: p.tide.CutOffAt(), Heard: p.heard, RoundTrip: p.trackers.RoundTrip(),
 	}
-	p.view.Lopsided = p.tide.Lopsided()
+	p.view.Lopsided, p.view.Repairing = p.tide.Lopsided(), narrow && p.downlink.Delay() > congestion.Delay/2
 	withheld := p.view.Started && p.view.Room.Roomy() && p.aim() > 0 && p.fetcher.Withheld(now)
 	p.view.Dark = (p.playout.Dark() > 0 || withheld) && !p.view.Narrow && !p.congestion.Suspected(now)
 	p.view.Dry = !p.view.Starved && p.fetcher.Dry(now, p.aim(), p.gate.Since()) && !p.congestion.Suspected(now)

@@ -23,7 +23,8 @@ type fixture struct {
 	next     uint32                // to be announced
 	children map[mesh.Addr]float64 // and the upload that each claims
 	sources  map[mesh.Addr]mesh.Source
-	freezes  int // how often it has found that it stood still
+	freezes  int     // how often it has found that it stood still
+	pace     float64 // if set, the children say that their downloads are narrow
 }
 
 // newFixture returns an origin with the upload for so many copies of the stream.
@@ -59,7 +60,7 @@ func (s *fixture) take(f script.Sent) {
 	if !ok || !playing {
 		return
 	}
-	m := wire.Request{Aim: stream.MaxLayers, Upload: claim}
+	m := wire.Request{Aim: stream.MaxLayers, Upload: claim, Pace: s.pace, Narrow: s.pace > 0}
 	for _, h := range advert.Holdings {
 		for piece := range (h.Pieces &^ stream.Only(stream.ManifestPiece)).All() {
 			m.Wants = append(m.Wants, wire.Want{Ref: wire.Ref{Seq: h.Seq, Piece: piece}})

@@ -105,20 +105,23 @@ func (l *line) lack() (lack float64) {
 func (l *line) rise(now, clear mesh.Time, idle bool) {
 	prompt, late := 0, 0
 	for _, c := range l.server.Children() {
-		if t := c.Testimony; t.Sent > l.changed && t.Late() {
+		if t := c.Testimony; !c.Narrow && (t.Sent > l.changed && t.Late() || t.Sent != 0 && t.Awaited > l.changed && t.Overdue(now)) {
 			late++
 		} else if t.Sent > l.changed {
 			prompt++
 		}
 	}
+	repairing := slices.ContainsFunc(l.server.Children(), func(c *serving.Child) bool { // those resends have yet to cross the line
+		return !c.Narrow && c.Testimony.Sent != 0 && c.Testimony.Overdue(now)
+	})
 	switch since := now - l.changed; {
 	case l.leapt && late >= max(leastHeld, prompt):
 		l.full = l.upload
 		l.setUpload(now, l.upload/leap)
-	case clear > l.changed && prompt > heldMajority*late && l.upload > leap*l.full && since >= leapEvery:
+	case clear > l.changed && prompt > heldMajority*late && !repairing && l.upload > leap*l.full && since >= leapEvery:
 		l.setUpload(now, leap*l.upload)
 		l.leapt = true
-	case (clear > l.changed || idle) && since >= riseEvery:
+	case (clear > l.changed && !repairing || idle) && since >= riseEvery:
 		l.setUpload(now, lineRise*l.upload)
 	}
 }
@@ -131,6 +134,7 @@ func (l *line) witness(c *serving.Child) bool {
 // heldUp returns when a child was sent a slice that has been held up, or 0, and whether it is stuck.
 func heldUp(now mesh.Time, c *serving.Child) (sent mesh.Time, stuck bool) {
 	switch t := c.Testimony; {
+	case c.Narrow: // so is all that its other parents send it
 	case t.Awaited != 0 && now-t.Awaited > receiptWait, t.Overdue(c.Heard()):
 		return t.Awaited, true
 	case t.Late():
@@ -223,6 +227,7 @@ func (l *line) hear(now mesh.Time) verdict {
 // since only hanging up ends the resends. So those who have lied to get this far lose their places by it.
 func (s *Seeder) followLine(now mesh.Time) {
 	cut, flooded := s.line.review(now, s.nextTick, len(s.seeds) == 0 || len(s.server.Children()) == 0)
+	s.endRepairs(now)
 	if !cut {
 		return
 	}
@@ -230,6 +235,17 @@ func (s *Seeder) followLine(now mesh.Time) {
 		n := len(s.server.Children())
 		if sent, _ := heldUp(now, c); sent != 0 && (n > s.line.affordable() || flooded && n > leastHeld) {
 			s.dismiss(now, c.Addr)
+		}
+	}
+}
+
+// endRepairs hangs up on the children whose slices are stuck, while the line is cut. Repairs back off for seconds,
+// and then bring only stale blocks, so a new connection is quicker.
+func (s *Seeder) endRepairs(now mesh.Time) {
+	for _, c := range slices.Backward(s.server.Children()) {
+		if t := c.Testimony; s.line.upload < s.cfg.Upload && t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait {
+			s.server.Forget(c.Addr)
+			s.up.Hangup(c.Addr) // with no Dismiss, so that it comes straight back
 		}
 	}
 }

@@ -27,6 +27,7 @@ func (s *fixture) testify(d time.Duration, delay func(child mesh.Addr) time.Dura
 		for _, f := range slices.Backward(s.Sent) {
 			if m, ok := f.Message().(*wire.Piece); ok && m.Piece > 0 && !slices.Contains(from, f.To) {
 				r := &wire.Request{Aim: 3, Upload: s.children[f.To], HasReceipt: true, Receipt: wire.Receipt{Sent: m.Sent, Delay: delay(f.To)}}
+				r.Pace, r.Narrow = s.pace, s.pace > 0
 				if r.Receipt.Delay == 0 {
 					s.Say(f.To, r)
 				} else {
@@ -149,6 +150,16 @@ func TestAFewChildrenWithFullDownloadsCannotLowerTheUploadAtAll(t *testing.T) {
 	}
 	s := newFixture(t, 15)
 	s.crowd(3)
+	s.testify(5*time.Second, all(0))
+	if lowest := s.testify(10*time.Second, all(stuck)); lowest < 1 {
+		t.Errorf("it fell to %.2f of its upload", lowest)
+	}
+}
+
+func TestChildrenWhoKnowThatTheirOwnDownloadsAreFullDoNotLowerTheUpload(t *testing.T) {
+	s := newFixture(t, 15)
+	s.crowd(6)
+	s.pace = 2 * s.show.Format.Rate(1)
 	s.testify(5*time.Second, all(0))
 	if lowest := s.testify(10*time.Second, all(stuck)); lowest < 1 {
 		t.Errorf("it fell to %.2f of its upload", lowest)

@@ -25,6 +25,9 @@ const (
 	nearlyIdle = 50 * time.Millisecond
 	idleShare  = 0.05
 	leastLull  = 200 * time.Millisecond
+	// Where the delay is short, those waits would be most of each hop, while the uplink stood idle.
+	hurriedShare = 0.15
+	hurriedLull  = 60 * time.Millisecond
 )
 
 // SetReport sets what adverts say of the node and the mesh.
@@ -33,8 +36,12 @@ func (s *Server) SetReport(r wire.Report) { s.report = r }
 // Advertise sends the adverts that cannot wait for a ride. It should be called several times a second.
 func (s *Server) Advertise(now mesh.Time) {
 	s.courier.deliver(now, s)
+	share, least := idleShare, leastLull
+	if s.newest != nil && s.newest.Format.Hurried() {
+		share, least = hurriedShare, hurriedLull
+	}
 	if s.credit = min(s.credit, 1); s.Wait(now) < nearlyIdle {
-		s.credit += idleShare * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
+		s.credit += share * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
 	}
 	s.advertised = now
 	if s.AdvertPeriod > 0 {
@@ -46,7 +53,7 @@ func (s *Server) Advertise(now mesh.Time) {
 		c := s.children[k]
 		if lull := now - c.toldAt; lull >= heartbeatDue {
 			s.Tell(now, c)
-		} else if s.credit >= 1 && c.awaitsNews(lull, s.AdvertPeriod) {
+		} else if s.credit >= 1 && c.awaitsNews(lull, least, s.AdvertPeriod) {
 			if news := s.news(c); len(news) > 0 {
 				s.tell(now, c, news)
 				s.credit, s.turn = s.credit-1, k+1
@@ -57,11 +64,11 @@ func (s *Server) Advertise(now mesh.Time) {
 
 // awaitsNews reports whether a child that was last told so long ago has no ride coming. One that shares
 // nothing can wait for a heartbeat: it passes nothing on, and pays to acknowledge each advert.
-func (c *Child) awaitsNews(lull, period time.Duration) bool {
+func (c *Child) awaitsNews(lull, least, period time.Duration) bool {
 	if period > 0 {
 		return lull >= period
 	}
-	return c.Upload > 0 && lull >= leastLull && c.open+c.begun == 0
+	return c.Upload > 0 && lull >= least && (!c.Narrow || lull >= leastLull) && c.open+c.begun == 0
 }
 
 // Tell tells a child at once of all that it has yet to hear of.

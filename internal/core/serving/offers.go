@@ -130,7 +130,7 @@ func (s *Offerer) Offer(now mesh.Time, c *Child, slot *Slot, piece int, rank flo
 	s.sendManifest(now, c, slot)
 	size := slot.Len(piece)
 	s.queue = append(s.queue, request{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, priority: priorityOf(o.step[piece]), child: c, slot: slot, size: size, expiry: now + s.server().Patience()})
-	s.queued, c.open = s.queued+size, c.open+1
+	c.open++
 }
 
 // allows reports whether a child's standing request has room for a block.
@@ -153,7 +153,7 @@ func (s *Offerer) sendManifest(now mesh.Time, c *Child, slot *Slot) {
 func (s *Offerer) TellOffers(now mesh.Time) {
 	s.server().Serve(now)
 	for _, c := range s.children {
-		if !c.untold {
+		if !c.untold || c.Narrow && now-c.toldAt < leastLull {
 			continue
 		}
 		if slot := s.Slot(s.last); slot != nil && (c.Allowance > 0 || len(c.standing) > 0) && c.Offer(slot.Seq).Pieces.Has(stream.ManifestPiece) {
@@ -173,10 +173,10 @@ func (o *Offer) advertised() stream.Set {
 }
 
 // Ahead returns how long the queued blocks take to send that one of some rank would not pass.
-func (s *Offerer) Ahead(rank float64) time.Duration {
+func (s *Offerer) Ahead(now mesh.Time, rank float64) time.Duration {
 	bytes := 0
 	for i := range s.queue {
-		if r := &s.queue[i]; r.priority >= priorityOf(stepOf(rank)) {
+		if r := &s.queue[i]; r.priority >= priorityOf(stepOf(rank)) && r.child.ready <= now {
 			bytes += r.size
 		}
 	}

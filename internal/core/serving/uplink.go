@@ -143,12 +143,16 @@ func (u *Uplink) Piggyback(now mesh.Time, to mesh.Addr, head []byte) {
 // SendPiece sends a manifest, or as much of a block from m.Offset on as makes a slice.
 // It returns the bytes of the piece that it sent.
 func (u *Uplink) SendPiece(now mesh.Time, to mesh.Addr, m wire.Piece, data []byte) int {
+	return u.sendSlice(now, to, m, data, u.SliceLen())
+}
+
+func (u *Uplink) sendSlice(now mesh.Time, to mesh.Addr, m wire.Piece, data []byte, sliceLen int) int {
 	m.Sent, data = wire.StampAt(now), data[m.Offset:]
 	if m.Piece == stream.ManifestPiece {
 		u.send(now, to, m.Append(u.Buffer()), data)
 		return len(data)
 	}
-	if room := u.SliceLen() - len(u.frame) - wire.PieceHeader; len(data) > room+wire.MaxPiggyback { // or it would leave a runt
+	if room := sliceLen - len(u.frame) - wire.PieceHeader; len(data) > room+wire.MaxPiggyback { // or it would leave a runt
 		data = data[:room]
 	}
 	before := u.Sent()

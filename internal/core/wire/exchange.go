@@ -134,6 +134,8 @@ type Receipt struct {
 type Request struct {
 	Aim        int     // the layers that the child wants to hear of
 	Upload     float64 // what the child can send
+	Pace       float64 // the most bytes of blocks a second to send it, or 0 for no limit
+	Narrow     bool    // it has found the limit of its own download; only with a Pace
 	LostTime   bool    // the parent's clock has, against the child's, since the last request; only the origin is told
 	HasReceipt bool
 	Receipt    Receipt
@@ -143,7 +145,7 @@ type Request struct {
 	Standing []Want
 }
 
-const receiptFlag, lostTimeFlag, standingFlag = 0x80, 0x40, 0x20
+const receiptFlag, lostTimeFlag, standingFlag, paceFlag = 0x80, 0x40, 0x20, 0x10
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
@@ -157,7 +159,13 @@ func (m *Request) Append(b []byte) []byte {
 	if len(m.Standing) > 0 {
 		aim |= standingFlag
 	}
+	if m.Pace > 0 {
+		aim |= paceFlag
+	}
 	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
+	if m.Pace > 0 {
+		b = append(appendRate(b, m.Pace), flagByte(m.Narrow))
+	}
 	if m.HasReceipt {
 		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
 		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
@@ -179,10 +187,14 @@ func (m *Request) Append(b []byte) []byte {
 func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
 	aim := r.u8()
-	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag|standingFlag)), aim&receiptFlag != 0, Receipt{}
+	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag|standingFlag|paceFlag)), aim&receiptFlag != 0, Receipt{}
 	m.LostTime = aim&lostTimeFlag != 0
 	r.require(m.Aim <= stream.MaxLayers)
-	m.Upload = r.rate()
+	m.Upload, m.Pace, m.Narrow = r.rate(), 0, false
+	if aim&paceFlag != 0 {
+		m.Pace, m.Narrow = r.rate(), r.flag()
+		r.require(m.Pace > 0)
+	}
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
 	}

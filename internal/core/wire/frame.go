@@ -10,7 +10,7 @@ import (
 
 // Version is the protocol's version. It is named in the first message of every
 // exchange.
-const Version = 6
+const Version = 7
 
 // MaxFrame is the length of the longest valid frame.
 const MaxFrame = piggybackHeader + MaxPiggyback + PieceHeader + stream.MaxBlockLen

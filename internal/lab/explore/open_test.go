@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"testing"
 
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/score"
@@ -64,7 +65,30 @@ func TestSimulatedThinStreamInShortSegmentsHoldsAtACoverOf166(t *testing.T) {
 }
 
 func TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin(t *testing.T) {
-	stillFails(t, "K15", NoRecovery, 2, 7500003)
+	t.Parallel()
+	replay(t, 2, func(t *testing.T, r *record.Record) {
+		for _, f := range check(r).Failures {
+			if f.Kind != BaseMissed {
+				t.Errorf("%s: %s", f.Kind, f.Detail)
+			}
+		}
+	}, 7500003)
+}
+
+func TestSimulatedFewViewersOnThinLinksMissNoBaseBeforeTheyRecover(t *testing.T) {
+	stillFails(t, "K15", BaseMissed, 2, 7500003)
+}
+
+// Each outage takes most of the delay.
+func TestSimulatedOutageOfUnderThreeSecondsAtAShortDelayCostsNoBase(t *testing.T) {
+	stillFails(t, "base-205", BaseMissed, 1, 81000053, 81000201)
+}
+
+// A leader is cut off for a moment, five seconds after another came back with an empty disk.
+func TestSimulatedSecondLossOfALeaderLeavesTheTimetableAlone(t *testing.T) {
+	t.Parallel()
+	r, _ := Try(t.Context(), 81000114, emulate.Options{})
+	breaksNoPromise(t, r)
 }
 
 // Their cover falls under 1.4, but a flow could serve everyone.

@@ -242,6 +242,21 @@ func TestSimulatedAudienceThatDoesNotShareKeepsItsPlacesThroughAnOutage(t *testi
 	holdTo(t, "takers-outage", 3, nobodyShort)
 }
 
+func TestSimulatedViewersWhoHearNobodyAreSoonBackWithARestartedOrigin(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "takers-restart", 1, nobodyShort)
+}
+
+// With adverts that waited for a ride, and no standing requests, 0.7 of the base was on time.
+func TestSimulatedTightMeshAtADelayOfTwoSecondsDoesNotCollapse(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "two-seconds-tight", 2, "base_on_time>=0.93")
+}
+
+func TestSimulatedTightMeshAtADelayOfTwoSecondsMissesNoBase(t *testing.T) {
+	stillFails(t, "base-203", someShort, "two-seconds-tight", 1, nobodyShort)
+}
+
 func TestSimulatedTwoFastViewersCarryTheBaseFromASmallOrigin(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, "two-fast", 8, func(t *testing.T, r *record.Record) {

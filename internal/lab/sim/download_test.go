@@ -51,3 +51,25 @@ func TestSimulatedNarrowDownloadsBehindShortBuffersGetTheBase(t *testing.T) {
 		withDownloads(t, func(s *scenario.Scenario, _ *scenario.Class) { s.Network.DownloadBufferMs = 60 }, nobodyShort)
 	}
 }
+
+// Without a pace, these audiences had about a third of the base.
+func TestSimulatedNarrowDownloadsDoNotStarveEachOther(t *testing.T) {
+	t.Parallel()
+	holdTo(t, "narrow-audience", 2, "base_on_time>=0.97")
+	holdTo(t, "thin-links", 2, "base_on_time>=0.75")
+}
+
+// A viewer whose parents are all slow puts its losses down to their uplinks, and so finds its pace late.
+func TestSimulatedViewersOnThinLinksAllGetTheBase(t *testing.T) {
+	stillFails(t, "base-60", someShort, "thin-links", 2, nobodyShort)
+}
+
+func TestSimulatedDownloadsOfUnder350KbpsBehindShortBuffersGetTheBase(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "base-60", someShort) {
+		return
+	}
+	withDownloads(t, func(s *scenario.Scenario, c *scenario.Class) {
+		s.Stream.LayersKbps, s.Stream.SegmentMs, s.Network.DownloadBufferMs = []float64{155}, 250, 100
+		c.DownloadMbps = scenario.Range{0.22, 0.22}
+	}, nobodyShort)
+}

@@ -100,3 +100,23 @@ func TestSimulatedOriginThatFeedsEveryoneIsNotCutBelowTheirBase(t *testing.T) {
 	onLineWith(t, 24, true, map[time.Duration]float64{30: 15}, 0)
 	onLineWith(t, 24, true, map[time.Duration]float64{30: 5, 34: 60}, 2)
 }
+
+// Four of the five layers fit on the line that is left.
+func TestSimulatedHowOftenTwoViewersOnASlightlySlowLinePlayLessThanFits(t *testing.T) {
+	if (known.Rate{Bug: "base-114", Symptom: `falls short: quality`, Failed: 5, Of: 40, Few: 3}).Holds(t) {
+		return
+	}
+	s, err := scenario.Load("testdata/base/two-viewers.toml", scenario.Overrides{Seed: new(known.Seed())})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := Run(t.Context(), s, Options{Cores: 1, Observe: func(now time.Duration, c *Nodes) {
+		if now/time.Second == 1 {
+			c.Broadcaster.SetLine(s.OriginUpload() * 6 / 7)
+		}
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantTargets(t, r.Record, "quality>=0.8")
+}

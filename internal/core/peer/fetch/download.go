@@ -21,6 +21,10 @@ const (
 	surePart = 0.55
 	// A frame may wait in its parent's uplink behind so many bytes.
 	uplinkQueue = 4 * stream.PacketLen
+	// A narrow download holds up narrowShare of all frames by over lateFrame. Each has lateWeight of the say in that.
+	narrowShare = 0.1
+	lateFrame   = 30 * time.Millisecond
+	lateWeight  = 0.05
 )
 
 // delayed tells the download how late a parent's frame was.
@@ -29,6 +33,17 @@ func (f *Fetcher) delayed(now mesh.Time, q *parents.Parent, late time.Duration) 
 	if q.IsOrigin() && soleSource(f.Parents, now) {
 		f.Downlink.SoleSource(now)
 	}
+	if !q.IsOrigin() {
+		if f.othersLate *= 1 - lateWeight; late > lateFrame {
+			f.othersLate += lateWeight
+		}
+	}
+}
+
+// narrow reports whether the viewer's own download is what holds its blocks up. While other
+// parents' frames come promptly, a limit that it has found may be that of the origin's line.
+func (f *Fetcher) narrow(p *Policy) bool {
+	return f.Downlink.Cramped(max(p.Aim, 1)) && f.othersLate > narrowShare
 }
 
 func soleSource(t *parents.Table, now mesh.Time) bool { return t.Serving(now).Len() < 2 }
@@ -36,10 +51,13 @@ func soleSource(t *parents.Table, now mesh.Time) bool { return t.Serving(now).Le
 // budget tells the round how many bytes the download can take.
 func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	r, burst := &f.round, pacedPeriod
+	if f.Congestion.Suspected(now) {
+		f.Downlink.Untested(now)
+	}
 	if f.gathered() > 1 {
 		burst = f.period
 	}
-	r.Allowance = f.Downlink.Window(f.trip) - float64(f.requests.awaited(now, f.Parents))
+	r.Allowance = f.Downlink.Window(f.trip) - float64(f.requests.awaited(f.Parents, f.Downlink.Pace() > 0 && !f.Congestion.Suspected(now) && !soleSource(f.Parents, now)))
 	r.Cramped = f.Downlink.Cramped(max(p.Aim, 1))
 	if !r.Cramped || f.Unpaced {
 		burst = max(burst, roomyBurst)
@@ -49,11 +67,26 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	}
 }
 
-// awaited returns the bytes of blocks that are on their way. Those that are overdue count too, unless their parent has never sent any.
-func (rs *requests) awaited(now mesh.Time, from *parents.Table) (bytes int) {
+// paceFor returns a parent's part of the download's pace. Those who are asked in one round answer together, so they share it.
+func (f *Fetcher) paceFor(parent int) float64 {
+	own, all := 0, 0
+	for _, a := range f.round.Asks {
+		if all += a.Size; a.Source == parent && a.Piece != stream.ManifestPiece {
+			own += a.Size
+		}
+	}
+	if own == 0 {
+		return f.Downlink.Pace()
+	}
+	return f.Downlink.Pace() * float64(own) / float64(all)
+}
+
+// awaited returns the bytes of blocks that are on their way. Those that are overdue count too, unless their parent has never sent any,
+// or a pace keeps the link from filling: one parent's repairs would then keep the viewer from asking the rest.
+func (rs *requests) awaited(from *parents.Table, paced bool) (bytes int) {
 	for i := range rs.all {
 		r := &rs.all[i]
-		if q := from.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed || q.Proven()) {
+		if q := from.At(r.parent); r.Piece != stream.ManifestPiece && !r.standing && (!r.failed || q.Proven() && !paced) {
 			bytes += r.size - r.slices.bytes
 		}
 	}

@@ -37,6 +37,9 @@ func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 		if age < unseenAge {
 			break
 		}
+		if f.hopeless(slot, f.Clock.PlayTime(slot.Due)-now) {
+			continue // it would not take the offer
+		}
 		var needed stream.Set
 		for piece := range (slot.Upto(f.Window.Aim(slot.Seq)) &^ slot.Have).All() {
 			if f.Window.Holders(slot.Seq, piece)&serving == 0 || schedule.LateBase(slot.LayerOf(piece), age) {

@@ -105,11 +105,11 @@ func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.
 	}
 }
 
-// limit takes back those that a round could not make. A standing request cannot be paced, so it needs room in the mesh and in the download.
+// limit takes back those that a round could not make. A standing request cannot be paced, so it needs a place in the mesh and room in the download.
 func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
 	before := st.allowed
 	switch st.allowed = ^stream.Set(0); {
-	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || !p.Room.Roomy() || f.round.Cramped:
+	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || p.Standby && !p.Room.Roomy() || f.round.Cramped:
 		st.allowed = stream.Only(stream.ManifestPiece)
 	case p.Most != 0 && p.Most < p.Aim:
 		st.allowed = f.Window.Newest().Upto(p.Most)

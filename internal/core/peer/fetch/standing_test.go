@@ -83,9 +83,14 @@ func TestAStandingRequestIsTakenBackFromAParentThatFallsBehindOrWithholds(t *tes
 	}
 }
 
-func TestStandingRequestsForBlocksEndWhenTheMeshIsTight(t *testing.T) {
+func TestStandingRequestsForBlocksEndWhenAViewerLosesItsPlaceInATightMesh(t *testing.T) {
 	v := withEarlyParent(t)
 	v.Room = tight
+	v.round()
+	if pieces, told := v.stands(ann); told && pieces == 0 {
+		t.Error("they ended while it had a place")
+	}
+	v.Standby = true
 	v.round()
 	if pieces, told := v.stands(ann); !told || pieces != 0 {
 		t.Errorf("ann was told: %v, of %b", told, pieces)

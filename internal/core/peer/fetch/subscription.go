@@ -30,6 +30,7 @@ type subscription struct {
 	ready   mesh.Time // when it expects to have emptied its queue
 	earned  int       // requests that may be open, beyond the first
 	owing   mesh.Time // until when a request of it may repeat one that was abandoned
+	stuck   mesh.Time // until when what it sends is taken to be waiting behind a repair
 	retired mesh.Time // until when it is asked for nothing
 
 	offered mesh.Time // when it last advertised a block
@@ -51,6 +52,8 @@ func (s *subscription) show(now mesh.Time) { s.shown = now }
 
 func (s *subscription) retire(until mesh.Time) { s.retired = until }
 
+func (s *subscription) stick(until mesh.Time) { s.stuck = until }
+
 func (s *subscription) miss() { s.missed = true }
 
 func (s *subscription) offer(now mesh.Time, fetched int64) { s.offered, s.fetched = now, fetched }
@@ -70,14 +73,17 @@ func (s *subscription) abandon(until mesh.Time) { s.earned, s.owing = s.earned-1
 
 // time keeps a slice's delay for the next receipt. The quickest met the least besides the parent's queue.
 func (s *subscription) time(r wire.Receipt) {
-	if !s.hasReceipt || r.Delay <= s.receipt.Delay+recency {
+	if s.stuck = 0; !s.hasReceipt || r.Delay <= s.receipt.Delay+recency {
 		s.hasReceipt, s.receipt = true, r
 	}
 }
 
 // hasNews reports whether the parent should be sent a Request even if it asks for nothing.
 // A delay that the viewer's own lag explains is no news.
-func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration) bool {
+func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration, congested bool) bool {
+	if congested { // a message that is lost would hold up the next request to that parent
+		return now-s.told > 2*keepalive
+	}
 	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 

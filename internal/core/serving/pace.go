@@ -1,0 +1,52 @@
+package serving
+
+// A fast uplink can fill a narrow download's buffer with one block. What is lost then holds up all that follows
+// it, and is sent again in another burst. So a child may state a pace, and is sent its blocks no faster.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// pacedSlice is how long one slice may take at a child's pace, unless it is a single packet.
+	pacedSlice = 10 * time.Millisecond
+	// No pace is under leastPace of the base, or a child could keep its blocks in the queue for ever.
+	leastPace = 0.25
+)
+
+// sliceLen returns the longest frame to send a child at once.
+func (c *Child) sliceLen(up *Uplink) int {
+	if c.pace == 0 {
+		return up.SliceLen()
+	}
+	return min(up.SliceLen(), stream.PacketLen*max(int(c.pace*pacedSlice.Seconds()/stream.PacketLen), 1))
+}
+
+// keepPace holds back the slice that follows so many bytes.
+func (c *Child) keepPace(now mesh.Time, bytes int, f stream.Format) {
+	if c.pace > 0 {
+		c.ready = max(c.ready, now-pacedSlice/2) + time.Duration(float64(bytes)/max(c.pace, leastPace*f.Rate(1))*float64(time.Second))
+	}
+}
+
+// firstReady returns when some child with a request in the queue can next take a slice.
+func firstReady(queue []request) mesh.Time {
+	at := mesh.Never
+	for i := range queue {
+		at = min(at, queue[i].child.ready)
+	}
+	return at
+}
+
+// backlog returns the bytes of a queue that are yet to be sent. Those that wait for their children hold nobody up.
+func backlog(now mesh.Time, queue []request) (bytes int) {
+	for i := range queue {
+		if r := &queue[i]; r.child.ready <= now {
+			bytes += r.size - r.sent
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,13 @@
+# base-201: narrow downloads lost the base to their parents' bursts
+
+**Found by** an independent test of the base, on real processes, and by the explorer.
+
+**How it showed.** Twenty viewers with 650 kbit/s behind 60 ms of buffer missed 29 to 69% of a 400 kbit/s base, at a cover of 10.
+
+**Cause.** A parent sent at its own rate, in slices as large as the child's buffer. The child looked only for a standing queue, which such a buffer cannot hold.
+
+**Fix.** The child detects the loss and tells its parents a pace. See [Whose link is narrow](../whose-link-is-narrow.md).
+
+**Open** (base-60). A viewer whose parents are all slow may blame their uplinks, and stay dark for a minute: eleven simulated viewers on thin links have 0.84 to 1.00 of the base on eight seeds, where they had 0.34. Downloads under 350 kbit/s behind a short buffer still miss much, and others can miss a few segments in their first 20 s.
+
+**Tests.** `TestSimulatedNarrowDownloadsDoNotStarveEachOther` and `TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp`.
