@@ -8,4 +8,6 @@
 
 **Test.** `TestSimulatedShortStallOfTheUplinkCostsNoBase`. Its seeds 25 to 48, which were used for the trace, went from five failures to none. Without the first change, two still failed.
 
+A viewer whose uplink was choked also took its skips for a full mesh, and queued itself at a cover of 8. It no longer does: `TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom`.
+
 **Open.** An uplink that stays at a hundredth of its rate still costs the picture ([base-7](base-7.md)).

@@ -80,6 +80,7 @@ type Reading struct {
 	Served   bool    // its parents have shown that they are in the mesh
 	Backlog  bool    // it is fetching what an outage held back
 	Lonely   bool    // it has too few parents to go by
+	Choked   bool    // even its requests are queueing in its own uplink
 	InHand   float64 // the part of the delay until the first base that it lacks is due
 	Dark     int     // segments wanted and skipped, in a row
 }
@@ -195,7 +196,7 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 	case Standby:
 		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
-		case g.seated && r.Lonely && skips > 0: // losing its parents says nothing of the mesh
+		case g.seated && (r.Lonely || r.Choked) && skips > 0: // losing its parents or its uplink says nothing of the mesh
 		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
 			return Queued
 		case g.behind && skips > 0:
