@@ -129,7 +129,8 @@ func TestACrowdThatRewindsCostsTheOriginOneCopy(t *testing.T) {
 		}
 	}
 	origin.Close()
-	if m.reached = (time.Time{}); find(1) != nil || find(2) == nil || m.Reach(t.Context()).Last != reach.Last {
+	reach.Doubtful = true
+	if m.reached = (time.Time{}); find(1) != nil || find(2) == nil || m.Reach(t.Context()) != reach {
 		t.Error("with the origin away, it does not serve just what is in use")
 	}
 }
