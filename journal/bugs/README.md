@@ -131,6 +131,13 @@ The design decisions are in [the journal](../README.md).
 | [feed-220](feed-220.md) | Watch left video from a CDN out of what it had received. |
 | [feed-221](feed-221.md) | With ffmpeg 5.1, pictures in PES packets of a few bytes can lose a frame. |
 | [feed-222](feed-222.md) | Chromium stops playing a recording where its sample rate changes (open). |
+| [feed-223](feed-223.md) | A gap in the pictures put the sound seconds out, for good. |
+| [feed-224](feed-224.md) | An old copy of a playlist went on air if it was finished, or came twice. |
+| [feed-225](feed-225.md) | A packager that began the same film again was taken for a mirror that lags. |
+| [feed-226](feed-226.md) | An old playlist goes on air if a cache serves it six times in a row (open). |
+| [feed-227](feed-227.md) | A film goes on in silence if its sound's decoder hangs (open). |
+| [feed-228](feed-228.md) | Part of a film is lost when an ffmpeg that encodes hangs (open). |
+| [feed-229](feed-229.md) | Up to 30 s of a film that is begun again are skipped if the restart is seen late (open). |
 
 ## Time, skips and states
 
@@ -219,6 +226,7 @@ The design decisions are in [the journal](../README.md).
 | [screen-313](screen-313.md) | The page refused a bare address with a parameter that ends in key. |
 | [screen-314](screen-314.md) | The page's figures left out the CDN, and took a relay for viewers. |
 | [screen-315](screen-315.md) | Restarting the only encoder was reported as a standby's take-over. |
+| [screen-208](screen-208.md) | A page that had rested never played the next broadcast. |
 
 ## Relays, HLS and the operator's answers
 
@@ -390,6 +398,13 @@ The design decisions are in [the journal](../README.md).
 | [test-7](test-7.md) | **Open.** Tests of the core fail on other seeds. Four faults are fixed; with luck, liars and jitter still pass some tests' limits, and one fault is left to sec-34. |
 | [test-8](test-8.md) | Plans of the audit overwrote each other's tallies. |
 | [test-9](test-9.md) | A test of the ingest raced with itself. |
+| [base-200](base-200.md) | The origin took its children's narrow downloads for its own line. |
+| [base-201](base-201.md) | Narrow downloads lost the base to their parents' bursts. |
+| [base-202](base-202.md) | Viewers who share nothing came back late to a restarted origin. |
+| [base-203](base-203.md) | A tight mesh collapsed at a delay of 2 s. |
+| [base-204](base-204.md) | A stalled uplink piled up requests, whose answers overflowed the download. |
+| [base-205](base-205.md) | An outage that takes most of the delay costs more than its own segments. |
+| [base-206](base-206.md) | Liars at a small origin kept an audience from it, or took its upper layers. |
 
 ## The archive and summaries
 
