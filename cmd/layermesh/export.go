@@ -97,9 +97,12 @@ func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, span archive.S
 	return part, err
 }
 
+// roomIn is replaced by a test, which cannot fill a disk.
+var roomIn = origin.RoomIn
+
 // checkRoom refuses so many more bytes if they would not fit, or would leave the origin too little of the same disk to record on.
 func (c *exportCmd) checkRoom(size float64, cfg origin.Config) error {
-	free, err := origin.RoomIn(filepath.Dir(c.Out), cfg)
+	free, err := roomIn(filepath.Dir(c.Out), cfg)
 	if err != nil {
 		return fmt.Errorf("cannot write in %s: %w", filepath.Dir(c.Out), err)
 	} else if size > free && size == 0 {

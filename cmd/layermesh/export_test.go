@@ -19,7 +19,6 @@ import (
 )
 
 func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
-	t.Parallel()
 	data, out := t.TempDir(), t.TempDir()
 	key, err := origin.CreateKey(filepath.Join(data, "origin.key"))
 	check := func(err error) {
@@ -41,16 +40,25 @@ func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 	if err := (&exportCmd{Out: filepath.Join(out, "new.mp4")}).checkRoom(max(free-1e6, 1), origin.Config{Data: data}); err == nil || !strings.Contains(err.Error(), "can spare") {
 		t.Errorf("a file that would leave the origin no room is answered with %v", err)
 	}
+	check(os.WriteFile(filepath.Join(data, "full.toml"), []byte("archive_gb = 1"), 0o600))
+	defer func() { roomIn = origin.RoomIn }()
+	roomIn = func(dir string, cfg origin.Config) (float64, error) {
+		if cfg.ArchiveGB == 1 {
+			return 0, nil
+		}
+		return origin.RoomIn(dir, cfg)
+	}
 
 	for args, want := range map[string]string{
-		"good.mp4 --broadcast final":             "segments 1 to 1\nno holes\n",
-		"own.mp4 --broadcast final":              "already exists",
-		"new.mp4 --broadcast noise":              "does not carry H.264",
-		"new.mp4 --broadcast semi":               "one of final, noise",
-		"new.mp4 --broadcast final --layer 4":    "use 1 to 3",
-		"new.mp4 --broadcast final --match 2":    "there is no match 2",
-		"new.mp4 --broadcast final --from 45":    "is not a time",
-		"new.mp4 --broadcast final --from 45:00": "between --from and --to",
+		"new.mp4 --broadcast final -c " + data + "/full.toml": "can spare 0",
+		"good.mp4 --broadcast final":                          "segments 1 to 1\nno holes\n",
+		"own.mp4 --broadcast final":                           "already exists",
+		"new.mp4 --broadcast noise":                           "does not carry H.264",
+		"new.mp4 --broadcast semi":                            "one of final, noise",
+		"new.mp4 --broadcast final --layer 4":                 "use 1 to 3",
+		"new.mp4 --broadcast final --match 2":                 "there is no match 2",
+		"new.mp4 --broadcast final --from 45":                 "is not a time",
+		"new.mp4 --broadcast final --from 45:00":              "between --from and --to",
 	} {
 		var said bytes.Buffer
 		file, rest, _ := strings.Cut(args, " ")

@@ -473,7 +473,6 @@ The design decisions are in [the journal](../README.md).
 | [group-28](group-28.md) | Doctor passed four set-ups that cannot work. |
 | [group-29](group-29.md) | An encoder went round a group for ever, because one member was slow. |
 | [group-30](group-30.md) | Two members that are stopped together beside a dead one do not start again. |
-| [group-31](group-31.md) | With full archive disks, every member that restarted stayed unwell. |
 | [order-1](order-1.md) | A new ladder dropped the history, and repeats were refused. |
 | [order-2](order-2.md) | A restore after a new ladder stopped the encoders. |
 | [order-3](order-3.md) | `group add` was confirmed, and added nothing. |

@@ -28,7 +28,19 @@ func (s *script) exportAll(match listedMatch) {
 
 // awaitRefilled is awaitWhole for a member that has lost its disk. It has as long to get the log, and then copyingMs for the archive.
 func (s *script) awaitRefilled(m int) {
-	const copyingMs = 60_000
+	each(upTo(s.plan.members), func(member int) {
+		if member == m {
+			s.awaitWell(member, copyingMs)
+		} else {
+			s.awaitWell(member, 0)
+		}
+	})
+}
+
+const copyingMs = 60_000
+
+// awaitWell gives a member recoveryMs, and so much more if it has the log by then.
+func (s *script) awaitWell(m int, moreMs int64) {
 	began, newest := time.Now(), slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
 	for limit := int64(recoveryMs); time.Since(began).Milliseconds() < limit; time.Sleep(100 * time.Millisecond) {
 		var said struct {
@@ -39,10 +51,10 @@ func (s *script) awaitRefilled(m int) {
 		if status == http.StatusOK {
 			break
 		} else if json.Unmarshal(body, &said) == nil && said.Seq >= newest && said.Cause == "catching_up" {
-			limit = recoveryMs + copyingMs
+			limit = recoveryMs + moreMs
 		}
 	}
-	s.expectHealth("", upTo(s.plan.members)...)
+	s.expectHealth("", m)
 }
 
 // archives takes every member's disk in turn, and then the power from all. A new relay then replays older video.

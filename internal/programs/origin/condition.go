@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
-	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/dashboard"
@@ -35,11 +34,8 @@ func (s *Server) condition() condition {
 	st.Problem = cmp.Or(st.Problem, doubt)
 	// Once it has the others' archives and summaries, it keeps up by itself. A member that comes later must not make this one seem unwell.
 	if st.Problem != nil || !s.copied.Load() {
-		lack := copying(s)
-		s.copied.Store(st.Problem == nil && lack == nil)
-		if !errors.Is(lack, archive.ErrNoRoom) { // disks fill together, and the verdict says so
-			st.Problem = cmp.Or(st.Problem, lack)
-		}
+		st.Problem = cmp.Or(st.Problem, copying(s))
+		s.copied.Store(st.Problem == nil)
 	}
 	c := condition{status: dashboard.Recovering, seq: st.Last.Seq, current: doubt == nil}
 	if st.Problem != nil {

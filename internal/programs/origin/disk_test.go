@@ -15,7 +15,7 @@ func TestAnOnlyViewerSkipsNothingWhenItsMembersDiskFails(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 3)
-	viewer, done := &audience{played: make([]uint32, 1)}, make(chan struct{})
+	viewer, done := newAudience(t, 1), make(chan struct{})
 	go func() {
 		defer close(done)
 		watch.Run(t.Context(), watch.Config{Link: g.members[0].Link(), Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{viewer, 0}}})

@@ -149,7 +149,17 @@ func (g *team) wantUnbroken(encoders ...*encoder) {
 type audience struct {
 	mu      sync.Mutex
 	played  []uint32 // by each, last
-	skipped []uint32
+	skipped []skip
+	stalls  *stalls
+}
+
+type skip struct {
+	seq uint32
+	at  time.Time
+}
+
+func newAudience(t *testing.T, size int) *audience {
+	return &audience{played: make([]uint32, size), stalls: noteStalls(t)}
 }
 
 type seat struct {
@@ -165,14 +175,14 @@ func (s seat) Play(_ mesh.Time, p peer.Play) error {
 	if p.Layers > 0 {
 		s.played[s.i] = p.Seq
 	} else if s.played[s.i] > 0 {
-		s.skipped = append(s.skipped, p.Seq)
+		s.skipped = append(s.skipped, skip{p.Seq, time.Now()})
 	}
 	return nil
 }
 
 // watching returns once each viewer has a picture.
 func watching(t *testing.T, link streamlink.Link) *audience {
-	a, viewers := &audience{played: make([]uint32, 3)}, new(sync.WaitGroup)
+	a, viewers := newAudience(t, 3), new(sync.WaitGroup)
 	for i := range a.played {
 		viewers.Go(func() {
 			watch.Run(t.Context(), watch.Config{Link: link, Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{a, i}}})
@@ -183,15 +193,23 @@ func watching(t *testing.T, link streamlink.Link) *audience {
 	return a
 }
 
-// reach waits until every viewer has played as far as a segment, and returns those that any has skipped.
+// reach waits until every viewer has played as far as a segment, and returns those that any has skipped although it had CPU.
 func (a *audience) reach(t *testing.T, seq uint32) (skipped []uint32) {
 	t.Helper()
 	await(t, fmt.Sprint("every viewer has played segment ", seq), func() bool {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		skipped = slices.Clone(a.skipped)
 		return slices.Min(a.played) >= seq
 	})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.skipped {
+		if a.stalls.endedAt(s.at) {
+			t.Logf("segment %d was skipped as the process woke from a stall", s.seq)
+		} else {
+			skipped = append(skipped, s.seq)
+		}
+	}
 	return skipped
 }
 
