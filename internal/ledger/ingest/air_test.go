@@ -1,0 +1,56 @@
+package ingest
+
+import (
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+)
+
+// headersSent returns a header of each of a new feed's three segments, which all get the same answer.
+func headersSent(t *testing.T, name string, status int, answer string) (sent []string) {
+	synctest.Test(t, func(t *testing.T) {
+		feed := NewFeed(clientOn(func(w http.ResponseWriter, r *http.Request) {
+			sent = append(sent, r.Header.Get(name))
+			w.WriteHeader(status)
+			io.WriteString(w, answer)
+		}), unlogged)
+		for range 3 {
+			feed.Add(nil)
+		}
+		feed.Close()
+		if err := feed.Run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+	return sent
+}
+
+func TestAFeedSaysThatItWasOnAirOnlyOnceASegmentOfThisRunIsTaken(t *testing.T) {
+	if got := headersSent(t, airHeader, http.StatusOK, `{"seq": 1}`); !slices.Equal(got, []string{"", "on", "on"}) {
+		t.Errorf("it said %q", got)
+	}
+}
+
+func TestAFeedDoesNotCountWhatAHeldMatchRefusedAsSkipped(t *testing.T) {
+	if got := headersSent(t, skippedHeader, http.StatusGone, ledger.ErrHeld.Error()); !slices.Equal(got, []string{"", "", ""}) {
+		t.Errorf("it said %q", got)
+	}
+}
+
+// Released encoders read a receipt only as far as its first space.
+func TestTheFirstWordOfAReceiptInAMatchIsAReceiptWithNoMatch(t *testing.T) {
+	plain := receipt{tag: 1, place: stream.Mark{Seq: 9, Due: time.Hour}, format: slowly}
+	whole := plain
+	whole.within = ledger.Within{Match: 3, First: 5}
+	if got, ok := parseReceipt(strings.Fields(whole.String())[0]); !ok || !reflect.DeepEqual(got, plain) {
+		t.Errorf("the first word of %q was read as %q", whole, got)
+	}
+}

@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/lab/known"
+)
+
+func TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "order-42", "segments went out as") {
+		return
+	}
+	for seed := range uint64(60) {
+		w := newWorld(seed, 1, format)
+		w.startAll()
+		stall := w.between(2*sec, 3*sec)
+		for _, lag := range []time.Duration{0, 300 * ms} {
+			e := w.addEncoder(time.Hour)
+			for i, back := time.Duration(1), 10*sec+stall-lag; i < 24; i++ {
+				ready := i*sec + lag + w.between(0, 500*ms)
+				if i >= 10 {
+					ready = max(ready, back)
+					back = ready + w.between(100*ms, 1200*ms)
+				}
+				w.after(ready, e.make)
+			}
+		}
+		w.run(19 * sec)
+		t.Run(fmt.Sprint(seed), w.wantWholeMatch)
+	}
+}
+
+// wantTakeOverAcrossClocks requires that a standby leaves nothing out, and repeats at most one segment. Both encoders have
+// the same video and name the same source, but the standby's indexes, and so its timestamps, are ahead by some segments.
+func wantTakeOverAcrossClocks(t *testing.T, ahead int) {
+	t.Helper()
+	w := newWorld(1, 1, format)
+	w.startAll()
+	first, second := w.addEncoder(sec), w.addEncoder(sec+300*ms)
+	first.source, second.source = "playlist", "playlist"
+	first.made, second.made = 100, 100+ahead
+	w.run(10950 * ms)
+	first.stopped = true
+	w.run(30 * sec)
+	var index int
+	if _, err := fmt.Sscanf(w.audit.video[second.firstAfter(first.receipt.Seq)], second.name+"/%d", &index); err != nil {
+		t.Fatal("the standby has not taken over:", err)
+	}
+	if jump := index - ahead - first.made; jump > 0 {
+		t.Errorf("with a clock %d s ahead, the standby left out %d segments", ahead, jump)
+	} else if jump < -1 {
+		t.Errorf("with a clock %d s ahead, the standby repeated %d segments", ahead, -jump)
+	}
+}
+
+// firstAfter returns the first later number that has this encoder's video, or 0.
+func (e *encoder) firstAfter(seq uint32) uint32 {
+	for seq++; seq <= e.w.audit.last; seq++ {
+		if strings.HasPrefix(e.w.audit.video[seq], e.name+"/") {
+			return seq
+		}
+	}
+	return 0
+}
+
+func TestATakeOverBetweenClocksAFewSecondsApartKeepsTheMatchWhole(t *testing.T) {
+	if known.Bug(t, "order-43", `the standby (left out|repeated) \d+ segments`) {
+		return
+	}
+	for ahead := -4; ahead <= 4; ahead++ {
+		wantTakeOverAcrossClocks(t, ahead)
+	}
+}
+
+func TestTimestampsThatAreFarApartAreNotTakenForOneClock(t *testing.T) {
+	for _, ahead := range []int{-21, -10, 0, 10, 21} {
+		wantTakeOverAcrossClocks(t, ahead)
+	}
+}

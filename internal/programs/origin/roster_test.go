@@ -1,0 +1,48 @@
+package origin
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/ledger"
+)
+
+// listsCarriedRelay reports whether a group's next broadcast lists a relay, once each member in turn has revised the list.
+// Each argument is a member: true if the last command that its folder noted added the relay, and false if that retired it.
+func listsCarriedRelay(added ...bool) bool {
+	relay := servers.Server{Role: servers.Relay, Address: aRelay}
+	var st ledger.Status
+	for i := range added {
+		st.Members = append(st.Members, ledger.Member{Address: string(rune('a' + i))})
+	}
+	var b ledger.Bulletin
+	for i, m := range st.Members {
+		r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), blank: true}
+		r.own, r.carried.Named = r.member(m.Address), with(servers.List{}, relay)
+		if added[i] {
+			r.carried.Added = r.carried.Named
+		}
+		a := must(r.revise(b, st).amendment())
+		b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
+	}
+	return has(readDraft(b).list, relay)
+}
+
+func TestAGroupCarriesACommandsRelayIntoTheNextBroadcast(t *testing.T) {
+	if known.Bug(t, "order-44", "the group has forgotten the relay") {
+		return
+	}
+	if !listsCarriedRelay(true, true, true) {
+		t.Error("the group has forgotten the relay")
+	}
+}
+
+func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
+	if !listsCarriedRelay(true) {
+		t.Fatal("not even one origin carries the relay over")
+	} else if listsCarriedRelay(true, false, false) {
+		t.Error("the retired relay is back")
+	}
+}
