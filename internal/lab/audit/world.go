@@ -148,6 +148,9 @@ func (w *world) command(host int, args ...string) *exec.Cmd {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
 	cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY=/run") // the plan's own, as /dev/shm is not, so that no other encoder overwrites its tally
+	if w.plan.members > 0 && !w.plan.roomy {            // such disks can hold no archive, and a member is not well while it lacks one
+		cmd.Env = append(cmd.Env, "LAYERMESH_ORIGIN_ARCHIVE_GB=0")
+	}
 	cmd.Env = append(cmd.Env, w.settings...)
 	return cmd
 }
