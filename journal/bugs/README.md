@@ -405,6 +405,7 @@ The design decisions are in [the journal](../README.md).
 | [base-204](base-204.md) | A stalled uplink piled up requests, whose answers overflowed the download. |
 | [base-205](base-205.md) | An outage that takes most of the delay costs more than its own segments. |
 | [base-206](base-206.md) | Liars at a small origin kept an audience from it, or took its upper layers. |
+| [base-207](base-207.md) | Viewers who share nothing dialled each other without end. |
 
 ## The archive and summaries
 
@@ -508,6 +509,9 @@ The design decisions are in [the journal](../README.md).
 | [order-33](order-33.md) | A match that was recovered from a viewer lost its first half. |
 | [order-40](order-40.md) | A backup from before the first match airs whatever it is fed. |
 | [order-41](order-41.md) | After a restore between matches, waiting viewers have the reason `no_signal`. |
+| [order-42](order-42.md) | A take-over between erratic encoders repeats over a segment, or leaves one out. |
+| [order-43](order-43.md) | Two passthrough encoders with one source address but different clocks lose or repeat video. |
+| [order-44](order-44.md) | A group's next broadcast lacks the servers that commands added. |
 
 ## Tests that failed by chance
 
@@ -515,6 +519,8 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [test-20](test-20.md) | The test of random kills failed on a busy machine. |
 | [test-21](test-21.md) | Tests and the group's demo gave a port back before they used it. |
+| [test-22](test-22.md) | The origin's tests blamed the group for skips that a stalled process had caused. |
+| [test-23](test-23.md) | A test of two relays with one key failed by chance. |
 
 ## Connections
 

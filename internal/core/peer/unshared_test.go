@@ -9,14 +9,10 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
 func TestViewersWhoShareNothingAreNotNamedToEachOther(t *testing.T) {
-	if known.Bug(t, "new-20", `shares nothing is named to another`) {
-		return
-	}
 	// named gives a tracker the Hellos of two viewers with an upload, and reports whether it names the first to the second.
 	named := func(upload float64) bool {
 		desk, show := script.NewScene(t), script.Final()

@@ -113,6 +113,8 @@ func TestAListedAddressWithNoRelayOfThisBroadcastIsShown(t *testing.T) {
 func TestViewersAtAServerToWhichTheOriginIsNeverLedAreCounted(t *testing.T) {
 	o, first, hidden := newOrigin(), newRelay(5), newRelay(7)
 	hidden.key = first.key
+	// One that seems to have begun after the other was heard is taken for its restart.
+	first.began, hidden.began = first.began.Add(-time.Minute), hidden.began.Add(-time.Minute)
 	o.list(t, serve(t, first))
 	first.reportTo(o)
 	hidden.reportTo(o)

@@ -77,16 +77,11 @@ func (c *Client) Order(ctx context.Context, o Order) (dashboard.Listing, error) 
 	} else if time.Since(began) > changeWithin { // one that refuses sooner may only be electing a leader, and will wait for that
 		return before, err
 	}
-	for ; ; o.Expires = (time.Time{}) { // a package that is upgraded in mid-match leaves the old origin running
-		body, err := json.Marshal(o)
-		if err != nil {
-			return dashboard.Listing{}, err
-		}
-		l, err := call[dashboard.Listing](ctx, c, http.MethodPatch, programmePath, body)
-		if err == nil || o.Expires.IsZero() || !strings.HasPrefix(err.Error(), `json: unknown field "expires"`) {
-			return l, err
-		}
+	body, err := json.Marshal(o)
+	if err != nil {
+		return dashboard.Listing{}, err
 	}
+	return call[dashboard.Listing](ctx, c, http.MethodPatch, programmePath, body)
 }
 
 // Change makes a change, and returns the servers after it.
