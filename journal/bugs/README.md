@@ -406,6 +406,7 @@ The design decisions are in [the journal](../README.md).
 | [base-205](base-205.md) | An outage that takes most of the delay costs more than its own segments. |
 | [base-206](base-206.md) | Liars at a small origin kept an audience from it, or took its upper layers. |
 | [base-207](base-207.md) | Viewers who share nothing dialled each other without end. |
+| [base-208](base-208.md) | Random loss costs a wide download more layers than it did (open). |
 
 ## The archive and summaries
 

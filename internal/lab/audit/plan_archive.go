@@ -39,19 +39,18 @@ func (s *script) awaitRefilled(m int) {
 
 const copyingMs = 60_000
 
-// awaitWell gives a member recoveryMs, and so much more if it has the log by then.
+// awaitWell gives a member recoveryMs, and so much more while it keeps up with the log.
 func (s *script) awaitWell(m int, moreMs int64) {
-	began, newest := time.Now(), slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
-	for limit := int64(recoveryMs); time.Since(began).Milliseconds() < limit; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); time.Since(began).Milliseconds() < recoveryMs+moreMs; time.Sleep(100 * time.Millisecond) {
+		newest := slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
 		var said struct {
 			Seq   int
 			Cause string
 		}
 		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
-		if status == http.StatusOK {
+		copying := json.Unmarshal(body, &said) == nil && said.Seq >= newest-1 && said.Cause == "catching_up"
+		if status == http.StatusOK || !copying && time.Since(began).Milliseconds() > recoveryMs {
 			break
-		} else if json.Unmarshal(body, &said) == nil && said.Seq >= newest && said.Cause == "catching_up" {
-			limit = recoveryMs + moreMs
 		}
 	}
 	s.expectHealth("", m)

@@ -8,7 +8,7 @@ import (
 )
 
 // A viewer has half a segment in which to hand one over, and must skip it if it gets no CPU for that long.
-const leastStall = 50 * time.Millisecond
+const leastStall = 100 * time.Millisecond
 
 // stalls notes when this process has had no CPU for leastStall. It asks nothing of the product.
 type stalls struct {
@@ -19,7 +19,7 @@ type stalls struct {
 func noteStalls(t *testing.T) *stalls {
 	s, ctx := new(stalls), t.Context()
 	go func() {
-		for last := time.Now(); ctx.Err() == nil; time.Sleep(leastStall / 10) {
+		for last := time.Now(); ctx.Err() == nil; time.Sleep(leastStall / 20) {
 			now := time.Now()
 			if now.Sub(last) > leastStall {
 				s.mu.Lock()
@@ -36,5 +36,5 @@ func noteStalls(t *testing.T) *stalls {
 func (s *stalls) endedAt(at time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.ContainsFunc(s.ended, func(end time.Time) bool { return at.Sub(end).Abs() < leastStall })
+	return slices.ContainsFunc(s.ended, func(end time.Time) bool { return at.Sub(end).Abs() < leastStall/2 })
 }
