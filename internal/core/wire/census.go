@@ -63,15 +63,27 @@ type Return struct {
 
 // Drawn is the bytes that a viewer has ever taken from the CDN.
 type Drawn struct {
-	Base  uint64 // with the manifests
-	Upper uint64
+	Base     uint64 // with the manifests
+	Upper    uint64
+	Replayed uint64 // as Base, but of older video
 }
 
 func (d Drawn) append(b []byte) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(b, d.Base), d.Upper)
+	if b = binary.AppendUvarint(binary.AppendUvarint(b, d.Base), d.Upper<<1|min(d.Replayed, 1)); d.Replayed > 0 {
+		b = binary.AppendUvarint(b, d.Replayed)
+	}
+	return b
 }
 
-func (r *reader) drawn() Drawn { return Drawn{r.uvarint(), r.uvarint()} }
+func (r *reader) drawn() Drawn {
+	base, upper := r.uvarint(), r.uvarint()
+	d := Drawn{Base: base, Upper: upper >> 1}
+	if upper&1 != 0 {
+		d.Replayed = r.uvarint()
+		r.require(d.Replayed > 0)
+	}
+	return d
+}
 
 // Append implements the encoding.
 func (m *Tally) Append(b []byte) []byte {
