@@ -35,7 +35,7 @@ import (
 const (
 	// Packaging is the version of the bytes of an HLS segment. Raise it whenever the same layers would give other bytes.
 	Packaging = 1
-	// PassSegments is how many numbers one [Pass] covers.
+	// PassSegments is how many seconds a period has: see [Names.ByTime].
 	PassSegments = 8
 
 	// NowName and PassesName are in the folder of the objects. A proof follows the second.
@@ -157,7 +157,7 @@ func (n Names) CacheControl() string {
 	return "public, max-age=31536000, immutable"
 }
 
-// A Pass makes the addresses of [PassSegments] numbers, and of no others. It can be given to a viewer whose ticket
+// A Pass makes the addresses of one number or one period, and of no others. It can be given to a viewer whose ticket
 // is good, who could not be trusted with the secret once that has run out. At an open broadcast it is empty.
 type Pass []byte
 
@@ -167,7 +167,7 @@ func (n Names) Pass(seq uint32) Pass {
 		return nil
 	}
 	mac := hmac.New(sha256.New, n.Secret)
-	fmt.Fprintf(mac, "layermesh objects\x00%016x\x00%d", n.Tag, seq/PassSegments)
+	fmt.Fprintf(mac, "layermesh objects\x00%016x\x00%d", n.Tag, seq)
 	return mac.Sum(nil)[:passLen]
 }
 

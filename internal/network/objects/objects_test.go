@@ -52,7 +52,7 @@ func TestAPassCoversOnlyItsOwnNumbers(t *testing.T) {
 	pass := closed.Pass(PassSegments)
 	for seq := range uint32(3 * PassSegments) {
 		o := Object{Kind: Manifest, Seq: seq}
-		if _, ok := closed.Parse(closed.Folder(Manifest) + pass.Name(o)); ok != (seq/PassSegments == 1) {
+		if _, ok := closed.Parse(closed.Folder(Manifest) + pass.Name(o)); ok != (seq == PassSegments) {
 			t.Errorf("segment %d: %v", seq, ok)
 		}
 	}

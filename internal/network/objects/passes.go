@@ -19,25 +19,30 @@ const (
 	sealLen   = 8 + ed25519.PublicKeySize + ed25519.SignatureSize
 )
 
-// Passes is a run of passes, as it is sent: the first number that it covers, and then each [Pass].
+// Passes is a run of passes, as it is sent: the first period or segment that it covers, and then each [Pass].
 type Passes []byte
 
-// Passes returns those that cover a range of numbers, or as many as fit.
+// Passes returns those that cover a range of seconds, or as many as fit.
 func (n Names) Passes(first, last uint32) Passes {
-	first -= first % PassSegments
+	return n.passes(first-first%PassSegments, last, PassSegments)
+}
+
+func (n Names) passes(first, last, step uint32) Passes {
 	p := binary.BigEndian.AppendUint32(nil, first)
-	for seq := first; seq <= last && len(p) < MaxPassesLen; seq += PassSegments {
+	for seq := first; seq <= last && len(p) < MaxPassesLen; seq += step {
 		p = append(p, n.Pass(seq)...)
 	}
 	return p
 }
 
-// For returns the pass that covers a number, or nil.
-func (p Passes) For(seq uint32) Pass {
+// For returns the pass that covers a second, or nil.
+func (p Passes) For(second uint32) Pass { return p.find(second, PassSegments) }
+
+func (p Passes) find(seq, step uint32) Pass {
 	if len(p) < 4 || seq < binary.BigEndian.Uint32(p) {
 		return nil
 	}
-	i := int((seq - binary.BigEndian.Uint32(p)) / PassSegments)
+	i := int((seq - binary.BigEndian.Uint32(p)) / step)
 	if i >= (len(p)-4)/passLen {
 		return nil
 	}

@@ -7,12 +7,14 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/objects"
 )
 
 const (
-	// A cache keeps older video for as long as a match lasts, so the origin sends each part of it once.
+	// At an open broadcast, a cache keeps older video for as long as a match lasts, so the origin sends each part of it once.
 	forTheMatch = "public, max-age=14400, immutable"
 	// pastPasses is how many segments one request for passes covers.
 	pastPasses = 120
@@ -40,7 +42,7 @@ func (s *Server) ServePast(past Past) http.Handler {
 		names := s.names
 		s.mu.Unlock()
 		name, reach := strings.TrimPrefix(r.URL.Path, s.PastFolder()), past.Reach(r.Context())
-		o, named := names.Parse(s.folder + name)
+		o, caching, named := s.parsePast(names, s.folder+name)
 		deny := func(caching, why string) {
 			if reach.Doubtful {
 				Later(w, unsure)
@@ -61,8 +63,9 @@ func (s *Server) ServePast(past Past) http.Handler {
 			number, proof, _ := strings.Cut(wanted, "/")
 			if from, err := strconv.ParseUint(number, 10, 31); err != nil || !reach.Has(uint32(from)) {
 				deny(never, "there are no passes for that segment")
-			} else if _, _, admitted := s.admit(w, names, proof); admitted {
-				s.send(w, r, never, names.Passes(uint32(from), min(uint32(from)+pastPasses, reach.Last)))
+			} else if now, _, admitted := s.admit(w, names, proof); admitted {
+				given, _ := names.PastAt(now)
+				s.send(w, r, never, given.PastPasses(uint32(from), min(uint32(from)+pastPasses, reach.Last)))
 			}
 		case !named && names.Secret != nil:
 			refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
@@ -71,12 +74,33 @@ func (s *Server) ServePast(past Past) http.Handler {
 		case !reach.Has(o.Seq):
 			deny(briefly, "that segment is out of reach")
 		default:
-			s.serveOlder(w, r, past, o)
+			s.serveOlder(w, r, past, o, caching)
 		}
 	})
 }
 
-func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o objects.Object) {
+// parsePast reads an address that has not run out, and says how it may be cached.
+func (s *Server) parsePast(names objects.Names, address string) (o objects.Object, caching string, ok bool) {
+	if o, ok = names.Parse(address); names.Secret == nil {
+		return o, forTheMatch, ok
+	} else if ok { // no pass makes this one, so it is from a relay that has the secret
+		return o, never, true
+	}
+	_, now, _, known := s.cfg.Clock()
+	for _, at := range []mesh.Time{now, now - objects.PastTerm, now + newsSpan} { // another server's clock may be a little ahead
+		given, end := names.PastAt(at)
+		if o, ok = given.Parse(address); ok && known {
+			return o, keptFor(end - now), true
+		}
+	}
+	return objects.Object{}, never, false
+}
+
+func keptFor(life time.Duration) string {
+	return "public, max-age=" + strconv.Itoa(int(life/time.Second)) + ", immutable"
+}
+
+func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o objects.Object, caching string) {
 	if !past.Allow(r, max(o.Layer, 1), 0) {
 		Later(w, spent)
 		return
@@ -89,7 +113,7 @@ func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o
 	case r.Method != http.MethodHead && !past.Allow(r, 1, len(body)): // it has been fetched, so its layer no longer matters
 		Later(w, spent)
 	default:
-		s.send(w, r, forTheMatch, body)
+		s.send(w, r, caching, body)
 	}
 }
 

@@ -3,7 +3,6 @@ package objectserver
 import (
 	"context"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -156,7 +155,7 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 		body, layer, ok = s.find(o)
 	}
 	// Nobody needs an object after it is due. So if a restored origin does use a number again, no cache holds the old one for long.
-	life := int((s.format.Delay + afterDue) / time.Second)
+	life := s.format.Delay + afterDue
 	mistimed := layer > 0 && period != 0 && period != objects.PeriodOf(s.segments[o.Seq].Manifest)
 	s.mu.Unlock()
 	switch {
@@ -167,7 +166,7 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 	case layer > 0 && !allowed(layer, len(body)):
 		Full(w)
 	default:
-		s.send(w, r, "public, max-age="+strconv.Itoa(life)+", immutable", body)
+		s.send(w, r, keptFor(life), body)
 	}
 }
 

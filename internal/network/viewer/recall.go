@@ -202,7 +202,7 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 	}
 	v.loop.Do(func(now mesh.Time) {
 		// A proof works for whoever is sent it, and anyone can write a link.
-		if pass = r.passes[s.address].For(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
+		if pass = r.passes[s.address].ForPast(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
 			proof = v.endpoint.ProveTicket(now, r.c.names)
 		}
 	})
@@ -213,7 +213,7 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 	}
 	passes, err := r.get(stop, s, objects.PassesName+strconv.Itoa(int(seq))+"/"+proof, objects.MaxPassesLen, 0)()
 	v.loop.Do(func(mesh.Time) { r.passes[s.address] = passes })
-	return objects.Passes(passes).For(seq), err
+	return objects.Passes(passes).ForPast(seq), err
 }
 
 // get makes a request, and returns the step that waits for its answer.
