@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"layermesh/internal/lab/known"
 )
 
 // asNobody calls f so that the sockets which it opens are another user's. It reports false if the process may not do that.
@@ -31,9 +29,6 @@ func asNobody(f func()) bool {
 func TestAnotherUserCannotFetchWhatIsLentToFFmpeg(t *testing.T) {
 	if !asNobody(func() {}) {
 		t.Skip("only root can call as another user")
-	}
-	if known.Bug(t, "new-15", `(?s)another user was given /film.mp4.*another user was given /dash/1.m4s`) {
-		return
 	}
 	// The bubble's clock stands still while a listener waits, so no timeout can pass.
 	synctest.Test(t, func(t *testing.T) {
@@ -56,15 +51,21 @@ func TestAnotherUserCannotFetchWhatIsLentToFFmpeg(t *testing.T) {
 			if err != nil || len(o.Args) == 0 {
 				t.Fatalf("%s is not lent: %v", c.input, err)
 			}
-			answer, err := other.Get(strings.TrimSuffix(o.Args[len(o.Args)-1], "/feed") + c.asked) // anyone can read ffmpeg's arguments
-			if err != nil {
-				t.Log(err)
-				continue
+			gets := func(user http.Client) bool {
+				answer, err := user.Get(strings.TrimSuffix(o.Args[len(o.Args)-1], "/feed") + c.asked) // anyone can read ffmpeg's arguments
+				if err != nil {
+					return false
+				}
+				defer answer.Body.Close()
+				body, _ := io.ReadAll(answer.Body)
+				return string(body) == files[c.file]
 			}
-			if body, _ := io.ReadAll(answer.Body); string(body) == files[c.file] {
+			if gets(other) {
 				t.Errorf("another user was given %s", c.file)
 			}
-			answer.Body.Close()
+			if !gets(http.Client{Transport: &http.Transport{DisableKeepAlives: true}}) {
+				t.Errorf("the encoder's own user was refused %s", c.file)
+			}
 		}
 	})
 }

@@ -129,7 +129,7 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 			w.WriteHeader(answer.StatusCode)
 			io.Copy(w, body)
 		}
-	})}).Serve(l)
+	})}).Serve(ownOnly{l, s.Log})
 	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls "+map[bool]string{false: "-rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"}[o.Finite]),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
 	return o, nil
