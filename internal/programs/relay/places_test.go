@@ -125,6 +125,26 @@ func TestOneSourceCannotHoldEveryPlace(t *testing.T) {
 	s.want(t, lapse, 102, 103, 202, 203)
 }
 
+func TestViewersWhoShareAnAddressKeepTheirPlacesWhenACrowdComes(t *testing.T) {
+	for places, sharing := range map[int]int{4: 2, 10: 4, 160: 10} {
+		s := newScene(float64(places))
+		home := numbers(100, 1, sharing)
+		s.come(home...)
+		s.come(numbers(200, 100, 2*places)...)
+		s.want(t, lapse, append(home, numbers(200, 100, places-sharing)...)...)
+	}
+}
+
+// They ask just as the one stranger does in the test before last, so both cannot pass.
+func TestAnOfficeThatHasFilledARelayKeepsItsPlaces(t *testing.T) {
+	if known.Bug(t, "lim-34", `have the places`) {
+		return
+	}
+	s := newScene(4)
+	s.come(101, 102, 103, 104, 105, 201, 202, 203)
+	s.want(t, reviewEvery, 101, 102, 103, 104)
+}
+
 func TestAQueuedViewerGetsAPlaceFromASourceThatHoldsThemAll(t *testing.T) {
 	s := newScene(4)
 	s.come(100, 200, 300, 400)
