@@ -50,8 +50,9 @@ type Follower struct {
 	small   map[sealed][]byte // the latest headers and keys
 	told    map[dateRange]bool
 	had     history
-	doubted list // the first of a run of lists that may be old copies
-	doubts  int  // how long that run is
+	joined  int64     // the number at which this list was taken up
+	grew    time.Time // when it last had something new
+	doubt   doubt
 }
 
 // Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.
@@ -86,12 +87,14 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			return Segment{}, io.EOF
 		}
 		select {
-		case <-time.After(min(retryPause, max(f.list.target/4, retryPause/5))):
+		case <-time.After(f.pause()):
 		case <-ctx.Done():
 			return Segment{}, ctx.Err()
 		}
 	}
 }
+
+func (f *Follower) pause() time.Duration { return min(retryPause, max(f.list.target/4, retryPause/5)) }
 
 func (f *Follower) warn(err error) {
 	if f.Warn != nil {

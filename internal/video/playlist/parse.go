@@ -37,6 +37,7 @@ type list struct {
 	first    int64 // the number of the first entry
 	target   time.Duration
 	ended    bool
+	written  time.Time // if its server says
 }
 
 func (l list) end() int64 { return l.first + int64(len(l.entries)) }

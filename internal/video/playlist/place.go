@@ -3,22 +3,14 @@ package playlist
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"time"
 )
 
-const (
-	// mostRemembered segments are known again. That is over an hour of them.
-	mostRemembered = 4096
-	// A list that grows through what has been had is a mirror that will catch up, if it is within mostLag. Otherwise it is being played again.
-	mostLag = 30 * time.Second
-	// A live list is given up for one that may be an old copy only when so many readings in a row have not shown it.
-	mostDoubts = 6
-)
+// mostRemembered segments are known again. That is over an hour of them.
+const mostRemembered = 4096
 
 // label is what a list says of a segment. It leaves out all of the address but its name, since the rest may have a token that is new each time.
 type label struct {
@@ -60,8 +52,7 @@ func (l list) join() int64 {
 	return max(l.first, l.end()-fromEnd)
 }
 
-// reload reads the list again, and finds the follower's place in it. One that lacks the place is either new or a cache's old copy, which is ignored.
-// Numbers and names cannot tell which, since a packager that is restarted uses them again. But a new list has other bytes, and old copies soon give way to the true list.
+// reload reads the list again, and finds the follower's place in it.
 func (f *Follower) reload(ctx context.Context) error {
 	l, err := f.Client.load(ctx, f.Address)
 	switch {
@@ -76,35 +67,10 @@ func (f *Follower) reload(ctx context.Context) error {
 		f.list.ended = l.ended
 		return nil
 	case f.next == l.first || f.next > l.first && f.next <= l.end() && l.entries[f.next-1-l.first].label(0) == f.last.label(0):
-		f.list, f.doubted = l, list{}
+		f.keep(l)
 		return nil
 	}
-	known, alike, err := f.recognise(ctx, l)
-	if len(f.doubted.entries) == 0 {
-		f.doubts = 0
-	}
-	if f.doubts++; f.doubts == 1 || l.end() < f.doubted.end() {
-		f.doubted = l
-	}
-	lost := f.list.ended || f.doubts >= mostDoubts
-	behind, grown := f.next-l.end(), lost && l.end() > f.doubted.end()
-	// A mirror that lags has a full list. A packager that has begun again has next to nothing at first.
-	young := len(f.doubted.entries) < min(fromEnd, len(f.list.entries)) && f.next-f.doubted.end() > fromEnd
-	switch {
-	case err != nil && !grown:
-		return err
-	case alike && known.number < f.next && behind < 0: // only its words for the last segment have changed
-		f.list, f.doubted = l, list{}
-	case alike && (!grown || !young && time.Duration(behind)*known.length <= mostLag):
-	case known == label{} && (l.ended && !lost || !l.ended && behind > 0 && !grown):
-	case f.next < l.first:
-		f.warn(fmt.Errorf("%d segments expired before they could be fetched", l.join()-f.next))
-		f.move(l, l.join())
-	default:
-		f.warn(errors.New("the playlist has begun again"))
-		f.move(l, max(l.first, min(l.join(), f.doubted.join())))
-	}
-	return nil
+	return f.judge(ctx, l)
 }
 
 // recognise returns the label of a list's newest segment that has been had, if any, and whether that still has the same bytes.
@@ -124,9 +90,18 @@ func (f *Follower) recognise(ctx context.Context, l list) (known label, alike bo
 	return label{}, false, nil
 }
 
+// keep takes up a list that has the follower's place.
+func (f *Follower) keep(l list) {
+	if l.end() != f.list.end() {
+		f.grew = time.Now()
+	}
+	f.list, f.doubt = l, doubt{}
+}
+
 // move takes up another place.
 func (f *Follower) move(l list, next int64) {
-	f.list, f.doubted, f.next, f.last, f.broken, f.small = l, list{}, next, entry{}, f.broken || f.last != entry{}, nil
+	f.keep(l)
+	f.next, f.joined, f.last, f.broken, f.small = next, next, entry{}, f.broken || f.last != entry{}, nil
 	if next > l.first {
 		f.last = l.entries[next-1-l.first]
 	}

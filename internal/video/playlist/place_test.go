@@ -1,12 +1,12 @@
 package playlist
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
-
-	"layermesh/internal/lab/known"
+	"time"
 )
 
 func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
@@ -40,9 +40,6 @@ func TestAPackagerThatPlaysTheSameFilmAgainIsFollowed(t *testing.T) {
 }
 
 func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
-	if known.Bug(t, "feed-226", `got "20 21 22 \| 0 1`) {
-		return
-	}
 	f := follow(t, nil, slices.Concat([]string{listOf(20, 23, "")}, slices.Repeat([]string{listOf(0, 2, ended)}, 8), []string{listOf(21, 24, ended)})...)
 	if got := rest(t, f); got != "20 21 22 23" {
 		t.Errorf("got %q", got)
@@ -50,11 +47,45 @@ func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
 }
 
 func TestTheSameFilmIsFollowedThoughItsRestartIsSeenLate(t *testing.T) {
-	if known.Bug(t, "feed-229", `got "0 1 2 3 4 5 6 7 8"`) {
-		return
-	}
 	f := follow(t, nil, slices.Concat([]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 3, "")}, slices.Repeat([]string{listOf(0, 4, "")}, 8), []string{listOf(4, 9, ended)})...)
 	if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2 3 4 5 6 7 8" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
+	often := func(list string) []string { return slices.Repeat([]string{list}, 8) }
+	written := func(from, to int, end string, second int64) string {
+		return listOf(from, to, end) + "#Last-Modified: " + time.Unix(1e9+second, 0).UTC().Format(http.TimeFormat)
+	}
+	dated := func(from, to, minute int) string {
+		return listOf(from, to-1, fmt.Sprintf("#EXT-X-PROGRAM-DATE-TIME:2026-01-01T10:%02d:00Z\n#EXTINF:1,\n%d\n", minute, to-1))
+	}
+	const live = "20 21 22 23"
+	for name, c := range map[string]struct {
+		before, then []string
+		want         string
+	}{
+		"it grows, but its server dates it earlier": {[]string{written(20, 23, "", 100), written(0, 1, "", 1)}, often(written(0, 2, "", 2)), live},
+		"it grows, but it dates itself earlier":     {[]string{dated(20, 23, 30), dated(0, 1, 1)}, often(dated(0, 2, 2)), live},
+		"it is finished, and dated earlier":         {[]string{written(20, 23, "", 100)}, slices.Repeat(often(written(0, 1, ended, 1)), 2), live},
+		"it is finished, and dated later":           {[]string{written(20, 23, "", 100)}, often(written(0, 3, ended, 101)), "20 21 22 | 0 1 2"},
+		"a mirror is behind where it was joined":    {[]string{listOf(20, 23, ""), listOf(10, 13, "")}, often(listOf(11, 14, "")), live},
+		"the last match had got much further":       {[]string{listOf(20, 23, "")}, often(listOf(5000, 5003, "")), live},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := rest(t, follow(t, nil, slices.Concat(c.before, c.then, []string{listOf(21, 24, ended)})...)); got != c.want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
+func TestAListThatComesBackGoesOnFromWhereItWasLeft(t *testing.T) {
+	f := follow(t, nil, slices.Concat([]string{listOf(20, 23, ""), listOf(0, 1, "")}, slices.Repeat([]string{listOf(0, 2, "")}, 6),
+		[]string{listOf(20, 24, ""), listOf(20, 28, ended)})...)
+	if got := rest(t, f); got != "20 21 22 | 0 1 | 23 24 25 26 27" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -80,11 +80,19 @@ func (c Client) Open(ctx context.Context, address *url.URL) ([]Variant, error) {
 }
 
 func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
-	text, base, err := c.fetch(ctx, piece{address: address.String()})
+	text, from, err := c.fetch(ctx, piece{address: address.String()})
 	if err != nil && err != ErrPage {
 		return list{}, err
 	}
-	return parse(string(text), base)
+	l, err := parse(string(text), from.address)
+	l.written = from.written
+	return l, err
+}
+
+// provenance is the address that a piece came from in the end, and when it was written if its server says.
+type provenance struct {
+	address *url.URL
+	written time.Time
 }
 
 // piece is a file or, if it has a length, a part of one.
@@ -93,18 +101,17 @@ type piece struct {
 	start, length int64
 }
 
-// fetch returns a piece, and the address that it came from in the end.
-func (c Client) fetch(ctx context.Context, p piece) (data []byte, from *url.URL, err error) {
+func (c Client) fetch(ctx context.Context, p piece) (data []byte, from provenance, err error) {
 	ctx, stop := context.WithTimeout(ctx, fetchLimit)
 	defer stop()
-	if from, err = url.Parse(p.address); err != nil {
-		return nil, nil, errors.Unwrap(err)
+	if from.address, err = url.Parse(p.address); err != nil {
+		return nil, from, errors.Unwrap(err)
 	}
 	var body io.Reader
-	if from.Scheme == "file" {
-		file, err := os.Open(filepath.FromSlash(from.Host + from.Path))
+	if from.address.Scheme == "file" {
+		file, err := os.Open(filepath.FromSlash(from.address.Host + from.address.Path))
 		if err != nil {
-			return nil, nil, err
+			return nil, from, err
 		}
 		defer file.Close()
 		body = io.NewSectionReader(file, p.start, mostLen+1)
@@ -113,12 +120,13 @@ func (c Client) fetch(ctx context.Context, p piece) (data []byte, from *url.URL,
 		if p.length > 0 {
 			byteRange = fmt.Sprintf("bytes=%d-%d", p.start, p.start+p.length-1)
 		}
-		answer, err := c.Get(ctx, from, byteRange)
+		answer, err := c.Get(ctx, from.address, byteRange)
 		if err != nil {
-			return nil, nil, err
+			return nil, from, err
 		}
 		defer answer.Body.Close()
-		if body, from = answer.Body, answer.Request.URL; answer.StatusCode != http.StatusPartialContent {
+		from.written, _ = http.ParseTime(answer.Header.Get("Last-Modified"))
+		if body, from.address = answer.Body, answer.Request.URL; answer.StatusCode != http.StatusPartialContent {
 			io.CopyN(io.Discard, body, p.start) // if this fails, so does what follows
 		}
 	}

@@ -39,7 +39,11 @@ func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower
 		if status != 0 {
 			w.WriteHeader(status)
 		} else if name == "list" {
-			io.WriteString(w, lists[min(int(readings.Add(1)), len(lists))-1])
+			text, date, isDated := strings.Cut(lists[min(int(readings.Add(1)), len(lists))-1], "#Last-Modified: ")
+			if isDated {
+				w.Header().Set("Last-Modified", date)
+			}
+			io.WriteString(w, text)
 		} else {
 			io.WriteString(w, name)
 		}
