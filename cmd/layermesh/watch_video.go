@@ -61,6 +61,9 @@ func (f videoFlags) watch(ctx context.Context, cfg watch.Config, stdout io.Write
 	// Closing the player is the usual way to stop, and neighbours deserve a goodbye.
 	signal.Ignore(syscall.SIGPIPE)
 	cfg.Video.Pipe = output.NewPipe(stdout)
+	cfg.Video.Pipe.Turned = func(name string) {
+		go fmt.Fprintf(os.Stderr, "The audio has changed its format, so the recording goes on in %s.\n", name) // a terminal may be stopped
+	}
 	if err := watch.Run(ctx, cfg); !errors.Is(err, syscall.EPIPE) {
 		return err
 	}

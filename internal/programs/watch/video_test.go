@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -59,16 +60,25 @@ func TestARecordingKeepsItsPitchThroughChangesOfFormat(t *testing.T) {
 
 // Chromium stops at a packet whose sample rate is not the header's.
 func TestARecordingHoldsOnlySoundThatItsHeaderDescribes(t *testing.T) {
-	if known.Bug(t, "feed-222", `one file has`) {
-		return
+	dir := t.TempDir()
+	file, err := output.Create(filepath.Join(dir, "match.mp4"))
+	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, "match-3.mp4"), []byte("another's"), 0o600)); err != nil {
+		t.Fatal(err)
 	}
-	v := Video{Pipe: output.NewPipe(new(bytes.Buffer))}
-	for _, rate := range []int{48000, 44100} {
-		f, timeline, err := v.next(withTone(t, rate, 2))
+	defer file.Close()
+	v := Video{Pipe: output.NewPipe(file)}
+	first, second := withTone(t, 48000, 2), withTone(t, 44100, 2)
+	for _, layers := range [][][]byte{first, second, second, first} {
+		f, timeline, err := v.next(layers)
 		if v.piped = timeline; err != nil || v.Pipe.Write(t.Context(), f) != nil {
 			t.Fatal(err)
-		} else if f.Sound.Rate != 48000 {
-			t.Errorf("one file has a header of 48000 Hz, and sound of %d", f.Sound.Rate)
+		}
+	}
+	for name, want := range map[string][]byte{
+		"match.mp4": mediatest.MP4(t, first), "match-2.mp4": mediatest.MP4(t, second, second), "match-3.mp4": []byte("another's"), "match-4.mp4": mediatest.MP4(t, first),
+	} {
+		if got, err := os.ReadFile(filepath.Join(dir, name)); !bytes.Equal(got, want) {
+			t.Errorf("%s has %d bytes, and not the %d of its own segments: %v", name, len(got), len(want), err)
 		}
 	}
 }

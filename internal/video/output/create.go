@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // File is where a result is written: a new file, an empty one, a named pipe or a device.
 type File struct {
 	*os.File
 	begun bool
+	path  string // as it was asked for
+	part  int    // its number, from 1
 }
 
 // Create opens a file, unless it has something in it. That may be the only copy of a match.
@@ -20,7 +23,7 @@ func Create(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{File: writeOnly(file)}
+	f := &File{File: writeOnly(file), path: path, part: 1}
 	if err := f.checkEmpty(); err != nil {
 		f.Close()
 		return nil, err
@@ -42,6 +45,24 @@ func (f *File) Write(b []byte) (int, error) {
 	}
 	return f.File.Write(b)
 }
+
+// turn closes a file on disk, and goes on in a new one beside it. After match.mp4 comes match-2.mp4, or the next number that is free.
+func (f *File) turn() error {
+	for ext := filepath.Ext(f.path); ; {
+		f.part++
+		next, err := os.OpenFile(fmt.Sprintf("%s-%d%s", strings.TrimSuffix(f.path, ext), f.part, ext), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o666)
+		if err == nil {
+			f.Close()
+			f.File, f.begun = next, false
+		}
+		if !errors.Is(err, os.ErrExist) {
+			return err
+		}
+	}
+}
+
+// Close closes whichever file is being written by then.
+func (f *File) Close() error { return f.File.Close() }
 
 func (f *File) checkEmpty() error {
 	info, err := f.Stat()

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -42,9 +43,13 @@ var (
 
 // Pipe writes one endless fragmented MP4 file.
 type Pipe struct {
+	// Turned, if set, is told the name of each further file in which a recording goes on.
+	Turned func(name string)
+
 	w         io.Writer
-	recording bool // it is a file on disk, for which no segment is too late
-	named     bool // so its player may come at any time
+	sound     media.SoundFormat // of the last fragment
+	recording bool              // it is a file on disk, for which no segment is too late
+	named     bool              // so its player may come at any time
 	begun     bool
 	due, last time.Time  // when the fragment in hand is due, and the last that was written
 	written   chan error // of a write that is still going on
@@ -191,6 +196,23 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 	case <-time.After(lastWrite):
 		return ctx.Err()
 	}
+}
+
+// Turn reports whether it has given a recording a new file, as it does when the sound's format changes. Chromium would stop there.
+// What has no name of its own, as /dev/stdout, or can have no file beside it, goes on as it is, which ffmpeg can read.
+func (p *Pipe) Turn(sound media.SoundFormat) bool {
+	changed := p.begun && sound != p.sound
+	if p.sound = sound; !changed || !p.named {
+		return false
+	}
+	file := p.w.(*File)
+	if info, err := os.Lstat(file.Name()); err != nil || !info.Mode().IsRegular() || file.turn() != nil {
+		return false
+	}
+	if p.begun = false; p.Turned != nil {
+		p.Turned(file.Name())
+	}
+	return true
 }
 
 // unwrite takes the last bytes off a recording. Part of a fragment would be pictures that were never reported, and the end of a damaged file.
