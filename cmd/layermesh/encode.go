@@ -208,9 +208,9 @@ func secretFrom(file, variable string) (string, error) {
 func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
 	source.Segment, cfg.Placed = cfg.Segment, c.place
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
-		for {
+		for reel := (&encode.Reel{Frames: frames}); ; {
 			// A preview must lose nothing, but a broadcast must go on.
-			if err := encode.Run(ctx, cfg, cadence, frames, log, emit); c.Preview != "" || !errors.Is(err, encode.ErrHung) {
+			if err := reel.Run(ctx, cfg, cadence, log, emit); c.Preview != "" || !errors.Is(err, encode.ErrHung) {
 				return err
 			}
 			log.Error("an ffmpeg that encodes has hung, and is being replaced; if that happens again, choose another --codec")

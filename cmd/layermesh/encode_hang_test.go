@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/video/media/mediatest"
@@ -70,9 +69,6 @@ func TestEncoderOutlivesAnFFmpegThatHangs(t *testing.T) {
 
 func TestAFilmIsWholeThoughAnFFmpegThatEncodesHangs(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-228", `only \d+ of the film's 12 segments`) {
-		return
-	}
 	c, handed := encoding(t, 200)
 	// The first such ffmpeg only tries the codec. The second hangs.
 	script := "#!/bin/sh\ncase \"$*\" in *force_key_frames*) ! mkdir \"$0.tried\" && mkdir \"$0.once\" && kill -STOP $$;; esac\nexec '" + c.FFmpeg + "' \"$@\"\n"

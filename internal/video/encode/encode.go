@@ -28,6 +28,7 @@ const (
 
 // encoder deals frames to its workers, and gathers what they make into segments.
 type encoder struct {
+	reel       *Reel
 	cadence    media.Cadence
 	renditions []rendition
 	video      []*worker // for each rendition
@@ -47,16 +48,22 @@ type asides struct {
 // Run encodes frames until they end, and emits each segment's layers. The last
 // segment is filled out with its last picture, in silence. If a worker hangs, it returns [ErrHung].
 func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan media.Frame, log *slog.Logger, emit func(layers [][]byte) error) error {
+	return (&Reel{Frames: frames}).Run(ctx, c, cadence, log, emit)
+}
+
+// Run is the function of that name, but may be called again after [ErrHung].
+func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *slog.Logger, emit func(layers [][]byte) error) error {
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
-	e := &encoder{cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress), placed: c.Placed}
+	r.given = 0
+	e := &encoder{reel: r, cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress), placed: c.Placed}
 	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
 	for j, r := range e.renditions {
 		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
 		e.video = append(e.video, startWorker(ctx, group, &e.dog, c.FFmpeg, c.videoArguments(r)))
 	}
-	group.Go(func() error { return e.deal(ctx, frames) })
+	group.Go(func() error { return e.deal(ctx) })
 	group.Go(func() error { return e.gather(ctx, log, emit) })
 	go e.dog.watch(ctx, fail)
 	err := group.Wait()
@@ -66,7 +73,7 @@ func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan med
 	return err
 }
 
-func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
+func (e *encoder) deal(ctx context.Context) error {
 	defer func() {
 		for _, w := range append(e.video, e.sound) {
 			close(w.in)
@@ -81,19 +88,16 @@ func (e *encoder) deal(ctx context.Context, frames <-chan media.Frame) error {
 	)
 	for n := int64(0); ; n++ {
 		waited := e.dog.excuse()
-		select {
-		case next, ok := <-frames:
-			waited()
-			if ok {
-				f = next
-			} else if len(aside.captions) > 0 {
-				f = media.Frame{Picture: f.Picture}
-			} else {
-				// The last packet reaches beyond the last picture.
-				return send(ctx, e.sound.in, make([]byte, media.PacketSamples*media.SampleLen))
-			}
-		case <-ctx.Done():
+		next, ok := e.reel.next(ctx)
+		switch waited(); {
+		case ctx.Err() != nil:
 			return ctx.Err()
+		case ok:
+			f = next
+		case len(aside.captions) > 0:
+			f = media.Frame{Picture: f.Picture}
+		default: // the last packet reaches beyond the last picture
+			return send(ctx, e.sound.in, make([]byte, media.PacketSamples*media.SampleLen))
 		}
 
 		// Frames differ by a sample in their share of the sound, so after some
@@ -141,6 +145,7 @@ func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]by
 		if err != nil {
 			return err
 		}
+		e.reel.release(e.cadence.Frames)
 		for _, l := range layers {
 			size += int64(len(l))
 		}

@@ -32,6 +32,7 @@ type Frame struct {
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
 	Events   []timed.Event
+	Stored   bool   // it is of a film, and so never too late to broadcast
 	Shared   *int64 // its time in ticks of 90 kHz, if any other encoder of the same input would find the same
 }
 
