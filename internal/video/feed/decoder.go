@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/ts"
 )
 
 const (
@@ -57,6 +58,7 @@ type run struct {
 type track struct {
 	coded   chan piece
 	begun   atomic.Bool
+	input   atomic.Value // the pipe to its decoder
 	sieve   sieve
 	decoded chan block
 }
@@ -127,9 +129,10 @@ func (r *run) decode(p *pacer) error {
 	return cmp.Or(why, failures[demux.Picture])
 }
 
-// hasInput reports whether the pictures' decoder has anything to work on.
-func (r *run) hasInput() bool {
-	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(r.tracks[demux.Picture].coded) > 0
+// hasInput reports whether a track's decoder has anything to work on.
+func (r *run) hasInput(kind demux.Kind) bool {
+	t := &r.tracks[kind]
+	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(t.coded) > 0 || ffmpeg.Unread(t.input.Load()) > 0
 }
 
 func ticks(samples int64) int64 { return samples * (timed.Second / 1000) / samplesPerMs }
@@ -173,13 +176,18 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		}
 		isWhole, stopped := coding.Format == "" || coding.Format == "mp4", true // before its input did
 		err = r.ffmpeg(append(input, output...), coding, func(ctx context.Context, to io.Writer) {
+			t.input.Store(to)
+			prepared := func(data []byte) []byte { return data }
+			if kind == demux.Picture && coding.Format == "mpegts" {
+				prepared = new(ts.Joiner).Join
+			}
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
 				if kind == demux.Picture && r.Pace == source.Pushed && time.Since(p.came) > mostBehind {
 					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
 					for len(t.coded) > 0 && p.coding == coding {
 						p = t.take(ctx)
 					}
-				} else if _, err := to.Write(p.data); err != nil {
+				} else if _, err := to.Write(prepared(p.data)); err != nil {
 					return
 				}
 			}

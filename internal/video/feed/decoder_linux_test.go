@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 )
@@ -41,9 +40,6 @@ func TestAFilmGoesOnFromWhereItsDecoderFailed(t *testing.T) {
 
 func TestAFilmKeepsItsSoundThoughItsDecoderHangs(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-227", `frame \d+ has no sound`) {
-		return
-	}
 	dir := t.TempDir()
 	c := config(filepath.Join(dir, "a.mp4"))
 	brightening(t, c.Input)

@@ -228,7 +228,7 @@ func (p *pacer) lateness(b block) float64 {
 // frame emits the next frame. If it has no picture of its own, it repeats the last.
 // It has the captions even of pictures that are not shown, since each holds only a part of a line.
 func (p *pacer) frame() {
-	var f media.Frame
+	f := media.Frame{Stored: p.stored}
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
 		p.waiting[0], f.Events = block{}, append(f.Events, b.events...)

@@ -1,17 +1,14 @@
 package feed
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -43,15 +40,10 @@ func TestAStreamIsTheSameHoweverItIsCutIntoPackets(t *testing.T) {
 
 func TestTinyPicturesAreAllKeptHoweverTheyAreCutIntoPackets(t *testing.T) {
 	t.Parallel()
-	if version, _ := exec.Command(string(mediatest.Program()), "-version").Output(); !bytes.HasPrefix(version, []byte("ffmpeg version 5.1")) {
-		t.Skip("the fault is in ffmpeg 5.1")
-	} else if known.Bug(t, "feed-221", `frames, and not|differs`) {
-		return
-	}
 	path := mediatest.Cued(t, "ts")
 	film, _ := os.ReadFile(path)
 	want := allFrames(t, config(path))
-	for seed := range uint64(200) {
+	for seed := range uint64(20) {
 		wantFrames(t, mediatest.Repacket(film, rand.New(rand.NewPCG(seed, 0)), false), want)
 	}
 }

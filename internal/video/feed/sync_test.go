@@ -25,7 +25,12 @@ func clapperFilm(t *testing.T, rate, from, to, clap int, soundFilter string, opt
 // clapperInStep fails unless the feed's frames have the tone with the light, and counts them.
 func clapperInStep(t *testing.T, film []byte) (frames int) {
 	t.Helper()
-	c := config(written(t, "film", film))
+	return inStepAt(t, written(t, "film", film))
+}
+
+func inStepAt(t *testing.T, input string) (frames int) {
+	t.Helper()
+	c := config(input)
 	c.Hurry = true
 	n, light, tone := 0, -1, -1
 	err := Run(t.Context(), c, slog.New(slog.DiscardHandler), each(func(f media.Frame) {

@@ -16,3 +16,13 @@ func widen(pipe *os.File) {
 		raw.Control(func(fd uintptr) { unix.FcntlInt(fd, unix.F_SETPIPE_SZ, pipeLen) })
 	}
 }
+
+// Unread returns how much of a process's input is still in the pipe.
+func Unread(pipe any) (n int) {
+	if file, ok := pipe.(*os.File); ok {
+		if raw, err := file.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.TIOCINQ) })
+		}
+	}
+	return n
+}

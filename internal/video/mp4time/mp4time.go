@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math"
 
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -88,22 +87,40 @@ func Survey(header []byte) (map[int]Timing, error) {
 	return timings, err
 }
 
-// FirstShown returns the time of a segment's first picture.
-func FirstShown(header, data []byte) (first int64, found bool) {
-	header, first = bytes.Clone(header), math.MaxInt64
+// eachTime passes on those of a segment's first track of each kind, if it can be read.
+func eachTime(header, data []byte, add func(isVideo bool, decoded, shown int64)) {
+	header = bytes.Clone(header)
 	timings, err := Survey(header)
 	var init fmp4.Init
 	var parts fmp4.Parts
 	if err != nil || init.Unmarshal(bytes.NewReader(header)) != nil || parts.Unmarshal(data) != nil {
-		return 0, false
+		return
 	}
+	found := map[bool]bool{}
 	for _, track := range init.Tracks {
-		if track.Codec.IsVideo() && !found {
-			_ = EachSample(parts, track, timings[track.ID], func(_, shown int64, _ []byte) error {
-				first, found = min(first, shown), true
+		if isVideo := track.Codec.IsVideo(); !found[isVideo] {
+			_ = EachSample(parts, track, timings[track.ID], func(decoded, shown int64, _ []byte) error {
+				add(isVideo, decoded, shown)
+				found[isVideo] = true
 				return nil
 			})
 		}
 	}
+}
+
+// FirstShown returns the time of a segment's first picture.
+func FirstShown(header, data []byte) (first int64, found bool) {
+	eachTime(header, data, func(isVideo bool, _, shown int64) {
+		if isVideo && (!found || shown < first) {
+			first, found = shown, true
+		}
+	})
 	return first, found
+}
+
+// Decoded returns when each of a segment's pictures and packets of sound is.
+func Decoded(header, data []byte) (pictures, sound []int64) {
+	times := map[bool][]int64{}
+	eachTime(header, data, func(isVideo bool, decoded, _ int64) { times[isVideo] = append(times[isVideo], decoded) })
+	return times[true], times[false]
 }

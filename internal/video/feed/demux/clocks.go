@@ -78,11 +78,11 @@ func (c *clocks) put(coding *Coding, data []byte, to Sink) {
 }
 
 func (c *clocks) release(to Sink) {
-	start := time.Duration(c.shift) * time.Second / timed.Second
+	start := time.Duration(c.shift/(timed.Second/1000)) * time.Millisecond
 	for _, s := range c.held {
-		if s.coding != c.own || start != c.moved.Start {
+		if s.coding != c.own || s.coding.Start+start != c.moved.Start {
 			c.own, c.moved = s.coding, new(*s.coding)
-			c.moved.Start, c.moved.Rough = start, start != 0
+			c.moved.Start, c.moved.Rough = s.coding.Start+start, start != 0
 		}
 		to.Put(Sound, c.moved, s.data)
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
@@ -69,8 +70,10 @@ func Read(from io.Reader, to Sink) error {
 	}
 }
 
-// Segments takes apart those of one HLS playlist.
+// Segments takes apart those of one playlist. The zero value takes the times in MP4 at their word.
 type Segments struct {
+	pair   *pair
+	has    [2]bool // the tracks that it reads for that
 	ts     transport
 	coding *Coding
 }
@@ -78,6 +81,11 @@ type Segments struct {
 // Read puts a segment of MPEG-TS, of MP4, or of bare sound.
 func (s *Segments) Read(segment playlist.Segment, to Sink) {
 	header, data := segment.Header, segment.Data
+	for kind, has := range s.has {
+		if has {
+			defer s.pair.begin(Kind(kind), segment)()
+		}
+	}
 	isBare := bytes.HasPrefix(data, []byte("ID3"))
 	if !isBare && (len(header) == 0 || header[0] == syncByte) {
 		if s.coding = nil; to.Cues != nil {
@@ -95,11 +103,41 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 	if to.Cues != nil {
 		to.Cues.AddCMAF(header, data, segment.Length, segment.Events)
 	}
-	to.both(s.coding, data)
+	s.measure(header, data)
+	for piece := range slices.Chunk(data, mostPiece) {
+		s.ts.clocks.put(s.coding, piece, to)
+		to.Put(Picture, s.coding, piece)
+	}
+}
+
+// measure gives the pair the times in a segment that is not MPEG-TS.
+func (s *Segments) measure(header, data []byte) {
+	if s.pair == nil {
+		return
+	}
+	pictures, sound := mp4time.Decoded(header, data)
+	if at, found := BareStart(data); found && len(header) == 0 && s.has[Sound] {
+		sound = []int64{at, at + s.pair.rulers[Sound].length()}
+	}
+	for _, at := range pictures {
+		if s.has[Picture] {
+			s.pair.picture(at)
+		}
+	}
+	if s.has[Sound] && len(sound) > 0 { // which can be moved only as a whole
+		s.ts.clocks.shift = s.pair.sound(sound[0], func() {})
+		for _, at := range sound[1:] {
+			s.pair.rulers[Sound].advance(at)
+		}
+	}
 }
 
 // End puts whatever has been held back.
-func (s *Segments) End() { s.ts.end() }
+func (s *Segments) End() {
+	if s.ts.end(); s.has[Picture] {
+		s.pair.end()
+	}
+}
 
 // BareStart returns when a segment of bare sound begins, in ticks (RFC 8216, 3.4).
 func BareStart(data []byte) (at int64, found bool) {

@@ -55,6 +55,9 @@ type transport struct {
 	pictures  int
 	cues      timed.Scanner
 	clocks    clocks
+	// If the other track is in another stream, these are those of a [pair].
+	shown func(at int64)
+	heard func(at int64, flush func()) (shift int64)
 }
 
 type tsTrack struct {
@@ -110,7 +113,9 @@ func (t *transport) add(packet []byte) {
 			if t.pictures++; t.to.Cues != nil {
 				t.to.Cues.Read(at.Decoded, at.Shown, 0)
 			}
-			t.clocks.picture(at.Decoded, t.to)
+			if t.clocks.picture(at.Decoded, t.to); t.shown != nil {
+				t.shown(at.Decoded)
+			}
 		}
 		t.gathered[Picture] = append(t.gathered[Picture], packet...)
 	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
@@ -120,8 +125,13 @@ func (t *transport) add(packet []byte) {
 		}
 		if t.sound[i] != t.taken[Sound] {
 			return
-		} else if at != nil {
+		} else if at != nil && t.heard == nil {
 			t.clocks.sound(at.Shown, t.flush)
+		} else if at != nil {
+			if shift := t.heard(at.Shown, t.flush); shift != t.clocks.shift {
+				t.flush()
+				t.clocks.shift = shift
+			}
 		}
 		t.gathered[Sound] = append(t.gathered[Sound], packet...)
 	}

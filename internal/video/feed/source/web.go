@@ -172,6 +172,7 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 		for _, r := range best.Sound {
 			tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
 		}
+		segments := demux.Together()
 		var apart sync.WaitGroup
 		defer apart.Wait()
 		if i := to.Choose(tracks); i >= 0 && best.Sound[i].Address != nil {
@@ -180,12 +181,13 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 			limited, stop := context.WithTimeout(ctx, silenceLimit)
 			defer stop()
 			first, _ := f.Next(limited)
-			apart.Go(func() { follow(ctx, f, first, sound) })
-			to = only(demux.Picture, to)
+			pictures, heard := demux.Apart(ctx)
+			apart.Go(func() { follow(ctx, f, first, heard, sound) })
+			segments, to = pictures, only(demux.Picture, to)
 		} else if len(tracks) > 0 {
 			to.Choose = firstTrack
 		}
-		return follow(ctx, s.place.followers[demux.Picture], first, to)
+		return follow(ctx, s.place.followers[demux.Picture], first, segments, to)
 	}}, nil
 }
 
@@ -195,8 +197,7 @@ func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower 
 	return f
 }
 
-func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment, to demux.Sink) (err error) {
-	var segments demux.Segments
+func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment, segments *demux.Segments, to demux.Sink) (err error) {
 	for ; err == nil; segment, err = f.Next(ctx) {
 		segments.Read(segment, to)
 	}

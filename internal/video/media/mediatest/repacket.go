@@ -50,13 +50,8 @@ func (u *unit) bytes(pad int) []byte {
 	if streamIDs[u.pid] == 0 {
 		return slices.Concat([]byte{byte(pad)}, stuffing, u.data)
 	}
-	head := []byte{0, 0, 1, streamIDs[u.pid], 0, 0, 0x80, 0, byte(pad)}
-	if u.stamp != nil {
-		head[7], head[8] = 0xc0, byte(pad+10)
-		for i, at := range []int64{u.stamp.Shown & (tsWrap - 1), u.stamp.Decoded & (tsWrap - 1)} {
-			head = append(head, []byte{0x31, 0x11}[i]|byte(at>>30)<<1, byte(at>>22), byte(at>>14)|1, byte(at>>7), byte(at<<1)|1)
-		}
-	}
+	head := ts.Head(streamIDs[u.pid], u.stamp)
+	head[8] += byte(pad)
 	if n := len(head) - 6 + pad + len(u.data); n < 1<<16 {
 		binary.BigEndian.PutUint16(head[4:], uint16(n))
 	}
