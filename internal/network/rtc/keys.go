@@ -82,6 +82,7 @@ type keys struct {
 	own, far direction
 	shown    int
 	next     uint64 // sequence number
+	newest   uint64 // of the far end's
 	seen     replaydetector.CheckAccepter
 
 	// What the ciphers are lent, which would otherwise be allocated each time.
@@ -140,21 +141,32 @@ func (k *keys) seal(buffer []byte, kind byte, content []byte) []byte {
 
 // open puts a record's content in buffer, unless it is not genuine or has been seen before.
 func (k *keys) open(buffer, record []byte) (content []byte, ok bool) {
+	if len(record) < recordHeader {
+		return nil, false
+	}
+	unseen := k.seen.CheckSeq(numberOf(record))
+	if !unseen.Passed() {
+		return nil, false
+	}
+	if content, ok = k.decipher(buffer, record); ok {
+		k.seen.Accept(unseen)
+		k.newest = max(k.newest, numberOf(record))
+	}
+	return content, ok
+}
+
+func numberOf(record []byte) uint64 { return be.Uint64(record[3:]) & recordlayer.MaxSequenceNumber }
+
+// decipher is open, but does not ask or note whether the record has been seen.
+func (k *keys) decipher(buffer, record []byte) (content []byte, ok bool) {
 	if len(record) < k.overhead() || be.Uint16(record[3:]) != epoch || recordLen(record) != len(record) {
 		return nil, false
 	}
 	number := record[3 : 3+numberLen]
-	unseen := k.seen.CheckSeq(be.Uint64(number) & recordlayer.MaxSequenceNumber)
-	if !unseen.Passed() {
-		return nil, false
-	}
 	if k.shown > 0 {
 		number = record[recordHeader:k.front()]
 	}
 	nonce, bound := k.lend(&k.far, number, record, len(record)-k.overhead())
 	content, err := k.far.Open(buffer[:0], nonce, record[k.front():], bound)
-	if err == nil {
-		k.seen.Accept(unseen)
-	}
 	return content, err == nil
 }

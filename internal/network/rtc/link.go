@@ -20,6 +20,9 @@ const (
 	mostEarly = 4
 	// turnQueue bounds the packets that wait for a TURN server's socket.
 	turnQueue = 256
+	// All connections share one reader. While packets wait for it, each may have a chunk of SCTP taken every chunkTime, which in full
+	// packets is 300 Mbps, and be mostBusy ahead of that. The rest are dropped unopened, so a flood costs only its sender.
+	chunkTime, mostBusy = 30 * time.Microsecond, 150 * time.Millisecond
 
 	// A far end that has said nothing for keepalive is pinged, and again every pingEvery until silence ends the
 	// connection. The mesh notices a silent neighbour long before that; these only free what it left behind.
@@ -57,6 +60,9 @@ type link struct {
 	queued, audited int64 // bytes on the bulk lane
 	auditAt         mesh.Time
 
+	roaming roaming
+	busy    mesh.Time // until when the chunks that it has taken are paid for
+
 	place
 }
 
@@ -64,6 +70,8 @@ type link struct {
 type scratch struct {
 	content  [udp.MaxPacket]byte
 	messages []sctp.Message
+	from     arrival // of the packet in hand
+	behind   bool    // more are waiting
 }
 
 // steer says where packets are to go.
@@ -110,8 +118,8 @@ func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err er
 	if l.keys == nil && len(l.early) < mostEarly {
 		l.early = append(l.early, bytes.Clone(packet))
 	}
-	for l.sctp != nil && isProtected(packet) {
-		record := packet[:min(len(packet), recordLen(packet))]
+	for l.sctp != nil && isProtected(packet) && !(s.behind && l.busy > now+mostBusy) {
+		record, chunks := packet[:min(len(packet), recordLen(packet))], l.sctp.Chunks()
 		content, genuine := l.keys.open(s.content[:], record)
 		if packet = packet[len(record):]; !genuine {
 			break
@@ -125,6 +133,10 @@ func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err er
 		}
 		l.hear(now)
 		l.account.earn((len(record)+headersIPv4)/arrivalsPart, mostByArrivals)
+		if numberOf(record) == l.keys.newest {
+			l.track(now, s.from)
+		}
+		l.busy = min(max(l.busy, now), now+mostBusy) + time.Duration(max(l.sctp.Chunks()-chunks, 1))*chunkTime
 		l.changed()
 	}
 	return open, err

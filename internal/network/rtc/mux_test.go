@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
-
 	"github.com/pion/stun/v4"
 )
 
@@ -139,9 +137,6 @@ func TestEachCheckIsAnsweredFromTheAddressThatItCameTo(t *testing.T) {
 }
 
 func TestAConnectionFollowsItsFarEndToANewAddress(t *testing.T) {
-	if known.Bug(t, "wire-3", `was dropped`) {
-		return
-	}
 	w := newWorld(t)
 	ann, bob := w.viewer(), w.viewer()
 	ann.meet(bob, w.tracker.addr)

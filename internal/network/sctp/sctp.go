@@ -52,6 +52,8 @@ type Association struct {
 	asked       mesh.Time // when it last left
 	tries       int
 	replies     []reply
+	echoed      uint64
+	chunks      int64
 
 	in  receiver
 	out sender
@@ -83,9 +85,22 @@ func (a *Association) Send(stream int, head, body []byte) {
 }
 
 // Ping sends a heartbeat, which the far end will answer if it can.
-func (a *Association) Ping() {
-	a.reply(a.far.tag, appendField(nil, chunkHeartbeat<<8, appendField(nil, heartbeatInfo, make([]byte, 4))))
+func (a *Association) Ping() { a.reply(a.far.tag, appendHeartbeat(nil, make([]byte, 4))) }
+
+func appendHeartbeat(b, info []byte) []byte {
+	return appendField(b, chunkHeartbeat<<8, appendField(nil, heartbeatInfo, info))
 }
+
+// Challenge builds a heartbeat for a new path. Only a far end that is there can have its secret [Association.Echoed].
+func (a *Association) Challenge(secret uint64) []byte {
+	return withChecksum(appendHeartbeat(appendHeader(nil, a.far.tag), be.AppendUint64(nil, secret)))
+}
+
+// Echoed returns the last secret that came back, or 0.
+func (a *Association) Echoed() uint64 { return a.echoed }
+
+// Chunks returns how many have been taken, which is a measure of the work that the far end has caused.
+func (a *Association) Chunks() int64 { return a.chunks }
 
 // Buffered returns the bytes that have been queued on a stream, and not yet acknowledged.
 func (a *Association) Buffered(stream int) int { return a.out.streams[stream].buffered }
@@ -112,6 +127,7 @@ func (a *Association) Receive(now mesh.Time, packet []byte, messages []Message) 
 func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
 	chores, data := 0, false
 	for head, value := range fields(chunks) {
+		a.chunks++
 		switch kind, flags := byte(head>>8), byte(head); {
 		case kind != chunkData && chores == mostChores:
 			err = ErrMisuse
@@ -143,6 +159,10 @@ func (a *Association) chore(now mesh.Time, kind byte, value []byte) error {
 		return a.out.acknowledge(now, value)
 	case chunkHeartbeat:
 		a.reply(a.far.tag, appendField(nil, chunkHeartbeatAck<<8, value))
+	case chunkHeartbeatAck:
+		if len(value) == chunkHeader+8 {
+			a.echoed = be.Uint64(value[chunkHeader:])
+		}
 	case chunkAbort, chunkShutdown:
 		return io.EOF
 	case chunkReset: // a browser may also ask for more streams, and manages without
