@@ -57,3 +57,22 @@ func (e *encoder) more(t *testing.T, n int) {
 	want := len(e.acked()) + n
 	await(t, fmt.Sprint(want, " segments are acknowledged"), func() bool { return len(e.acked()) >= want })
 }
+
+// sender is an encoder that a test works by hand.
+type sender struct{ *ingest.Client }
+
+func (r running) encoder(ladder ...int) sender {
+	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
+	c.Ladder = ladder
+	return sender{c}
+}
+
+// Put repeats a request once if the origin asks for that, as it does whenever the test has been slow between two segments.
+func (s sender) Put(ctx context.Context, segment ingest.Segment, receipt string) (ingest.Ack, error) {
+	ack, err := s.Client.Put(ctx, segment, receipt)
+	if err != nil && strings.HasSuffix(err.Error(), "send it again") {
+		time.Sleep(100 * time.Millisecond)
+		return s.Client.Put(ctx, segment, receipt)
+	}
+	return ack, err
+}

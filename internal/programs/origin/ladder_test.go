@@ -14,12 +14,6 @@ import (
 	"layermesh/internal/ledger/ingest"
 )
 
-func (r running) encoder(ladder ...int) *ingest.Client {
-	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
-	c.Ladder = ladder
-	return c
-}
-
 func segment(index, layers int) ingest.Segment {
 	return ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, layers)}
 }

@@ -71,8 +71,7 @@ func must[T any](v T, err error) T {
 
 // put hands over one segment from a new encoder.
 func (r running) put(t *testing.T, index int) (ingest.Ack, error) {
-	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
-	return c.Put(t.Context(), ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, 2)}, "")
+	return r.encoder().Put(t.Context(), segment(index, 2), "")
 }
 
 // insist repeats that while the origin says to wait.

@@ -18,8 +18,7 @@ import (
 
 // handIn makes one request, as the named encoder, for a segment that is ready now.
 func handIn(t *testing.T, r running, feed string, index int, receipt string) (ingest.Ack, error) {
-	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
-	return c.Put(t.Context(), ingest.Segment{Feed: feed, Index: index, Ready: time.Now(), Layers: [][]byte{fmt.Append(nil, feed, index), nil}}, receipt)
+	return r.encoder().Put(t.Context(), ingest.Segment{Feed: feed, Index: index, Ready: time.Now(), Layers: [][]byte{fmt.Append(nil, feed, index), nil}}, receipt)
 }
 
 // handInRun has n segments of an encoder accepted, and returns their acknowledgements.
