@@ -79,8 +79,7 @@ func (p *Pipe) IsLive() bool { return !p.recording }
 
 // Holds reports whether a fragment can be handed over at once. Any other should come in chunks.
 func (p *Pipe) Holds(f media.Fragment) bool {
-	room := holds(p.w)
-	return room == 0 || len(f.Init)+len(f.Data) <= room
+	return p.recording || len(f.Init)+len(f.Data) <= holds(p.w)
 }
 
 // Cut returns, once, where the last fragment was left, or nil if it was not. That is settled once the pipe is ready.
@@ -149,6 +148,9 @@ func (p *Pipe) Write(ctx context.Context, f media.Fragment) (err error) {
 					time.Sleep(chunkEvery)
 				}
 				if skipped.Load() {
+					if i > 1 && p.recall(chunks[i-1]) {
+						cut = &f.Cuts[i-2]
+					}
 					p.cut.Store(cut)
 					err = ErrUnfinished
 					break
@@ -225,6 +227,18 @@ func (p *Pipe) unwrite(n int64) error {
 		return err
 	}
 	return p.w.(onDisk).Truncate(info.Size() - n)
+}
+
+// recall takes back the last chunk, and reports true, if the player has not begun it.
+func (p *Pipe) recall(chunk []byte) bool {
+	if unread, _ := look(p.w); unread != len(chunk) {
+		return false
+	}
+	back := takeBack(p.w, capacity(p.w))
+	if back > 0 && back < len(chunk) { // the player got in first
+		p.w.Write(chunk[len(chunk)-back:]) // if that fails, so will the next
+	}
+	return back == len(chunk)
 }
 
 // drained reports whether the player has taken all that it was given, or has gone.

@@ -2,13 +2,11 @@ package output
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"os"
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 )
 
@@ -116,16 +114,26 @@ func TestAPlayerThatPausesWithinAFragmentHoldsUpNoReport(t *testing.T) {
 	}
 }
 
-// A chunk whose length the player has read cannot be left unfinished.
-func TestAPlayerThatPausesWithinAChunkGetsNoMoreOfIt(t *testing.T) {
+// A chunk whose length the player has read cannot be left unfinished. Any other is taken back.
+func TestAPlayerThatPausesGetsNoChunkThatItHasNotBegun(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "watch-3", `after it was reported as skipped`) {
-		return
+	for read, want := range map[int64]int{2000: 2000, 2001: 3000} {
+		p, player := withPlayer(t)
+		go io.CopyN(io.Discard, player, read)
+		if err := give(t, p, inChunks(), 5*time.Second); err != ErrUnfinished {
+			t.Fatalf("the write gave %v", err)
+		}
+		<-p.written
+		if unread, _ := look(p.w); int(read)+unread != want || p.Cut().At != want {
+			t.Errorf("it read %d bytes, and has %d more", read, unread)
+		}
 	}
-	_, player := pauseWithin(t)
-	player.SetReadDeadline(time.Now().Add(10 * time.Second))
-	if _, err := io.CopyN(io.Discard, player, pipeLen+1); !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Error("more of it was written after it was reported as skipped")
+}
+
+// Only Linux says what a pipe holds.
+func TestAPipeThatCannotBeLookedIntoIsGivenChunks(t *testing.T) {
+	if _, w := io.Pipe(); NewPipe(w).Holds(inChunks()) {
+		t.Error("a player that paused would get all of a skipped segment")
 	}
 }
 
