@@ -52,13 +52,15 @@ type run struct {
 	near         atomic.Int64 // the last time that was unwrapped
 	gained       atomic.Bool  // a sound track has just been listed
 	allRead      atomic.Bool
-	jammed       atomic.Bool // the source is waiting for room for its sound
+	deafFor      time.Duration // see [run.listen]
+	jammed       atomic.Bool   // the source is waiting for room for its sound
 }
 
 type track struct {
 	coded   chan piece
 	begun   atomic.Bool
 	input   atomic.Value // the pipe to its decoder
+	kill    atomic.Pointer[context.CancelFunc]
 	sieve   sieve
 	decoded chan block
 }
@@ -69,7 +71,7 @@ type piece struct {
 	came   time.Time
 }
 
-// together reports whether one ffmpeg decodes both tracks, since the input can be opened only once, as a device or live DASH.
+// together reports whether one ffmpeg decodes both tracks, since the input can be opened only once, as a device.
 // That cannot be kept waiting for just one of them.
 func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
@@ -78,7 +80,7 @@ func (r *run) prepare() {
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }, onward: r.together() && r.Pace == source.Playlist}
+		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }}
 	}
 }
 
@@ -107,13 +109,13 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
+			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
 		})
 	default:
 		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(slices.Concat(args, r.soundOptions(stream)), nil, nil) })
-		start(demux.Picture, func() error { return r.ffmpeg(slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
+		start(demux.Sound, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.soundOptions(stream)), nil, nil) })
+		start(demux.Picture, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
 	why := context.Cause(r.call)
@@ -133,6 +135,18 @@ func (r *run) decode(p *pacer) error {
 func (r *run) hasInput(kind demux.Kind) bool {
 	t := &r.tracks[kind]
 	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(t.coded) > 0 || ffmpeg.Unread(t.input.Load()) > 0
+}
+
+// listen takes each frame of a live feed. It has the sound's decoder replaced if that leaves its input unread through a long silence.
+func (r *run) listen(length time.Duration, silent bool) {
+	t := &r.tracks[demux.Sound]
+	if r.deafFor += length; !silent || len(t.decoded) > 0 || !r.hasInput(demux.Sound) {
+		r.deafFor = 0
+	} else if kill := t.kill.Load(); kill != nil && r.deafFor > stallLimit {
+		r.log.Error("the ffmpeg that decodes the sound has hung, and is being replaced")
+		r.deafFor = 0
+		(*kill)()
+	}
 }
 
 func ticks(samples int64) int64 { return samples * (timed.Second / 1000) / samplesPerMs }
@@ -175,7 +189,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 			send(r.ctx, t.decoded, block{expected: true})
 		}
 		isWhole, stopped := coding.Format == "" || coding.Format == "mp4", true // before its input did
-		err = r.ffmpeg(append(input, output...), coding, func(ctx context.Context, to io.Writer) {
+		alive, kill := context.WithCancel(r.ctx)
+		t.kill.Store(&kill)
+		err = r.ffmpeg(alive, append(input, output...), coding, func(ctx context.Context, to io.Writer) {
 			t.input.Store(to)
 			prepared := func(data []byte) []byte { return data }
 			if kind == demux.Picture && coding.Format == "mpegts" {
@@ -193,7 +209,8 @@ func (r *run) follow(kind demux.Kind) (err error) {
 			}
 			stopped = p.coding == nil && ctx.Err() != nil
 		})
-		if kind == demux.Picture && (stopped && err == nil || err != nil && (t.sieve.last == nil || isWhole)) {
+		killed := alive.Err() != nil || errors.Is(err, ffmpeg.ErrKilled)
+		if kill(); kind == demux.Picture && (stopped && err == nil || err != nil && (t.sieve.last == nil || isWhole)) {
 			return err
 		} else if kind == demux.Sound && err != nil {
 			r.soundFailure.Store(&err)
@@ -202,15 +219,15 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		// What only ffmpeg can take apart, or has ended as it was told to, cannot be begun again in its middle.
 		for retry := time.Now().Add(retryPause); stopped; {
 			p = t.take(r.ctx)
-			stopped = p.coding == coding && (isWhole || err == nil || time.Now().Before(retry))
+			stopped = p.coding == coding && !(killed && demux.BeginsFragment(p.data)) && (isWhole || err == nil || time.Now().Before(retry))
 		}
 	}
 	return err
 }
 
 // ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
-func (r *run) ffmpeg(args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
-	ctx, stop := context.WithCancel(r.ctx)
+func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
+	ctx, stop := context.WithCancel(ctx)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stop()

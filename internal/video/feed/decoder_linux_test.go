@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
 )
 
 func TestAFilmGoesOnFromWhereItsDecoderFailed(t *testing.T) {
@@ -45,6 +46,42 @@ func TestAFilmKeepsItsSoundThoughItsDecoderHangs(t *testing.T) {
 	brightening(t, c.Input)
 	c.FFmpeg = wrapped(dir, c.FFmpeg, `*-bsf:a*) mkdir "$0.once" && kill -STOP $$`)
 	wantWhole(t, allFrames(t, c))
+}
+
+func TestAFilmKeepsItsSoundThoughItsDecoderHangsOnAPipe(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	c := config(filepath.Join(dir, "a.ts"))
+	brightening(t, c.Input)
+	c.FFmpeg, c.openLimit = wrapped(dir, c.FFmpeg, `*-bsf:a*) mkdir "$0.once" && kill -STOP $$`), hurriedPatience+2*time.Second
+	wantWhole(t, allFrames(t, c))
+}
+
+func TestALiveFeedsSoundReturnsThoughItsDecoderFails(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"STOP mpegts", "STOP fmp4", "KILL fmp4"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			signal, kind, _ := strings.Cut(fault, " ")
+			c := config(filepath.Join(dir, "a.m3u8"))
+			mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i color=s=64x36:d=90[out0];sine=d=90:r=8000[out1] -g 25 -hls_time 1 -hls_list_size 0 -hls_segment_type "+kind), c.Input)...)
+			whole, _ := os.ReadFile(c.Input)
+			list := func(n int) {
+				os.WriteFile(c.Input+".new", []byte(strings.Join(strings.Split(string(whole), "#EXTINF")[:min(1+n, 90)], "#EXTINF")), 0o600)
+				os.Rename(c.Input+".new", c.Input)
+			}
+			list(3)
+			c.FFmpeg = wrapped(dir, c.FFmpeg, `*-bsf:a*) mkdir "$0.once" && kill -`+signal+` $$`)
+			frames, log := until(t, c, func(frames []media.Frame) bool {
+				list(4 + len(frames)/25)
+				return loud(frames[len(frames)-1]) || len(frames) > 25*40
+			})
+			if !loud(frames[len(frames)-1]) {
+				t.Error("it is silent for good\n", log)
+			}
+		})
+	}
 }
 
 // wrapped returns an ffmpeg that first tries its arguments on one arm of a shell's case.

@@ -44,17 +44,14 @@ type block struct {
 
 // sieve drops the blocks of one track whose times have strayed, so that they take no others with them.
 type sieve struct {
-	pass   func(block)
-	held   []block // from a leap on
-	last   *block
-	onward bool // a time that goes back is a repeat: ffmpeg fetches some segments of live DASH many times
+	pass func(block)
+	held []block // from a leap on
+	last *block
 }
 
 func (s *sieve) add(b block) {
 	away := func(from *block) int64 { return max(b.at-from.at, from.at-b.at) }
-	if n := len(s.held); s.onward && s.last != nil && b.at <= s.last.at {
-		return
-	} else if n > 0 && away(s.last) < away(&s.held[n-1]) {
+	if n := len(s.held); n > 0 && away(s.last) < away(&s.held[n-1]) {
 		s.held = nil // it has come back
 	}
 	if s.held = append(s.held, b); s.last == nil || away(s.last) <= leastLeap || away(&s.held[0]) >= doubtWait || len(s.held) > MostFPS {

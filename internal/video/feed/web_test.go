@@ -122,8 +122,18 @@ func TestASegmentOfLiveDASHThatComesTwiceIsPlayedOnce(t *testing.T) {
 		}
 		manifest = bytes.Replace(manifest, line, bytes.Repeat(line, 2), 1)
 	}
-	os.WriteFile(filepath.Join(dir, "a.mpd"), manifest, 0o600)
-	frames, _ := until(t, config(serve(t, http.FileServer(http.Dir(dir)).ServeHTTP)+"/a.mpd"), bright(160))
+	var joined atomic.Bool
+	frames, _ := until(t, config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/a.mpd":
+			joined.CompareAndSwap(false, strings.Contains(r.URL.Path, "stream1"))
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		case joined.Load():
+			w.Write(manifest)
+		default:
+			w.Write(regexp.MustCompile(`<SegmentURL[^>]*-000(0[3-9]|1.).m4s" />`).ReplaceAll(manifest, nil))
+		}
+	})+"/a.mpd"), bright(160))
 	onceEach(t, brightness(frames), min(int(frames[0].Picture[0]), 55), 160)
 	if i := slices.IndexFunc(frames[5:], func(f media.Frame) bool { return !loud(f) }); i >= 0 {
 		t.Errorf("frame %d has no sound", 5+i)

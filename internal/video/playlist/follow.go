@@ -77,6 +77,8 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			gone := answered && (status == http.StatusNotFound || status == http.StatusGone) || f.Address.Scheme == "file"
 			if f.failing && !s.Live && f.Address.Scheme != "file" { // the whole server is away, and is waited for
 				tried = 0
+			} else if f.list.foreseen && tried+1 >= tries && !f.hasLater(ctx) { // its packager is late, or has stopped
+				tried = 0
 			}
 			if tried++; ctx.Err() == nil && (e.gap || tried >= tries && (s.Live || gone) || tried >= finishedTries) {
 				f.warn(fmt.Errorf("segment %d is left out: %w", f.next, err))
@@ -92,6 +94,16 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			return Segment{}, ctx.Err()
 		}
 	}
+}
+
+// hasLater reports whether some segment after the next has been made.
+func (f *Follower) hasLater(ctx context.Context) bool {
+	for back := int64(1); f.list.end()-back > f.next; back *= 2 {
+		if _, _, err := f.Client.fetch(ctx, f.list.entries[int64(len(f.list.entries))-back].data.piece); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *Follower) pause() time.Duration { return min(retryPause, max(f.list.target/4, retryPause/5)) }

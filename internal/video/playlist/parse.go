@@ -37,7 +37,10 @@ type list struct {
 	first    int64 // the number of the first entry
 	target   time.Duration
 	ended    bool
-	written  time.Time // if its server says
+	// Those of DASH have no numbers. Some do not list their segments either, but say when each should be there.
+	unnumbered, foreseen bool
+
+	written time.Time // if its server says
 }
 
 func (l list) end() int64 { return l.first + int64(len(l.entries)) }
@@ -46,7 +49,8 @@ type entry struct {
 	data, header sealed
 	length       time.Duration
 	period       int64
-	date         time.Time // if the list has any
+	date         time.Time     // if the list has any
+	at           time.Duration // in DASH
 	gap          bool
 }
 

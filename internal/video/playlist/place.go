@@ -55,6 +55,9 @@ func (l list) join() int64 {
 // reload reads the list again, and finds the follower's place in it.
 func (f *Follower) reload(ctx context.Context) error {
 	l, err := f.Client.load(ctx, f.Address)
+	if l.unnumbered {
+		l.number(f.list)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -1,4 +1,4 @@
-// Package playlist fetches HLS, from the web or a disk: a list of variants, and then each segment of one, once and in order.
+// Package playlist fetches HLS and live DASH, from the web or a disk: a list of variants, and then each segment of one, once and in order.
 // It looks inside no segment. No error that it returns holds an address, which may have a secret in it.
 package playlist
 
@@ -84,6 +84,9 @@ func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
 	if err != nil && err != ErrPage {
 		return list{}, err
 	}
+	if strings.HasPrefix(address.Fragment, dashVariants) {
+		return parseDASH(text, address, from)
+	}
 	l, err := parse(string(text), from.address)
 	l.written = from.written
 	return l, err
@@ -93,6 +96,7 @@ func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
 type provenance struct {
 	address *url.URL
 	written time.Time
+	now     time.Time // by that server's clock
 }
 
 // piece is a file or, if it has a length, a part of one.
@@ -126,6 +130,9 @@ func (c Client) fetch(ctx context.Context, p piece) (data []byte, from provenanc
 		}
 		defer answer.Body.Close()
 		from.written, _ = http.ParseTime(answer.Header.Get("Last-Modified"))
+		if date, err := http.ParseTime(answer.Header.Get("Date")); err == nil && answer.Header.Get("Age") == "" { // a cache may keep its date too
+			from.now = date
+		}
 		if body, from.address = answer.Body, answer.Request.URL; answer.StatusCode != http.StatusPartialContent {
 			io.CopyN(io.Discard, body, p.start) // if this fails, so does what follows
 		}

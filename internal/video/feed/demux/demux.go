@@ -51,13 +51,15 @@ type Sink struct {
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
 const HeadLen, mostPiece = 1024, 1 << 16
 
-// Read puts a stream to its end. Unless it is MPEG-TS, both decoders have the whole of it.
+// Read puts a stream to its end. Unless it is MPEG-TS or FLV, both decoders have the whole of it.
 func Read(from io.Reader, to Sink) error {
 	r := bufio.NewReaderSize(from, mostPiece)
 	if head, _ := r.Peek(HeadLen); IsTS(head) {
 		t := new(transport)
 		defer t.end()
 		return t.read(r, to)
+	} else if IsFLV(head) {
+		return Ended(readFLV(r, to))
 	} else if bytes.Contains(head, []byte("ftyp")) && bytes.Contains(head, []byte("mdat")) && !bytes.Contains(head, []byte("moov")) {
 		return errors.New("it is an MP4 whose index is at its end, and this source can be read only from its start; save it, and name the file")
 	}
@@ -78,7 +80,7 @@ type Segments struct {
 	coding *Coding
 }
 
-// Read puts a segment of MPEG-TS, of MP4, or of bare sound.
+// Read puts a segment of MPEG-TS, of MP4, of WebM, or of bare sound.
 func (s *Segments) Read(segment playlist.Segment, to Sink) {
 	header, data := segment.Header, segment.Data
 	for kind, has := range s.has {
@@ -98,6 +100,8 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 		s.coding = &Coding{Format: "mp4", Header: header}
 		if at, found := BareStart(data); isBare && found {
 			s.coding = &Coding{Start: time.Duration(at) * time.Second / timed.Second}
+		} else if bytes.HasPrefix(header, []byte("\x1a\x45\xdf\xa3")) {
+			s.coding.Format = "matroska"
 		}
 	}
 	if to.Cues != nil {
@@ -137,6 +141,11 @@ func (s *Segments) End() {
 	if s.ts.end(); s.has[Picture] {
 		s.pair.end()
 	}
+}
+
+// BeginsFragment reports whether a decoder of MP4 could begin at a piece.
+func BeginsFragment(piece []byte) bool {
+	return len(piece) >= 8 && slices.Contains([]string{"styp", "sidx", "prft", "emsg", "moof"}, string(piece[4:8]))
 }
 
 // BareStart returns when a segment of bare sound begins, in ticks (RFC 8216, 3.4).

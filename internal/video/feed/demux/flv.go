@@ -3,6 +3,7 @@ package demux
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -38,6 +39,27 @@ type flvTrack struct {
 func wrapTag(tag byte, at time.Duration, body []byte) []byte {
 	ms := bigEndian(uint32(at.Milliseconds()))
 	return slices.Concat([]byte{tag}, bigEndian(uint32(len(body)))[1:], ms[1:], []byte{ms[0], 0, 0, 0}, body, bigEndian(uint32(11+len(body))))
+}
+
+// IsFLV reports whether a stream is one.
+func IsFLV(head []byte) bool { return bytes.HasPrefix(head, []byte("FLV\x01")) }
+
+// readFLV puts a file's tags until it fails. Each follows the length of the one before.
+func readFLV(r io.Reader, to Sink) error {
+	const fileHeadLen, tagHeadLen = 9, 4 + 11
+	f, head := FLV{To: to}, make([]byte, tagHeadLen)
+	defer f.clocks.release(to)
+	_, err := io.ReadFull(r, head[:fileHeadLen])
+	for err == nil {
+		if _, err = io.ReadFull(r, head); err != nil {
+			break
+		}
+		body, ms := make([]byte, unsigned(head[5:8])), uint64(head[11])<<24|unsigned(head[8:11])
+		if _, err = io.ReadFull(r, body); err == nil {
+			err = f.Add(head[4], time.Duration(ms)*time.Millisecond, body)
+		}
+	}
+	return err
 }
 
 // Add takes the next tag.

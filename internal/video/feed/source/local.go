@@ -119,7 +119,10 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 	case isPlaylist(head):
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, address)
-	case demux.IsTS(head) && s.options.value("-ss") == "": // only ffmpeg can seek
+	case isLiveDASH(head):
+		address, _ := playlist.Address(names[0])
+		return s.openPlaylist(ctx, playlist.DASH(address))
+	case (demux.IsTS(head) || demux.IsFLV(head)) && s.options.value("-ss") == "": // only ffmpeg can seek
 		return stream(Film, r), nil
 	}
 	return Opening{Pace: Film, Finite: true, Args: args}, nil

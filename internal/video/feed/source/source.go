@@ -18,7 +18,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,7 +90,6 @@ type Source struct {
 	noisy   rate.Sometimes // callers that are turned away
 	place   place
 	waiting atomic.Int32 // for a server
-	lent    sync.Map     // for each segment of live DASH, the opening that had it
 }
 
 // New checks the settings, and opens nothing.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -78,9 +77,9 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 		return s.openPlaylist(ctx, address)
 	case playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
-	case isDASH && bytes.Contains(head, []byte("dynamic")):
+	case isLiveDASH(head):
 		s.place.edition = "live" // so that the film which it becomes when it ends is taken as played
-		return s.lend(ctx, Opening{Pace: Playlist}, answer.Request.URL, "")
+		return s.openPlaylist(ctx, playlist.DASH(address))
 	case !isDASH && (s.Live || !s.Film && answer.ContentLength < 0 && !seeks):
 		return stream(Pulled, r), nil
 	case !isDASH && !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
@@ -106,7 +105,6 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 	if err != nil {
 		return o, err
 	}
-	opened := time.Now()
 	go closing(ctx, &http.Server{ReadHeaderTimeout: silenceLimit, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		target := address
 		if r.URL.Path != "/feed" && only == "" {
@@ -119,29 +117,22 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 		answer, err := d.open(r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
-		} else if body := bufio.NewReader(d); o.Pace == Playlist && s.lentBefore(body, opened) {
-			w.WriteHeader(http.StatusGone)
 		} else if target == address && only == "" { // ffmpeg 9 cannot read a manifest whose length it is not told
-			manifest, _ := io.ReadAll(io.LimitReader(body, 16<<20)) // one that is cut short does not parse
+			manifest, _ := io.ReadAll(io.LimitReader(d, 16<<20)) // one that is cut short does not parse
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(manifest))
 		} else {
 			w.Header()["Content-Range"], w.Header()["Content-Length"] = answer.Header["Content-Range"], answer.Header["Content-Length"]
 			w.WriteHeader(answer.StatusCode)
-			io.Copy(w, body)
+			io.Copy(w, d)
 		}
 	})}).Serve(ownOnly{l, s.Log})
-	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls "+map[bool]string{false: "-rw_timeout 12000000 -reconnect 1 -reconnect_on_http_error 5xx,408,429"}[o.Finite]),
+	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls"),
 		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
 	return o, nil
 }
 
-// lentBefore reports whether an earlier opening had a segment of live DASH. It goes by the first bytes, since a packager that restarts uses the same names.
-func (s *Source) lentBefore(segment *bufio.Reader, opened time.Time) bool {
-	head, _ := segment.Peek(segment.Size())
-	sum := sha256.Sum256(head)
-	first, _ := s.lent.LoadOrStore(sum, opened)
-	time.AfterFunc(time.Hour, func() { s.lent.Delete(sum) })
-	return first != opened && bytes.Contains(head, []byte("moof"))
+func isLiveDASH(head []byte) bool {
+	return bytes.Contains(head, []byte("<MPD")) && bytes.Contains(head, []byte("dynamic"))
 }
 
 func isPlaylist(head []byte) bool {

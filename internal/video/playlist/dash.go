@@ -1,0 +1,160 @@
+package playlist
+
+// Live DASH (ISO/IEC 23009-1) is read as a list of variants and a list for each track, so that one follower keeps the place in either.
+
+import (
+	"cmp"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The fragment of a manifest's address says how it is to be read. That of a sound track is followed by its number.
+const dashVariants, dashPictures, dashSound = "dash", "dash-pictures", "dash-sound-"
+
+// DASH returns the address by which a manifest can be opened as if it were a playlist.
+func DASH(manifest *url.URL) *url.URL { return withFragment(manifest, dashVariants) }
+
+func withFragment(address *url.URL, fragment string) *url.URL {
+	with := *address
+	with.Fragment = fragment
+	return &with
+}
+
+// element is the manifest, a period, an adaptation set or a representation. Each inherits from those before it.
+type element struct {
+	Type      string `xml:"type,attr"`
+	Available string `xml:"availabilityStartTime,attr"`
+	Depth     span   `xml:"timeShiftBufferDepth,attr"`
+	Total     span   `xml:"mediaPresentationDuration,attr"`
+	Start     span   `xml:"start,attr"`
+	Length    span   `xml:"duration,attr"`
+	ID        string `xml:"id,attr"`
+	Content   string `xml:"contentType,attr"`
+	Mime      string `xml:"mimeType,attr"`
+	Language  string `xml:"lang,attr"`
+	Bandwidth int64  `xml:"bandwidth,attr"`
+	Label     string
+	BaseURL   []string
+	Role      struct {
+		Value string `xml:"value,attr"`
+	}
+	ContentProtection                     *struct{}
+	SegmentTemplate, SegmentList          addressing
+	Period, AdaptationSet, Representation []element
+}
+
+// span is a duration of XML Schema, in seconds.
+type span float64
+
+var spanForm = regexp.MustCompile(`^P(?:0+Y)?(?:0+M)?(?:(\d+)D)?T?(?:(\d+)H)?(?:(\d+)M)?(?:([\d.]+)S)?$`)
+
+func (s *span) UnmarshalText(text []byte) error {
+	for i, part := range spanForm.FindStringSubmatch(string(text)) {
+		n, _ := strconv.ParseFloat(part, 64)
+		*s += span(n * []float64{0, 86400, 3600, 60, 1}[i])
+	}
+	return nil
+}
+
+func (s span) duration() time.Duration { return time.Duration(s * span(time.Second)) }
+
+// sets returns a period's that are of video, or of audio.
+func (e element) sets(kind string) []element {
+	return slices.DeleteFunc(slices.Clone(e.AdaptationSet), func(set element) bool {
+		return len(set.Representation) == 0 || !strings.HasPrefix(cmp.Or(set.Content, set.Mime, set.Representation[0].Mime), kind)
+	})
+}
+
+// best returns a set's richest representation.
+func (e element) best() element {
+	return slices.MaxFunc(e.Representation, func(a, b element) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+}
+
+func parseDASH(text []byte, address *url.URL, from provenance) (l list, err error) {
+	var manifest element
+	if xml.Unmarshal(text, &manifest) != nil || len(manifest.Period) == 0 {
+		return l, errors.New("it is not a DASH manifest")
+	} else if address.Fragment == dashVariants {
+		v := Variant{Address: withFragment(address, dashPictures)}
+		for i, set := range manifest.Period[0].sets("audio") {
+			v.Sound = append(v.Sound, Rendition{withFragment(address, fmt.Sprint(dashSound, i)), set.Label, set.Language, set.Role.Value == "main"})
+		}
+		return list{variants: []Variant{v}}, nil
+	}
+	l.written, l.ended, l.unnumbered = from.written, manifest.Type != "dynamic", true
+	began, now := parseDate(manifest.Available), manifest.Total
+	if began.IsZero() { // it need not name its zone
+		began = parseDate(manifest.Available + "Z")
+	}
+	if !l.ended {
+		now = span(cmp.Or(from.now, time.Now()).Sub(began).Seconds())
+	}
+	var start, end span
+	for i, period := range manifest.Period {
+		start = cmp.Or(period.Start, end)
+		if end = span(math.Inf(1)); period.Length > 0 {
+			end = start + period.Length
+		} else if i+1 < len(manifest.Period) {
+			end = manifest.Period[i+1].Start
+		}
+		set, found := period.track(address.Fragment)
+		if !found {
+			continue
+		}
+		t, err := newTrack(from.address, manifest, period, set, set.best())
+		if err != nil {
+			return l, err
+		}
+		w := window{from: now - start - max(manifest.Depth, span(mostLag.Seconds())), to: min(now, end) - start, closed: l.ended || end <= now}
+		if l.ended {
+			w.from = 0
+		}
+		for _, e := range t.entries(w) {
+			if e.period, e.at = start.duration().Milliseconds(), e.at+start.duration(); !began.IsZero() {
+				e.date = began.Add(e.at)
+			}
+			l.entries, l.target = append(l.entries, e), e.length
+		}
+		l.entries, l.foreseen = l.entries[max(len(l.entries)-mostRemembered, 0):], t.isForeseen() && !l.ended
+	}
+	l.entries = slices.CompactFunc(l.entries, func(a, b entry) bool { return a.data == b.data })
+	return l, nil
+}
+
+// track returns the set of a period that a fragment names.
+func (e element) track(fragment string) (set element, found bool) {
+	number, isSound := strings.CutPrefix(fragment, dashSound)
+	if sets := e.sets("audio"); isSound && len(sets) > 0 {
+		n, _ := strconv.Atoi(number)
+		return sets[min(max(n, 0), len(sets)-1)], true
+	} else if sets = e.sets("video"); !isSound && len(sets) > 0 {
+		return slices.MaxFunc(sets, func(a, b element) int { return cmp.Compare(a.best().Bandwidth, b.best().Bandwidth) }), true
+	}
+	return set, false
+}
+
+// number gives a list that has none the numbers that follow on from another's: by a segment that is in both, or else by their times.
+func (l *list) number(before list) {
+	if len(l.entries) == 0 {
+		return
+	}
+	numbers, at := map[time.Duration]int64{}, time.Duration(0)
+	for i, e := range before.entries {
+		numbers[e.at], at = before.first+int64(i), e.at+e.length
+	}
+	for i, e := range slices.Backward(l.entries) {
+		if n, found := numbers[e.at]; found {
+			l.first = n - int64(i)
+			return
+		}
+	}
+	l.first = before.end() + int64(math.Round((l.entries[0].at-at).Seconds()/max(l.length().Seconds()/float64(len(l.entries)), 0.001)))
+}

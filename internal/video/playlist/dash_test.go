@@ -1,0 +1,56 @@
+package playlist
+
+import (
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+)
+
+func manifestOf(kind string, periods ...string) string {
+	return `<MPD type="` + kind + `" mediaPresentationDuration="PT0H0M5.5S">` + strings.Join(periods, "") + `</MPD>`
+}
+
+func periodOf(start int, segments string) string {
+	return fmt.Sprintf(`<Period start="PT%dS"><AdaptationSet mimeType="video/mp4">%s
+		<Representation id="low" bandwidth="1"/><Representation id="v" bandwidth="9"/></AdaptationSet></Period>`, start, segments)
+}
+
+func timelineOf(name, series string) string {
+	return `<SegmentTemplate timescale="10" media="` + name + `"><SegmentTimeline>` + series + `</SegmentTimeline></SegmentTemplate>`
+}
+
+func TestEachSegmentOfDASHComesOnceAndInOrder(t *testing.T) {
+	timed := func(kind, series string) string { return manifestOf(kind, periodOf(0, timelineOf("$Time$", series))) }
+	match, advert := periodOf(0, timelineOf("m$Number$", `<S d="10" r="1"/>`)), periodOf(2, timelineOf("a$Number$", `<S d="20" r="1"/>`))
+	for want, lists := range map[string][]string{
+		"50 60 70 85 95":       {timed("dynamic", `<S t="50" d="10" r="1"/>`), timed("dynamic", `<S t="60" d="10"/><S d="15"/>`), timed("dynamic", `<S t="40" d="10" r="1"/>`), timed("static", `<S t="85" d="10" r="1"/>`)},
+		"0 10 | 90 100":        {timed("dynamic", `<S d="10" r="1"/>`), timed("dynamic", `<S t="90" d="10"/>`), timed("static", `<S t="90" d="10" r="1"/>`)},
+		"m1 m2 | a1 a2":        {manifestOf("dynamic", match), manifestOf("dynamic", match, advert), manifestOf("static", advert)},
+		"Hv-007 Hv-008 Hv-009": {manifestOf("static", periodOf(0, `<SegmentTemplate duration="2" startNumber="7" initialization="H" media="$RepresentationID$-$Number%03d$"/>`))},
+		"d/a bc":               {manifestOf("static", periodOf(0, `<BaseURL>d/</BaseURL><SegmentList duration="1"><SegmentURL media="a"/><SegmentURL media="abcd" mediaRange="3-4"/></SegmentList>`))},
+	} {
+		t.Run(want, func(t *testing.T) {
+			f := follow(t, nil, lists...)
+			f.Address = withFragment(f.Address, dashPictures)
+			if got := rest(t, f); got != want {
+				t.Errorf("got %q", got)
+			}
+		})
+	}
+}
+
+func FuzzParseDASH(f *testing.F) {
+	f.Add(manifestOf("dynamic", periodOf(0, timelineOf("file:///$Time$", `<S d="10" r="-1"/><S t="90" d="5" r="3"/>`))))
+	f.Add(manifestOf("static", periodOf(1, `<BaseURL>file:///a</BaseURL><SegmentList duration="1"><SegmentURL mediaRange="3-4"/></SegmentList>`)))
+	f.Fuzz(func(t *testing.T, text string) {
+		address := &url.URL{Scheme: "http", Host: "example.org", Fragment: dashPictures}
+		l, _ := parseDASH([]byte(text), address, provenance{address: address})
+		l.number(l)
+		for _, e := range l.entries {
+			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > mostRemembered {
+				t.Fatalf("got %+v", e)
+			}
+		}
+	})
+}
