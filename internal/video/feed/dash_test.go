@@ -13,7 +13,7 @@ import (
 // The server's clock runs only as it is asked, and its packager is late by more than a segment is usually tried for.
 func TestLiveDASHWithNoTimelineIsWholeThroughAnOutage(t *testing.T) {
 	t.Parallel()
-	for ending, options := range map[string]string{"m4s": "", "webm": "-c:v libvpx-vp9 -deadline realtime -lossless 1 -c:a libopus -ar 48000 -dash_segment_type webm"} {
+	for ending, options := range map[string]string{"m4s": "", "webm": "-c:v libvpx-vp9 -deadline realtime -lossless 1 -colorspace bt709 -c:a libopus -ar 48000 -dash_segment_type webm"} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
