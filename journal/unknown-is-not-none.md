@@ -23,3 +23,9 @@ An embedded page opens one more connection, to ask a tracker the time.
 **What is left.** With `rewind_s = 0` a relay that missed a match's end never ends its playlist. A server that does not answer has no say, so a cache that wrongly says `404`, beside a relay that is dead, still costs a replay that segment; otherwise one dead relay would stop every replay at every hole.
 Once the next match starts, no server gives the last one, by design, so a viewer who is still behind in it has only what the tab kept.
 If every listed server is dead, a replay waits at a hole in the tab's own video, and says so, until one returns or the viewer moves on. It used to jump the hole.
+
+## Every route of a relay
+
+`TestEveryRouteOfAStaleRelayGivesTheCurrentAnswerOrRefuses` takes the relay's routes from its table, and asks each as a cache would, 12 s into a match whose start the relay missed in one of six ways.
+It found nothing new. With the doubts of the reach, the playlists and the health taken out, six of its nine questions fail.
+A live object's 404 means only "not here", so the test asks only that it be cached for a second at most. Its frozen relay has a stopped loop, not a stopped process.

@@ -133,11 +133,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
 		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
 	}
-	mux.HandleFunc("GET "+r.source.objects.Folder(), r.serveObjects)
-	mux.Handle("GET "+r.source.objects.PastFolder(), r.source.objects.ServePast(r.memory))
-	mux.Handle("GET "+link.HLSPath(), r.hls)
-	mux.HandleFunc("GET /healthz", r.health)
-	mux.Handle("GET /metrics", metrics.Handler("relay", r.figures))
+	for path, handler := range r.routes(link) {
+		mux.Handle("GET "+path, handler)
+	}
 
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
@@ -146,6 +144,17 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { catchUp(ctx, r.hls, r.memory) })
 	r.running.Go(func() { r.packageHLS(ctx) })
 	return r, nil
+}
+
+// routes returns all that the relay serves, by path.
+func (r *Relay) routes(link streamlink.Link) map[string]http.Handler {
+	return map[string]http.Handler{
+		r.source.objects.Folder():     http.HandlerFunc(r.serveObjects),
+		r.source.objects.PastFolder(): r.source.objects.ServePast(r.memory),
+		link.HLSPath():                r.hls,
+		"/healthz":                    http.HandlerFunc(r.health),
+		"/metrics":                    metrics.Handler("relay", r.figures),
+	}
 }
 
 // noticed takes a notice of a pause from the relay's own peer.
