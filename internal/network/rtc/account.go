@@ -5,6 +5,7 @@ package rtc
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/fair"
@@ -35,7 +36,8 @@ const (
 
 // budget is what all the connections of a stack may send unearned, and hold.
 type budget struct {
-	rate float64 // bytes a second
+	rate   float64 // bytes a second
+	resent atomic.Int64
 
 	mu       sync.Mutex
 	unearned fair.Bucket

@@ -207,6 +207,8 @@ func (l *link) write(now mesh.Time) mesh.Time {
 			l.account.earn(cost, mostBySending)
 		} else if !l.account.afford(cost) {
 			continue
+		} else if l.sctp.Resent {
+			l.account.budget.resent.Add(int64(cost))
 		}
 		switch record := l.keys.seal(buffer, applicationData, packet); {
 		case l.turn != nil:

@@ -160,6 +160,9 @@ func (s *Stack) Capacity() float64 { return s.finder.cfg.Capacity }
 // Sent returns the bytes of all packets sent so far, headers included, but for those of sockets that others opened.
 func (s *Stack) Sent() int64 { return s.mux.uplink.sent.Load() }
 
+// Resent returns the part of that which repeated what the node had chosen to send.
+func (s *Stack) Resent() int64 { return s.budget.resent.Load() }
+
 // Close waits a moment for closed pipes to say goodbye, and frees the port.
 // Close the endpoint first.
 func (s *Stack) Close() error {

@@ -44,6 +44,8 @@ type Message struct {
 // Association is one end of a connection. Its methods must be called one at a time.
 // It never gives up on a silent far end: see [Association.Ping].
 type Association struct {
+	Resent bool // the packet that Poll last gave repeats data
+
 	mtu      int
 	own, far greeting
 
@@ -217,7 +219,7 @@ func (a *Association) reply(tag uint32, chunk []byte) {
 // Poll builds the next packet that should leave in buffer, or returns nil. Call it until it does, after Send or Receive
 // and at NextWake. A packet is fresh if it has data that has never left before, and it then has no other.
 func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh bool) {
-	packet = appendHeader(buffer[:0], a.far.tag)
+	packet, a.Resent = appendHeader(buffer[:0], a.far.tag), false
 	switch {
 	case len(a.replies) > 0:
 		packet = append(appendHeader(buffer[:0], a.replies[0].tag), a.replies[0].chunk...)
@@ -228,7 +230,9 @@ func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh b
 		if a.in.ackAt <= now || a.in.ackAt != mesh.Never && need > 0 && len(packet)+ackLen+need <= a.mtu {
 			packet = a.in.appendAck(packet)
 		}
+		before := len(packet)
 		packet, fresh = a.out.fill(now, packet, a.mtu)
+		a.Resent = !fresh && len(packet) > before
 	case a.NextWake() <= now:
 		packet, a.asked = append(packet, a.asking...), now
 		a.tries++
