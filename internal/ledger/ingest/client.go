@@ -3,6 +3,7 @@ package ingest
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/node"
 )
 
@@ -78,7 +80,7 @@ type Client struct {
 func NewClient(addresses, token string) (*Client, error) {
 	// With HTTP/2, a probe would wait behind the segment whose slowness it is to explain.
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
+	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), &tls.Config{NextProtos: []string{"http/1.1", httpd.Knock(token)}}
 	transport.Protocols.SetHTTP1(true)
 	transport.DialContext = dialer(transport.DialContext).staggered
 	c := &Client{HTTP: &http.Client{Timeout: requestTimeout, Transport: transport}, token: token}

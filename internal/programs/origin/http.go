@@ -130,6 +130,7 @@ func (s *Server) adminHandler(ingestToken, adminToken string) http.Handler {
 	if s.admin.guard == nil {
 		return s.admin.routes
 	}
+	s.admin.guard.Expect(ingestToken)
 	return s.admin.guard.Handler(func(r *http.Request) bool { return isLocal(r) || hasToken(r, ingestToken) || hasToken(r, adminToken) }, s.admin.routes)
 }
 
