@@ -15,18 +15,43 @@ type Allowance struct {
 	Upper float64
 	// Shut is the share of viewers, from 0 to 1, who may take nothing at all. Each draws a lot once to see if it is among them.
 	Shut float64
+	// NoReplays is the share who may take no older video.
+	NoReplays float64
+	// Crowded has a bit for each ward in which CrowdedShut holds in place of Shut. A tracker tells a viewer which ward its source is in.
+	Crowded     uint64
+	CrowdedShut float64
+}
+
+// ShutIn returns the share of a ward's viewers who may take nothing.
+func (a Allowance) ShutIn(ward int) float64 {
+	if a.Crowded>>ward&1 != 0 {
+		return a.CrowdedShut
+	}
+	return a.Shut
 }
 
 // Encode returns the body of the bulletin.
 func (a Allowance) Encode() []byte {
-	b := binary.BigEndian.AppendUint32(nil, uint32(min(a.Upper, Unlimited)))
-	return binary.BigEndian.AppendUint16(b, uint16(math.Round(a.Shut*math.MaxUint16)))
+	b := appendShare(binary.BigEndian.AppendUint32(nil, uint32(min(a.Upper, Unlimited))), a.Shut)
+	if a == (Allowance{Upper: a.Upper, Shut: a.Shut}) {
+		return b
+	}
+	return binary.BigEndian.AppendUint64(appendShare(appendShare(b, a.NoReplays), a.CrowdedShut), a.Crowded)
 }
 
-// DecodeAllowance reads the body of a bulletin. One that is too short gives the zero value.
-func DecodeAllowance(body []byte) Allowance {
-	if len(body) < 6 {
-		return Allowance{}
+// DecodeAllowance reads the body of a bulletin. What it is too short for is zero.
+func DecodeAllowance(body []byte) (a Allowance) {
+	if len(body) >= 6 {
+		a.Upper, a.Shut = float64(binary.BigEndian.Uint32(body)), readShare(body[4:])
 	}
-	return Allowance{float64(binary.BigEndian.Uint32(body)), float64(binary.BigEndian.Uint16(body[4:])) / math.MaxUint16}
+	if len(body) >= 18 {
+		a.NoReplays, a.CrowdedShut, a.Crowded = readShare(body[6:]), readShare(body[8:]), binary.BigEndian.Uint64(body[10:])
+	}
+	return a
 }
+
+func appendShare(b []byte, share float64) []byte {
+	return binary.BigEndian.AppendUint16(b, uint16(math.Round(share*math.MaxUint16)))
+}
+
+func readShare(b []byte) float64 { return float64(binary.BigEndian.Uint16(b)) / math.MaxUint16 }

@@ -96,7 +96,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		c.heads[t.rank]++
 		c.resize(now)
 	} else if floor := c.floor(now); t.rank >= floor {
-		c.drawn.add(c.format, s.drawn, m.Drawn, now-s.reported, 1/share(floor))
+		c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
 	s.drawn = m.Drawn
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached

@@ -14,6 +14,9 @@ const mostDrawn = 2
 type Drawn struct {
 	Base  float64 // with the manifests
 	Upper float64
+	// These add up to Base. The live part is by ward.
+	Replayed float64
+	Live     [wire.Wards]float64
 }
 
 // All adds the two.
@@ -21,16 +24,25 @@ func (d Drawn) All() float64 { return d.Base + d.Upper }
 
 // RateSince returns how fast a total has grown from an earlier one. A census that has begun again gives nothing.
 func (d Drawn) RateSince(earlier Drawn, elapsed time.Duration) Drawn {
-	return Drawn{max(d.Base-earlier.Base, 0) / elapsed.Seconds(), max(d.Upper-earlier.Upper, 0) / elapsed.Seconds()}
+	rate := func(now, before float64) float64 { return max(now-before, 0) / elapsed.Seconds() }
+	r := Drawn{Base: rate(d.Base, earlier.Base), Upper: rate(d.Upper, earlier.Upper), Replayed: rate(d.Replayed, earlier.Replayed)}
+	for ward := range r.Live {
+		r.Live[ward] = rate(d.Live[ward], earlier.Live[ward])
+	}
+	return r
 }
 
+// wardOf returns the ward of a source, given its disguise.
+func wardOf(source uint32) int { return int(source % wire.Wards) }
+
 // add counts what one viewer has taken between two reports, for the viewers whom it stands for.
-func (d *Drawn) add(f stream.Format, before, after wire.Drawn, elapsed time.Duration, viewers float64) {
+func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed time.Duration, viewers float64) {
 	video := mostDrawn * (elapsed + f.Delay).Seconds()
 	grown := func(before, after uint64, rate float64) float64 {
 		return viewers * min(float64(after-min(before, after)), rate*video)
 	}
-	d.Base += grown(before.Base, after.Base, f.Rate(1))
+	live, replayed := grown(before.Base, after.Base, f.Rate(1)), grown(before.Replayed, after.Replayed, f.Rate(1))
+	d.Base, d.Live[ward], d.Replayed = d.Base+live+replayed, d.Live[ward]+live, d.Replayed+replayed
 	d.Upper += grown(before.Upper, after.Upper, f.Rate(stream.MaxLayers)-f.Rate(1))
 }
 

@@ -3,6 +3,7 @@ package viewer
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,7 @@ var (
 type Recaller struct {
 	c       *courier
 	fetched func(by wire.Carrier, bytes int)
+	lot     float64 // from 0 to 1: it says whether a cap on the CDN stops this viewer's replays
 	// These belong to the loop.
 	last   string // the source that last answered
 	passes map[string]objects.Passes
@@ -42,7 +44,7 @@ type Recaller struct {
 
 // Recaller returns a new one, which tells of all that it fetches.
 func (v *Viewer) Recaller(fetched func(by wire.Carrier, bytes int)) *Recaller {
-	return &Recaller{c: v.courier, fetched: fetched, passes: map[string]objects.Passes{}}
+	return &Recaller{c: v.courier, fetched: fetched, lot: rand.Float64(), passes: map[string]objects.Passes{}}
 }
 
 // server is a source as it was when a request began.
@@ -150,7 +152,7 @@ func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (stream.S
 }
 
 func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
-	if s.allowance.Shut > 0 { // the cap has too little even for those who are live
+	if r.lot < s.allowance.NoReplays {
 		return seg, 0, errBusy
 	}
 	id := r.c.v.link.Stream

@@ -19,10 +19,12 @@ const (
 	leastChange = 0.05
 	// leastOpen is the share of viewers who may always use the CDN. They show what the rest would take.
 	leastOpen = 0.001
+	// A ward is crowded if it wants over crowdedPart of all that is wanted, which is eight times an even share. Those keep as much of the cap.
+	crowdedPart = 1.0 / 8
 )
 
 // governor keeps what the audience takes from the CDN within the operator's cap, on average. It gives up
-// the upper layers first. If the base alone is too much, it shuts some viewers out. Rates are in bytes a second.
+// the upper layers first, and then replays. If the live base alone is too much, it shuts some viewers out. Rates are in bytes a second.
 type governor struct {
 	cap   float64 // 0 for none
 	upper bool    // the CDN may give more than the base
@@ -47,19 +49,55 @@ func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time
 		return g.first(was)
 	}
 	g.debt = max(g.debt+(taken.All()-g.cap)*elapsed.Seconds(), 0)
-	next, bases := servers.Allowance{}, taken.Base/max(1-was.Shut, leastOpen) // what everyone would take of the base
+	next, bases := g.shareBase(was, taken)
+	replays := wanted(taken.Replayed, was.NoReplays)
 	if bases > g.cap {
-		next.Shut = 1 - max((1-leastChange)*g.cap/bases, leastOpen)
-	} else if g.upper {
+		next.NoReplays = 1
+	} else if next.NoReplays = shut(replays, g.cap-bases); next.NoReplays == 0 && g.upper {
 		// An even share is always safe. Those who need less than theirs leave more for the rest.
-		spare := max(g.cap-bases-g.debt/payback.Seconds(), 0)
+		spare := max(g.cap-bases-replays-g.debt/payback.Seconds(), 0)
 		scaled := min(was.Upper, mostGrowth*whole) * min(spare/max(taken.Upper, 1), mostGrowth)
 		next.Upper = math.Floor(min(max(scaled, spare/float64(max(audience, 1))), mostGrowth*whole))
 	}
-	if near(next.Upper, was.Upper) && near(1-next.Shut, 1-was.Shut) && (next.Shut == 0) == (was.Shut == 0) {
+	if near(next.Upper, was.Upper) && next.Crowded == was.Crowded && shutAlike(next.Shut, was.Shut) && shutAlike(next.CrowdedShut, was.CrowdedShut) && shutAlike(next.NoReplays, was.NoReplays) {
 		return was
 	}
 	return next
 }
+
+// shareBase returns who is to be shut out of the live base, and what everyone would take of it.
+// One machine can pose as any number of viewers, so the wards that claim much of the whole give way first.
+func (g *governor) shareBase(was servers.Allowance, taken tracker.Drawn) (next servers.Allowance, all float64) {
+	for ward, rate := range taken.Live {
+		all += wanted(rate, was.ShutIn(ward))
+	}
+	if all <= g.cap {
+		return next, all
+	}
+	var crowded float64
+	for ward, rate := range taken.Live {
+		// One viewer who stands for many that are shut out makes no crowd. And a crowd that is all shut out takes nothing.
+		wants := wanted(rate, was.ShutIn(ward))
+		if rate > crowdedPart*all || was.Crowded>>ward&1 != 0 && (rate == 0 || wants > crowdedPart*all) {
+			next.Crowded, crowded = next.Crowded|1<<ward, crowded+wants
+		}
+	}
+	next.CrowdedShut = shut(crowded, max(g.cap-(all-crowded), crowdedPart*g.cap))
+	next.Shut = shut(all-crowded, g.cap-min(crowded, crowdedPart*g.cap))
+	return next, all
+}
+
+// wanted returns what some viewers would take, given what they did while a share of them was shut out.
+func wanted(taken, shut float64) float64 { return taken / max(1-shut, leastOpen) }
+
+// shut returns the share of some viewers to shut out, so that what they want fits in some room.
+func shut(wanted, room float64) float64 {
+	if wanted <= room {
+		return 0
+	}
+	return 1 - max((1-leastChange)*room/wanted, leastOpen)
+}
+
+func shutAlike(a, b float64) bool { return near(1-a, 1-b) && (a == 0) == (b == 0) }
 
 func near(a, b float64) bool { return math.Abs(a-b) <= leastChange*max(a, b) }

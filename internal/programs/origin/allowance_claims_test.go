@@ -16,7 +16,7 @@ import (
 
 // firstShutOut runs a census and a governor over 20 live viewers, who take the base from a CDN with a cap of 40 bases, and some others.
 // Those have sources of their own, or all the same one. Every five seconds, report gives the total that one of them says it has taken.
-// The result is the share of live viewers that is first shut out, or 0 if none is in two minutes.
+// The result is the share of live viewers, outside any crowded ward, that is first shut out, or 0 if none is in two minutes.
 func firstShutOut(t *testing.T, others int, oneSource bool, report func(other int, more uint64) wire.Drawn) float64 {
 	const live, every = 20, 5 * time.Second
 	scene, show := script.NewScene(t), script.Final()
@@ -56,9 +56,6 @@ func firstShutOut(t *testing.T, others int, oneSource bool, report func(other in
 }
 
 func TestMadeUpViewersShutNobodyOutOfTheCDN(t *testing.T) {
-	if known.Bug(t, "new-25", `one machine's claims shut out \d+%`) {
-		return
-	}
 	if shut := firstShutOut(t, 0, true, nil); shut > 0 {
 		t.Fatalf("the live viewers alone do not fit: %.2f are shut out", shut)
 	}
@@ -72,10 +69,21 @@ func TestMadeUpViewersShutNobodyOutOfTheCDN(t *testing.T) {
 	}
 }
 
-func TestReplaysShutNoLiveViewerOutOfTheCDN(t *testing.T) {
-	if known.Bug(t, "new-24", `replays shut out \d+%`) {
+// These say just what a hundred viewers would, who must be held to the cap.
+func TestMadeUpViewersAtManyAddressesShutNobodyOutOfTheCDN(t *testing.T) {
+	if known.Bug(t, "new-25", `their claims shut out \d+%`) {
 		return
 	}
+	var claims [100]wire.Drawn
+	if shut := firstShutOut(t, len(claims), false, func(i int, more uint64) wire.Drawn {
+		claims[i].Base += more
+		return claims[i]
+	}); shut > 0 {
+		t.Errorf("their claims shut out %.0f%% of an audience that takes half the cap", 100*shut)
+	}
+}
+
+func TestReplaysShutNoLiveViewerOutOfTheCDN(t *testing.T) {
 	var replayers [40]cdn.Parent
 	if shut := firstShutOut(t, len(replayers), false, func(int, uint64) wire.Drawn { return wire.Drawn{} }); shut > 0 {
 		t.Fatalf("the live viewers alone do not fit: %.2f are shut out", shut)

@@ -27,6 +27,9 @@ func govern(g *governor, a servers.Allowance, d time.Duration, audience ...appet
 			open := some.viewers * (1 - a.Shut)
 			taken.Base, taken.Upper, viewers = taken.Base+open*some.base, taken.Upper+open*min(some.upper, a.Upper), viewers+int(some.viewers)
 		}
+		for ward := range taken.Live {
+			taken.Live[ward] = taken.Base / float64(len(taken.Live))
+		}
 		mean.Base, mean.Upper = mean.Base+taken.Base/float64(steps), mean.Upper+taken.Upper/float64(steps)
 		a = servers.DecodeAllowance(g.next(a, taken, steerEvery, viewers, upperRate).Encode())
 	}
@@ -62,6 +65,42 @@ func TestOnlyTheOperatorAllowsUpperLayers(t *testing.T) {
 	for g, want := range map[governor]float64{{}: 0, {cap: 1000 * mesh.Mbps}: 0, {upper: true}: servers.Unlimited} {
 		if _, a := govern(&g, g.first(servers.Allowance{Upper: 1000, Shut: 0.5}), time.Minute, appetite{10, baseRate, upperRate}); a != (servers.Allowance{Upper: want}) {
 			t.Errorf("%+v allowed %+v", g, a)
+		}
+	}
+}
+
+// An office and some viewers elsewhere are live, others replay, and all keep to their allowance. Demands are in caps.
+func TestACapIsKeptByReplaysFirstAndThenByTheCrowdedSource(t *testing.T) {
+	for _, c := range []struct{ elsewhere, office, replays float64 }{{0.5, 0, 3}, {0.3, 0.3, 1}, {0.5, 5, 1}, {0, 5, 0}, {4, 4, 4}} {
+		g, a, taken := &governor{cap: 1}, servers.Allowance{}, tracker.Drawn{}
+		for range 4 {
+			taken = tracker.Drawn{Replayed: c.replays * (1 - a.NoReplays)}
+			taken.Live[9], taken.Base = c.office, taken.Replayed
+			for ward := range taken.Live {
+				taken.Live[ward] = (taken.Live[ward] + c.elsewhere/float64(len(taken.Live))) * (1 - a.ShutIn(ward))
+				taken.Base += taken.Live[ward]
+			}
+			a = servers.DecodeAllowance(g.next(a, taken, steerEvery, 1000, 0).Encode())
+		}
+		if taken.Base < 0.9 || taken.Base > 1 || (a.Shut > 0) != (c.elsewhere > 1) || (a.ShutIn(9) > 0) != (c.elsewhere+c.office > 1) {
+			t.Errorf("%+v took %.2f of the cap, under %+v", c, taken.Base, a)
+		}
+	}
+}
+
+func TestACapIsKeptByAFewViewersWhoEachHaveAWard(t *testing.T) {
+	for _, viewers := range []int{6, 12, 20, 60} {
+		g, a := &governor{cap: 4}, servers.Allowance{}
+		for step := range 10 {
+			var taken tracker.Drawn
+			for v := range viewers {
+				if lot := (float64(v) + 0.5) / float64(viewers); lot >= a.ShutIn(v) {
+					taken.Live[v], taken.Base = 1, taken.Base+1
+				}
+			}
+			if a = g.next(a, taken, steerEvery, viewers, 0); step > 0 && (taken.Base > 4 || taken.Base < 3) {
+				t.Fatalf("%d viewers took %v bases at step %d", viewers, taken.Base, step)
+			}
 		}
 	}
 }

@@ -213,7 +213,7 @@ func (o *office) Send(to mesh.Addr, f mesh.Frame) {
 	if o.hellos++; hello.Decode(f) != nil || o.trackerDown {
 		return
 	}
-	reply := wire.Introduction{Nonce: hello.Nonce, ComeBack: 15 * time.Minute, Newest: o.newest.Mark()}
+	reply := wire.Introduction{Nonce: hello.Nonce, ComeBack: 15 * time.Minute, Ward: 9, Newest: o.newest.Mark()}
 	reply.SetTime(o.now+trip/2, o.now+trip/2)
 	o.after(trip, func() { o.Receive(o.now+o.skew, to, mesh.Frame{Head: reply.Append(nil)}) })
 }

@@ -77,8 +77,9 @@ type Parent struct {
 	stats  Stats
 
 	joined             mesh.Time
-	lot                float64   // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
-	allowance          float64   // for upper layers, as the audience's mean
+	lot                float64 // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
+	ward               int
+	allowance          servers.Allowance
 	named              uint32    // the number after the newest, by the news
 	namer              *source   // whose that was
 	newsAt, newsDue    mesh.Time // when that last came, and the soonest that it is asked for again
@@ -110,13 +111,19 @@ func (p *Parent) Use(now mesh.Time, sources []Source) {
 	p.giveUp(now)
 }
 
+// Place sets the viewer's ward.
+func (p *Parent) Place(ward int) {
+	p.ward = ward
+	p.roster.setShut(p.lot < p.allowance.ShutIn(ward))
+}
+
 // Allow sets what the viewer may take from a CDN.
 func (p *Parent) Allow(a servers.Allowance) {
 	if p.lot == 0 {
 		p.lot = p.Rand.Float64()
 	}
-	p.allowance = a.Upper
-	p.roster.setShut(p.lot < a.Shut)
+	p.allowance = a
+	p.Place(p.ward)
 }
 
 // Backs reports whether a source can be expected to give the viewer any base that it lacks.

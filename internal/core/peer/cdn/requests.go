@@ -301,9 +301,10 @@ func (p *Parent) count(from Source, r request, bytes int) {
 	p.stats.FromCDN += video
 }
 
-// Charge adds to [Stats.Drawn].
+// Charge adds a replay to [Stats.Drawn].
 func (p *Parent) Charge(d wire.Drawn) {
-	p.stats.Drawn = wire.Drawn{Base: p.stats.Drawn.Base + d.Base, Upper: p.stats.Drawn.Upper + d.Upper}
+	p.stats.Drawn.Replayed += d.Base
+	p.stats.Drawn.Upper += d.Upper
 }
 
 // take checks an answer and keeps what is new in it. It reports false if that is not what was asked for.

@@ -35,13 +35,13 @@ func (p *Parent) aim(v Viewer, seq uint32) int {
 func (p *Parent) allowed(f stream.Format, aim int) float64 {
 	for layers := aim; layers < len(f.Ladder); layers++ {
 		down, up := priceMargin*(f.Rate(layers)-f.Rate(aim)), priceMargin*(f.Rate(layers+1)-f.Rate(aim))
-		if p.allowance < up-p.lot*(up-down) {
+		if p.allowance.Upper < up-p.lot*(up-down) {
 			return down
-		} else if p.allowance < up {
+		} else if p.allowance.Upper < up {
 			return up
 		}
 	}
-	return p.allowance
+	return p.allowance.Upper
 }
 
 // goal returns how many layers of a segment the sources are to make whole, and how many of those the allowance pays for.
