@@ -121,6 +121,14 @@ func (s *Server) Held(yield func(m *stream.Manifest, layers int) bool) {
 	}
 }
 
+// Holds reports whether an address is that of a part of a segment that is here.
+func (s *Server) Holds(address string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o, named := s.names.Parse(address)
+	return named && o.Kind != objects.News && s.segments[o.Seq] != nil
+}
+
 // The rest need the lock.
 
 func (s *Server) open(m *stream.Manifest) *segment {

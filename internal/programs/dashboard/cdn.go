@@ -22,8 +22,8 @@ type CDN struct {
 type Access struct {
 	Pull   string `json:"pull"`             // the secret path, on the origin's public port
 	Secret []byte `json:"secret,omitempty"` // from which the objects' addresses are made, if there are tickets
-	// Invitation is what the origin shows the relays that it visits: see [Invite].
-	Invitation string `json:"-"`
+	// Relays is the addresses that were listed when these were made. No other may have them.
+	Relays []string `json:"-"`
 }
 
 // cdnRate returns the bytes a second that viewers have lately taken from the CDN.
@@ -37,6 +37,7 @@ func cdnRate(history []point) float64 {
 }
 
 func judgeCDN(f facts) (found []Finding) {
+	const raiseCap = "Raise cdn_mbps, or add relays."
 	if f.CDN.Address == "" {
 		return nil
 	}
@@ -46,7 +47,12 @@ func judgeCDN(f facts) (found []Finding) {
 	}
 	if shut := f.CDN.Allowance.Shut; shut > 0 {
 		found = append(found, finding(CDNCapped, Warn, "CDN at its cap", "The base alone would pass cdn_mbps, so %.0f%% of viewers may not use the CDN.", 100*shut).
-			so("Raise cdn_mbps, or add relays."))
+			so(raiseCap))
+	} else if shut := f.CDN.Allowance.CrowdedShut; shut > 0 {
+		found = append(found, finding(CDNCapped, Warn, "CDN at its cap", "The base alone would pass cdn_mbps, so %.0f%% of viewers at the busiest addresses may not use the CDN.", 100*shut).
+			so(raiseCap))
+	} else if shut := f.CDN.Allowance.NoReplays; shut > 0 {
+		found = append(found, finding(CDNCapped, Warn, "CDN at its cap", "Replays would pass cdn_mbps, so %.0f%% of viewers may not rewind through the CDN.", 100*shut).so(raiseCap))
 	}
 	return found
 }

@@ -115,8 +115,10 @@ type Dashboard struct {
 	http.Handler
 	// Log is told of each finding as it begins and ends. Set it before the first snapshot.
 	Log *slog.Logger
-	// Access is the answer to a report that is believed. Set it before the first snapshot too.
-	Access Access
+	// Access, if set, gives the answer to a report that is believed. Invitation is what the origin
+	// shows the relays that it visits: see [Invite]. Set them before the first snapshot too.
+	Access     func() Access
+	Invitation string
 
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)

@@ -135,9 +135,9 @@ func (d *Dashboard) IsRelay(addr mesh.Addr) bool {
 	return addrs != nil && (*addrs)[addr]
 }
 
-func (d *Dashboard) believes(key string) bool {
-	for _, l := range d.relays.listed {
-		if slices.Contains(l.keys, key) {
+func (d *Dashboard) believes(key string, addresses []string) bool {
+	for _, address := range addresses {
+		if l := d.relays.listed[address]; l != nil && slices.Contains(l.keys, key) {
 			return true
 		}
 	}
@@ -148,7 +148,7 @@ func (d *Dashboard) believes(key string) bool {
 func (d *Dashboard) Reports() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		d.mu.Lock()
-		tag, now := d.latest.Tag, d.latest.At
+		tag, now, access := d.latest.Tag, d.latest.At, Access{Relays: d.latest.Relays}
 		d.mu.Unlock()
 		body, _ := io.ReadAll(http.MaxBytesReader(w, req.Body, longestReport)) // one that is cut short has no signature
 		r, err := openReport(body, tag)
@@ -159,8 +159,11 @@ func (d *Dashboard) Reports() http.Handler {
 			http.Error(w, "this report is not of the present", http.StatusBadRequest)
 			return
 		}
+		if d.Access != nil {
+			access = d.Access()
+		}
 		d.mu.Lock()
-		believed := d.believes(r.Key)
+		believed := d.believes(r.Key, access.Relays)
 		if believed {
 			d.relays.take(r, time.Now(), postLasts, true)
 		} else {
@@ -171,7 +174,7 @@ func (d *Dashboard) Reports() http.Handler {
 			http.Error(w, "the origin does not know this relay's key", http.StatusForbidden)
 			return
 		}
-		json.NewEncoder(w).Encode(d.Access) // a relay that misses it reports again
+		json.NewEncoder(w).Encode(access) // a relay that misses it reports again
 	})
 }
 
@@ -230,7 +233,7 @@ func (d *Dashboard) visit(ctx context.Context, address string, asks int, found f
 	for _, ip := range ips[:min(len(ips), mostServers)] {
 		asking.Go(func() {
 			for range asks {
-				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String(), d.Access.Invitation))
+				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String(), d.Invitation))
 			}
 		})
 	}

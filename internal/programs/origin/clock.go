@@ -56,12 +56,21 @@ func (s *Server) hearTrackers() {
 
 // askTime returns how far a lone tracker takes the broadcast's clock to be ahead of [node.Now], or nil.
 func (s *Server) askTime(ctx context.Context, address string) *bounds.Interval {
-	folder := objects.Names{Tag: s.broadcast.Identity().Tag()}.Folder(objects.Manifest)
+	asked := node.Now()
+	reading := askNow(ctx, s.broadcast.Identity(), address)
+	if reading == nil {
+		return nil
+	}
+	return &bounds.Interval{Least: reading.Earliest - node.Now(), Most: reading.Latest + time.Millisecond - asked}
+}
+
+// askNow returns what a lone tracker or a relay knows of the broadcast, or nil.
+func askNow(ctx context.Context, id stream.Identity, address string) *cdn.Reading {
+	folder := objects.Names{Tag: id.Tag()}.Folder(objects.Manifest)
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(address, "/")+folder+objects.NowName, nil)
 	if err != nil {
 		return nil
 	}
-	asked := node.Now()
 	resp, err := http.DefaultClient.Do(r)
 	if err != nil {
 		return nil
@@ -72,5 +81,5 @@ func (s *Server) askTime(ctx context.Context, address string) *bounds.Interval {
 	if err != nil || resp.StatusCode != http.StatusOK || reading.Earliest > reading.Latest {
 		return nil
 	}
-	return &bounds.Interval{Least: reading.Earliest - node.Now(), Most: reading.Latest + time.Millisecond - asked}
+	return &reading
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/httpd"
@@ -23,6 +24,8 @@ const (
 	// pullFolder is where the public port serves the objects, under a secret name. pullFile, in the data folder, has the whole address.
 	pullFolder = "/pull/"
 	pullFile   = "pull.url"
+	// relayPrefix begins the name that relays are given in its place.
+	relayPrefix = pullFolder + "relays-"
 )
 
 // derive returns a secret that is the same at every member, and says nothing of the signing key.
@@ -32,18 +35,28 @@ func derive(key ed25519.PrivateKey, purpose string) []byte {
 	return mac.Sum(nil)
 }
 
-// access returns what the operator's CDN and relays need to fetch objects. The path outlasts the broadcast, and so do a CDN's settings.
-func (s *Server) access() dashboard.Access {
-	a := dashboard.Access{Pull: fmt.Sprintf("%s%.16x", pullFolder, derive(s.broadcast.Key, "pull"))}
+// cdnPath returns where the operator's CDN fetches objects. It outlasts the broadcast, as a CDN's settings do.
+func cdnPath(key ed25519.PrivateKey) string {
+	return fmt.Sprintf("%s%.16x", pullFolder, derive(key, "pull"))
+}
+
+// access returns what the relays that are now listed need to fetch objects.
+func (s *Server) access() dashboard.Access { return *s.leased.Load() }
+
+// followLease brings that up to date with the log.
+func (s *Server) followLease() {
+	d, tag := readDraft(s.keeper.Bulletin(stream.Servers)), s.roster.template.TagText()
+	a := dashboard.Access{Pull: fmt.Sprintf("%s%.16x", relayPrefix, derive(s.broadcast.Key, "relays "+tag+d.memo.Lease.Salt)), Relays: d.list.Addresses(servers.Relay)}
 	if s.roster.template.Issuer != nil {
-		a.Secret = derive(s.broadcast.Key, "objects "+s.roster.template.TagText())
+		a.Secret = derive(s.broadcast.Key, "objects "+tag+d.memo.Lease.Salt)
 	}
-	return a
+	s.objects.SetSecret(a.Secret)
+	s.leased.Store(&a)
 }
 
 func (s *Server) openObjects() {
 	s.objects = objectserver.New(objectserver.Config{
-		Names: objects.Names{Tag: s.broadcast.Identity().Tag(), Secret: s.access().Secret}, Rule: ticket.RuleOf(s.roster.template),
+		Names: objects.Names{Tag: s.broadcast.Identity().Tag()}, Rule: ticket.RuleOf(s.roster.template),
 		Clock: func() (name uint32, earliest, latest mesh.Time, known bool) {
 			if g := s.seeding.Load(); g != nil && s.serving.Load() {
 				g.loop.Do(func(now mesh.Time) { name, earliest, latest, known = g.loop.ClockName(), now, now, true })
@@ -51,6 +64,7 @@ func (s *Server) openObjects() {
 			return name, earliest, latest, known
 		},
 	})
+	s.followLease()
 }
 
 func (s *Server) shelve(news keeper.Signed) {
@@ -63,14 +77,13 @@ func (s *Server) shelve(news keeper.Signed) {
 	}
 	for _, b := range news.Bulletins {
 		s.objects.Post(b)
+		s.followLease()
 	}
 }
 
 // mountObjects gives anyone the time, and the rest only to those who know the secret path.
 func mountObjects(s *Server, rt *router) {
-	path := s.access().Pull
-	names := objects.Names{Tag: s.broadcast.Identity().Tag(), Secret: s.access().Secret}
-	live, past := http.StripPrefix(path, s.objects), http.StripPrefix(path, servePast(s))
+	cdn, past := cdnPath(s.broadcast.Key), servePast(s)
 	whileServing := func(serve http.HandlerFunc) http.Handler {
 		return unlessLost(s, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if s.serving.Load() && s.seeding.Load() != nil {
@@ -81,19 +94,22 @@ func mountObjects(s *Server, rt *router) {
 		}))
 	}
 	serve := whileServing(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, path+s.objects.PastFolder()) {
-			past.ServeHTTP(w, r)
+		if path := pullFolder + r.PathValue("secret"); strings.HasPrefix(r.URL.Path, path+s.objects.PastFolder()) {
+			http.StripPrefix(path, past).ServeHTTP(w, r)
 		} else {
 			httpd.Prefer(r, stream.MaxSegmentBytes)
-			live.ServeHTTP(w, r)
+			http.StripPrefix(path, s.objects).ServeHTTP(w, r)
 		}
 	})
 	door := func(confirmed http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			switch o, named := names.Parse(strings.TrimPrefix(r.URL.Path, path)); {
-			case !hmac.Equal([]byte(pullFolder+r.PathValue("secret")), []byte(path)):
+			path := pullFolder + r.PathValue("secret")
+			switch byRelay := strings.HasPrefix(path, relayPrefix); {
+			case byRelay && !hmac.Equal([]byte(path), []byte(s.access().Pull)): // a relay would take a 404 to mean that the video is gone
+				objectserver.Later(w, "that address is out of date")
+			case !byRelay && !hmac.Equal([]byte(path), []byte(cdn)):
 				http.NotFound(w, r)
-			case named && holds(s.objects, o): // it is signed, and never changes
+			case s.objects.Holds(strings.TrimPrefix(r.URL.Path, path)): // it is signed, and never changes
 				serve.ServeHTTP(w, r)
 			default:
 				confirmed.ServeHTTP(w, r)
@@ -102,14 +118,4 @@ func mountObjects(s *Server, rt *router) {
 	}
 	rt.handle("GET "+s.objects.Folder()+objects.NowName, anyone, current, whileServing(s.objects.ServeNow))
 	rt.handle("GET "+pullFolder+"{secret}/", door, current, serve)
-}
-
-// holds reports whether an object is part of a segment that is here.
-func holds(store *objectserver.Server, o objects.Object) bool {
-	for m := range store.Held {
-		if m.Seq == o.Seq {
-			return o.Kind != objects.News
-		}
-	}
-	return false
 }

@@ -53,8 +53,8 @@ func (s *Server) watch() {
 		s.measure(&snap)
 		s.dashboard.Record(snap)
 	}
-	s.dashboard.Log, s.dashboard.Access = s.log, s.access()
-	s.dashboard.Access.Invitation = dashboard.Invite(s.broadcast.Key, s.roster.template.TagText(), s.roster.url)
+	s.dashboard.Log, s.dashboard.Access = s.log, s.access
+	s.dashboard.Invitation = dashboard.Invite(s.broadcast.Key, s.roster.template.TagText(), s.roster.url)
 	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
 		c := s.condition()
 		snap.Status, snap.Problem, snap.Seq, snap.Programme = c.status, c.problem, c.seq, nil

@@ -63,6 +63,7 @@ type Server struct {
 	copied     atomic.Bool             // it has had all of the others' archives, and has been well since
 	fresh      *freshness
 	objects    *objectserver.Server
+	leased     atomic.Pointer[dashboard.Access]
 	library    *library
 	clerk      *summary.Clerk
 	prober     *prober
@@ -164,7 +165,10 @@ func (s *Server) start(o Options) error {
 		s.log.Warn("tokens will cross the network in the clear; set host, or tls_cert and tls_key")
 	}
 	s.tasks.Go(f.run)
-	s.tasks.Go(t.run)
+	s.tasks.Go(func() {
+		s.roster.relearn(s.ctx, s.broadcast, s.log)
+		t.run()
+	})
 	s.tasks.Go(s.steerCDN)
 	s.prober = &prober{server: s}
 	s.tasks.Go(s.prober.run)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
@@ -34,16 +35,20 @@ type roster struct {
 	own      servers.Server
 	template streamlink.Link // with no servers
 	settings servers.List
+	keys     []string       // as in [Config.RelayKeys]
 	listed   *servers.List  // as in the listedFile, if there is one
 	blank    bool           // the folder had no ledger at the start
 	carried  commanded      // from the last broadcast
 	keeper   *keeper.Keeper // set once that is running
+
+	forgotten atomic.Pointer[forgotten]
 }
 
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
 type memo struct {
 	Commanded servers.List            // the servers that a command has added or retired
 	Settings  map[uint64]servers.List // each member's, by its ID, as they were last applied
+	Lease     lease
 }
 
 // commanded is the contents of the commandedFile. It counts only for a log that has no list yet.
@@ -51,7 +56,7 @@ type commanded struct{ Named, Added servers.List }
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
 func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*roster, error) {
-	r := &roster{key: b.Key, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
+	r := &roster{key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
 	var bad error
 	parse := func(setting, text string) string {
 		parsed, err := streamlink.ParseAddress(text)
@@ -172,11 +177,13 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	if b.Version == 0 && len(st.Members) == 1 { // a member of a group may have missed a command
 		d.list.Servers, d.memo.Commanded = slices.Concat(d.list.Servers, r.carried.Added.Servers), r.carried.Named
 	}
+	d.recover(r.forgotten.Load(), r.settings)
 	d.apply(r.applied(d, st), r.settings)
 	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
 		return !has(members, servers.Server{Role: servers.Member, ID: id})
 	})
 	d.memo.Settings[r.own.ID] = r.settings
+	d.memo.Lease.name(members, r.own.ID, r.keys)
 	return d
 }
 
@@ -219,6 +226,7 @@ func (d draft) amendment() (ledger.Amendment, error) {
 	if err != nil {
 		return ledger.Amendment{}, invalid("%v", err)
 	}
+	d.memo.Lease.list(d.from, next)
 	memo, err := json.Marshal(d.memo)
 	return ledger.Amendment{Topic: stream.Servers, Body: next.Encode(), Memo: memo, Replaces: d.from.Version}, err
 }

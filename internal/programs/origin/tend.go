@@ -92,7 +92,7 @@ func (t *tender) updateFolder(st ledger.Status) error {
 			return nil // this member has yet to list itself
 		}
 		// The link is given out even if the disk is full.
-		err = cmp.Or(s.folder.note(pullFile, strings.TrimRight(s.roster.url, "/")+s.access().Pull), s.folder.note(linkFile, link.String()), s.roster.carry(s.folder))
+		err = cmp.Or(s.folder.note(pullFile, strings.TrimRight(s.roster.url, "/")+cdnPath(s.broadcast.Key)), s.folder.note(linkFile, link.String()), s.roster.carry(s.folder))
 		if s.link.Swap(&link) == nil {
 			close(s.hasLink)
 		}
