@@ -4,7 +4,6 @@
 
 **Cause.** After decoding, a jump looks like a gap.
 
-**Mend.** The demuxers of MPEG-TS and RTMP compare it with the pictures that come beside it. Sound in MP4 segments or a playlist of its own is still taken at its word. See [what-the-bytes-mean](../what-the-bytes-mean.md).
+**Mend.** The demuxers of MPEG-TS and RTMP compare it with [the pictures that come beside it](../what-the-bytes-mean.md). Sound in MP4 segments or a playlist of its own is compared with the stretches of the pictures' clock. See [keeping-the-place](../keeping-the-place.md).
 
-**Test.** `TestSoundGoesOnThoughOnlyOneClockJumps`.
-`TestSoundInItsOwnPlaylistGoesOnThoughOnlyItsClockJumps` shows what is still open, and is expected to fail.
+**Test.** `TestSoundGoesOnThoughOnlyOneClockJumps`, `TestSoundInItsOwnPlaylistGoesOnThoughOnlyItsClockJumps`, `TestSoundInMP4SegmentsStaysInStepWhicheverClockJumps`.

@@ -1,9 +1,11 @@
-# feed-222: Chromium stops playing a recording where its sample rate changes (open)
+# feed-222: Chromium stopped playing a recording where its sample rate changed
 
-**Found** by an independent test of the fix of [feed-207](feed-207.md), which caused it.
+**Found by** an independent test of the fix of [feed-207](feed-207.md), which caused it.
 
 **Cause.** Chromium refuses a packet whose ADTS header differs from the file's own header.
 
-**Not fixed.** That fix stays, because before it every player had the wrong pitch and length, and now ffmpeg has both right. A new file at each change of format would suit every player, but has no answer for `-o -`.
+**Mend.** A recording goes on in a new file at each change of format.
 
-**Test:** `TestARecordingHoldsOnlySoundThatItsHeaderDescribes`, which is expected to fail.
+**Test.** `TestARecordingHoldsOnlySoundThatItsHeaderDescribes`.
+
+**Limit.** A pipe or the standard output is one stream. Chromium takes only one rate from a file, so the sound would have to be decoded, resampled and encoded again. `watch` has no codec, and writes only bytes that were signed. Those keep ADTS, as does a file in a folder where no other can be made.

@@ -1,9 +1,9 @@
-# feed-226: an old playlist goes on air if a cache serves it six times in a row (open)
+# feed-226: an old playlist went on air if a cache served it six times in a row
 
-**Found by** reading the code. It is the rest of [feed-224](feed-224.md).
+**Found by** reading the code. It was the rest of [feed-224](feed-224.md).
 
-**Cause.** A list that is unknown, and finished or growing, then looks just like a restart.
+**Cause.** Only the count of readings told an old copy from a restart.
 
-**Not fixed.** A longer wait would delay every real restart. The list could be read again while a finished one is played, to go back if the live one returns.
+**Mend.** A list is judged by its dates, and by whether there has been time to make it. See [keeping-the-place](../keeping-the-place.md). The same mistake aired an old list with higher numbers at once, and lost the place in a list that came back.
 
-**Test.** `TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt`, which is expected to fail.
+**Test.** `TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt`, `TestAListIsJudgedByWhenItCanHaveBeenMade`, `TestAListThatComesBackGoesOnFromWhereItWasLeft`.

@@ -1,9 +1,9 @@
-# feed-227: a film goes on in silence if its sound's decoder hangs (open)
+# feed-227: a film went on in silence if its sound's decoder hung
 
 **Found by** reading the code.
 
-**Cause.** The watchdog looks only at pictures. The silence is warned of.
+**Cause.** The watchdog looked only at pictures.
 
-**Not fixed.** No fix has been tried.
+**Mend.** The pictures wait for a decoder that has input left unread, so the watchdog has the film decoded again from the last frame that went out. That is off air for 30 s or more. After three failures at one place the film goes on in silence, with a warning.
 
-**Test.** `TestAFilmKeepsItsSoundThoughItsDecoderHangs`, which is expected to fail.
+**Test.** `TestAFilmKeepsItsSoundThoughItsDecoderHangs`, `TestAFilmKeepsItsSoundThoughItsDecoderHangsOnAPipe`.

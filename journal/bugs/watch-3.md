@@ -21,5 +21,10 @@ The tests are `TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk`, `TestAPl
 
 **Cost.** A player that pauses after a segment is reported as played [gets the rest when it goes on](watch-7.md). With such segments ffplay reads only a second ahead, so if it falls further behind than that it loses one.
 
-**Open.** The player gets the one chunk that it had been handed: `TestAPlayerThatPausesWithinAChunkGetsNoMoreOfIt`. Once it has read a length, that many bytes must follow, or the stream is ruined. They can only be the video, which is late, or bytes that nobody signed.
-On other systems `watch` cannot see what a player has read, so it makes no chunks, and the player gets the whole segment.
+**Mended: the chunk in the pipe.** On Linux, one that the player has not begun is taken back at the skip: `TestAPlayerThatPausesGetsNoChunkThatItHasNotBegun`.
+Other systems now get chunks too, and their pipes hold little: `TestAPipeThatCannotBeLookedIntoIsGivenChunks`. That was tested only on Linux.
+
+## Why a chunk that has been begun must be finished
+
+Two players read the same first bytes before the deadline. One then plays them, and the other pauses. `watch` must give both the same, since until then they are alike, and it cannot recall what has been read.
+So a player that pauses can always show something late. What it has read also includes the chunk's length, and that many bytes must follow, or the stream is ruined. They can only be the video, or bytes that nobody signed.
