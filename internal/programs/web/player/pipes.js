@@ -2,6 +2,7 @@
 // No call throws, or reports an event before it has returned.
 
 import { forbid } from "./policy.js";
+import { hear } from "./route.js";
 import { setTimeout } from "./timers.js";
 
 // Events, as wasm/stack.go numbers them. A message's is its lane.
@@ -125,7 +126,7 @@ export class Socket extends Pipe {
 export class Connection extends Pipe {
   /** @type {RTCPeerConnection | null} */
   pc = null;
-  opened = false;
+  opened = 0; // when it did
 
   // It answers the offer, or makes one if that is empty.
   /**
@@ -143,7 +144,7 @@ export class Connection extends Pipe {
         Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
-          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.receive(id, e.data)),
+          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), hear(this.opened), this.receive(id, e.data)),
           // Only the control lane ends the connection, so that its last words are heard.
           onclose: () => id === CONTROL && this.close(),
         }),
@@ -156,7 +157,7 @@ export class Connection extends Pipe {
   // The lanes open together, though their events may come either side of a message.
   open() {
     if (this.opened) return;
-    this.opened = true;
+    this.opened = performance.now();
     this.emit(OPENED);
   }
 
