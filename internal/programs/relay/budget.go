@@ -33,6 +33,7 @@ type demand struct {
 	layers   int     // that the relay fetches: only the base, while the mesh is short of that
 	children int     // who have places
 	hls      float64 // bytes a second, for televisions and caches
+	replays  float64 // likewise, but they give way to anyone who wants a place
 }
 
 // plan is a division of the upload.
@@ -56,7 +57,7 @@ func divide(upload float64, cores int, d demand) plan {
 	}
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
 	fit := func(upload float64) int { return min(int(upload/cost(1)), places) }
-	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*d.hls }
+	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*(d.hls+d.replays) }
 	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), leastHLS*port)}
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++

@@ -27,9 +27,10 @@ const (
 type ration struct {
 	mu            sync.Mutex
 	left, reserve float64 // bytes
-	taken         float64 // since [ration.drawn] was last called
+	taken, spared float64 // for live video and for replays, since [ration.drawn] was last called
 	base          float64 // bytes a second
 	owed, asked   fair.Tally
+	replayed      fair.Tally
 }
 
 // refill allows a rate for the span that has just passed. Rates are in bytes a second.
@@ -60,6 +61,26 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 	return true
 }
 
+// spare is like take, for a replay. Those have only the top three eighths of a burst, and so never cause a shortage.
+// The last of the three is for sources that take no more than the base.
+func (r *ration) spare(now mesh.Time, source mesh.Source, layer, bytes int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.left <= 1.5*r.reserve {
+		if r.left <= 1.25*r.reserve || layer > 1 || r.replayed.Debt(now, source) > rationBurst {
+			return false
+		}
+		r.replayed.Add(now, source, timeFor(bytes, r.base), mostOwed)
+	}
+	r.left, r.spared = r.left-float64(bytes), r.spared+float64(bytes)
+	return true
+}
+
+// allowReplay implements [objectserver.Past.Allow].
+func (r *ration) allowReplay(req *http.Request, layer, bytes int) bool {
+	return r.spare(node.Now(), fair.SourceOf(httpd.Client(req)), layer, bytes)
+}
+
 // refund implements [hls.Server.Refund].
 func (r *ration) refund(bytes int) {
 	r.mu.Lock()
@@ -75,9 +96,9 @@ func (r *ration) ample() bool {
 }
 
 // drawn returns the bytes that have been allowed since it was last called.
-func (r *ration) drawn() (bytes float64) {
+func (r *ration) drawn() (live, replays float64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	bytes, r.taken = r.taken, 0
-	return bytes
+	live, replays, r.taken, r.spared = r.taken, r.spared, 0, 0
+	return live, replays
 }

@@ -118,7 +118,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.visitors.came = map[string]time.Time{}
-	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.allow}
+	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.ration.allowReplay}
 	r.hls.Allow, r.hls.Refund = r.televisions.counting(names, r.ration.allow), r.ration.refund
 	own := peer.Config{
 		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,
@@ -219,7 +219,9 @@ func (r *Relay) replan(ctx context.Context) {
 			d.format, baseLen = r.source.format(), r.source.latestBase(now)
 		})
 		d.layers = max(stats.Aim, stats.Layers) // with no mesh it has no aim, and takes what the origin gives
-		d.hls += (r.ration.drawn() - d.hls*reviewEvery.Seconds()) / rationMemory.Seconds()
+		live, replays := r.ration.drawn()
+		d.hls += (live - d.hls*reviewEvery.Seconds()) / rationMemory.Seconds()
+		d.replays += (replays - d.replays*reviewEvery.Seconds()) / rationMemory.Seconds()
 		now := node.Now()
 		p := r.places.review(now, d, baseLen)
 		if len(d.format.Ladder) > 0 {
