@@ -35,6 +35,7 @@ func (c *cache) start(more string) {
 	pull, err := url.Parse(strings.TrimSpace(string(text)))
 	c.must(err)
 	settings := strings.NewReplacer(
+		"server live.example.org:443 backup max_fails=0;", strings.ReplaceAll(each("server "+host+":%d backup max_fails=0;", publicPort), ",", " "),
 		"/var/cache/nginx/live", c.dir+"/cache", "server live.example.org:443;", strings.ReplaceAll(each("server "+host+":%d;", publicPort), ",", " "),
 		"443 ssl http2;", cdnAddress+"; "+more, "https://origin/pull/SECRET", "http://origin"+pull.Path,
 	).Replace(string(regexp.MustCompile("(?s)```nginx(.*?)```").FindSubmatch(guide)[1]))

@@ -54,3 +54,11 @@ func TestNoAnswerToAReplayIsAFailureToTheGuidesNginx(t *testing.T) {
 		}
 	}
 }
+
+// Members that are restarted in turn have all failed within the 10 s for which nginx remembers that.
+func TestTheGuidesNginxNeverLeavesEveryMemberOut(t *testing.T) {
+	guide, err := os.ReadFile("../../../docs/cdn.md")
+	if !regexp.MustCompile(`server live\S+ backup max_fails=0;`).Match(guide) {
+		t.Error("it has no server of last resort", err)
+	}
+}
