@@ -55,7 +55,7 @@ func (f videoFlags) watch(ctx context.Context, cfg watch.Config, stdout io.Write
 		if err != nil {
 			return fmt.Errorf("%w; choose another file with --output", err)
 		}
-		defer file.Close()
+		defer func() { file.Close() }() // whichever it is by then
 		stdout = file
 	}
 	// Closing the player is the usual way to stop, and neighbours deserve a goodbye.

@@ -65,7 +65,7 @@ func TestARecordingHoldsOnlySoundThatItsHeaderDescribes(t *testing.T) {
 	if err = errors.Join(err, os.WriteFile(filepath.Join(dir, "match-3.mp4"), []byte("another's"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	defer file.Close()
+	defer func() { file.Close() }()
 	v := Video{Pipe: output.NewPipe(file)}
 	first, second := withTone(t, 48000, 2), withTone(t, 44100, 2)
 	for _, layers := range [][][]byte{first, second, second, first} {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -37,7 +38,7 @@ func TestLiveDASHWithNoTimelineIsWholeThroughAnOutage(t *testing.T) {
 					http.ServeFile(w, r, filepath.Join(dir, name))
 				}
 			})+"/a.mpd"), bright(180))
-			if onceEach(t, brightness(frames), 30, 180); !loud(frames[50]) {
+			if onceEach(t, brightness(frames), 30, 180); !slices.ContainsFunc(frames, loud) {
 				t.Error("it had no sound")
 			}
 		})

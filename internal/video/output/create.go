@@ -61,9 +61,6 @@ func (f *File) turn() error {
 	}
 }
 
-// Close closes whichever file is being written by then.
-func (f *File) Close() error { return f.File.Close() }
-
 func (f *File) checkEmpty() error {
 	info, err := f.Stat()
 	if err == nil && info.Mode().IsRegular() && info.Size() > 0 {

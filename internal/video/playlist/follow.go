@@ -75,10 +75,10 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			}
 			status, answered := errors.AsType[StatusError](err)
 			gone := answered && (status == http.StatusNotFound || status == http.StatusGone) || f.Address.Scheme == "file"
-			if f.failing && !s.Live && f.Address.Scheme != "file" { // the whole server is away, and is waited for
+			if f.failing && f.Address.Scheme != "file" { // the whole server is away, and is waited for
 				tried = 0
-			} else if f.list.foreseen && tried+1 >= tries && !f.hasLater(ctx) { // its packager is late, or has stopped
-				tried = 0
+			} else if f.list.foreseen && tried == 1 && !f.hasLater(ctx) { // its packager is late, or has stopped
+				tried = -1
 			}
 			if tried++; ctx.Err() == nil && (e.gap || tried >= tries && (s.Live || gone) || tried >= finishedTries) {
 				f.warn(fmt.Errorf("segment %d is left out: %w", f.next, err))

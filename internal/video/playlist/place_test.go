@@ -89,3 +89,16 @@ func TestAListThatComesBackGoesOnFromWhereItWasLeft(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
+	var refused atomic.Int32
+	f := follow(t, func(name string) int {
+		if (name == "1" || refused.Load() > 0) && refused.Add(1) < 4*tries {
+			return http.StatusServiceUnavailable
+		}
+		return 0
+	}, listOf(0, 3, ""), listOf(0, 4, ended))
+	if got := rest(t, f); got != "0 1 2 3" {
+		t.Errorf("got %q", got)
+	}
+}
