@@ -1,0 +1,11 @@
+# sec-203: one machine's missing setting gave paid video away
+
+**Found by** an independent test of tickets. A replacement member whose settings lacked `ticket_issuer` served anyone. By reading, so did a single origin that was restarted without the flag, and a new member gave out an unlisted link.
+
+**Cause.** Who may watch was each machine's setting, and no part of the broadcast.
+
+**Mend.** Members that disagree about tickets refuse each other's connections. An origin whose saved link needs tickets does not start without an issuer. `group export` carries `unlisted`.
+
+**Cost.** To turn tickets on or off, a group must be stopped as a whole. A single origin on a blank disk has only its settings to go by.
+
+**Tests.** `TestAMemberWithoutTheIssuerIsGivenNoPaidVideo`, `TestAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer`, `TestSecretsCarryALongHistoryAndKeepTheLinkUnlisted`.
