@@ -100,8 +100,8 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	wait := patience + 2*from.took + p.gauge.longest(behind, p.Window.Format())
 	if r.lane == baseLane && p.unfed() && len(p.roster.all) == 1 {
 		// With nowhere else to go, a slow answer is better than beginning again, unless a fast link is about to lose its chance to.
-		if p.gauge.time(r.size) > leastSample || now+wait+p.slow()+patience < p.Clock.PlayTime(p.Window.Slot(o.Seq).Due) || p.gauge.measured == 0 {
-			wait += p.slow()
+		if p.gauge.time(r.size) > leastSample || now+wait+slow(p.Window.Format())+patience < p.Clock.PlayTime(p.Window.Slot(o.Seq).Due) || p.gauge.measured == 0 {
+			wait += slow(p.Window.Format())
 		}
 	} else if o.Kind == Manifest && o.Seq >= p.made() { // the source holds it until it is made
 		wait += p.Window.Format().Segment
@@ -196,7 +196,7 @@ func (p *Parent) giveUp(now mesh.Time) {
 			p.open = slices.Delete(p.open, i, i+1)
 			p.Driver.Cancel(r.Request)
 			if r.from.heard <= r.at { // otherwise only this request was slow
-				r.from.timed(min(now-r.at, p.slow()))
+				r.from.timed(min(now-r.at, slow(p.Window.Format())))
 			}
 			p.fail(now, r, Failed)
 		} else if p.inTheWay(now, i) {
@@ -214,7 +214,7 @@ func (p *Parent) inTheWay(now mesh.Time, i int) bool {
 	})
 }
 
-func (p *Parent) slow() time.Duration { return max(p.Window.Format().Delay/slowDivisor, 2*patience) }
+func slow(f stream.Format) time.Duration { return max(f.Delay/slowDivisor, 2*patience) }
 
 // Answer ends a request.
 func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte) {
@@ -224,7 +224,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 	}
 	r := p.open[i]
 	p.open = slices.Delete(p.open, i, i+1)
-	if r.from.answered(now, min(now-r.at, p.slow())); now-r.at > p.slow() && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
+	if r.from.answered(now, min(now-r.at, slow(p.Window.Format()))); now-r.at > slow(p.Window.Format()) && (r.lane == baseLane || r.lane == signedLane && !r.from.Relay) {
 		r.from.doubt(now)
 	}
 	if outcome != Got {
