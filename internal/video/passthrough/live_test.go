@@ -109,7 +109,8 @@ func TestALiveLadder(t *testing.T) {
 	})
 	t.Run("pauses once for a stall, and catches up", func(t *testing.T) {
 		b, times := packager{length: 2 * s, hidden: stuck("", 9*s, 40*s)}.air(t, master)
-		if h := b.health; b.err != nil || len(uneven(times, 2*s)) != 1 || times[len(times)-1] > 66*s || h.Stalled < 20*s || h.Lost < 16*s || h.Silent > 50*ms {
+		const held = 6 // the segment that was in hand, which must not wait for the source
+		if h := b.health; b.err != nil || times[held] > 22*s || len(uneven(slices.Concat(times[:held], times[held+1:]), 2*s)) != 1 || times[len(times)-1] > 66*s || h.Stalled < 20*s || h.Lost < 16*s || h.Silent > 50*ms {
 			t.Error(b.err, times, h, b.log)
 		}
 		inStep(t, "the recording", b.recording(2), 2*len(times)-1, 15*ms)

@@ -146,6 +146,8 @@ func (l *Ladder) next(ctx context.Context, at *slot, due time.Time) (n int, lost
 			l.log.Error("the source has no new segments; waiting for it", "in", base.name)
 			told = true
 		}
+		// What is in hand goes out now, and not whenever the source returns.
+		base.ended = base.ended || base.live && !l.hurry && time.Since(due) >= quiet+2*duration(base.longest)
 	}
 	if told {
 		l.log.Info("the source is back")

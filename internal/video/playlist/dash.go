@@ -89,7 +89,7 @@ func parseDASH(text []byte, address *url.URL, from provenance) (l list, err erro
 		}
 		return list{variants: []Variant{v}}, nil
 	}
-	l.written, l.ended, l.unnumbered = from.written, manifest.Type != "dynamic", true
+	l.provenance, l.ended, l.unnumbered = from, manifest.Type != "dynamic", true
 	began, now := parseDate(manifest.Available), manifest.Total
 	if began.IsZero() { // it need not name its zone
 		began = parseDate(manifest.Available + "Z")

@@ -26,20 +26,22 @@ const (
 
 // Segment is one file of a list.
 type Segment struct {
-	Number int64 // its media sequence number
-	Period int64 // its discontinuity sequence number; timestamps are comparable only within one
-	Length time.Duration
-	Header []byte // what EXT-X-MAP names, if anything
-	Data   []byte
-	Break  bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
-	Live   bool          // the list had not ended
-	Events []timed.Event // its date ranges
+	Number  int64 // its media sequence number
+	Period  int64 // its discontinuity sequence number; timestamps are comparable only within one
+	Length  time.Duration
+	Longest time.Duration // that any in its list may be
+	Header  []byte        // what EXT-X-MAP names, if anything
+	Data    []byte
+	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
+	Live    bool          // the list had not ended
+	Events  []timed.Event // its date ranges
 }
 
 // Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
 type Follower struct {
 	Client  Client
 	Address *url.URL    // may be changed between calls
+	Live    bool        // a list that has ended before it is first read is not a film
 	Warn    func(error) // if set, is told of what is left out, and of the first of a run of failures to read the list
 
 	list    list
@@ -52,6 +54,7 @@ type Follower struct {
 	had     history
 	joined  int64     // the number at which this list was taken up
 	grew    time.Time // when it last had something new
+	left    label     // the last segment of a packager that had stopped before the list was first read
 	doubt   doubt
 }
 
@@ -68,7 +71,7 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 		}
 		if f.next < f.list.end() {
 			e := f.list.entries[f.next-f.list.first]
-			s := Segment{Number: f.next, Period: e.period, Length: e.length, Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
+			s := Segment{Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target), Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
 			if err = f.fill(ctx, &s, e); err == nil {
 				f.next, f.last, f.broken, s.Events = f.next+1, e, false, f.events(e)
 				return s, nil

@@ -40,7 +40,7 @@ type list struct {
 	// Those of DASH have no numbers. Some do not list their segments either, but say when each should be there.
 	unnumbered, foreseen bool
 
-	written time.Time // if its server says
+	provenance
 }
 
 func (l list) end() int64 { return l.first + int64(len(l.entries)) }

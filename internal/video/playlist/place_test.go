@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"layermesh/internal/lab/known"
 )
 
 func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
@@ -56,7 +58,7 @@ func TestTheSameFilmIsFollowedThoughItsRestartIsSeenLate(t *testing.T) {
 func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
 	often := func(list string) []string { return slices.Repeat([]string{list}, 8) }
 	written := func(from, to int, end string, second int64) string {
-		return listOf(from, to, end) + "#Last-Modified: " + time.Unix(1e9+second, 0).UTC().Format(http.TimeFormat)
+		return listOf(from, to, end) + "#Last-Modified: " + time.Unix(time.Now().Unix()+second, 0).UTC().Format(http.TimeFormat)
 	}
 	dated := func(from, to, minute int) string {
 		return listOf(from, to-1, fmt.Sprintf("#EXT-X-PROGRAM-DATE-TIME:2026-01-01T10:%02d:00Z\n#EXTINF:1,\n%d\n", minute, to-1))
@@ -99,6 +101,30 @@ func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
 		return 0
 	}, listOf(0, 3, ""), listOf(0, 4, ended))
 	if got := rest(t, f); got != "0 1 2 3" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
+	const old = "#Last-Modified: Sun, 09 Sep 2001 01:46:40 GMT"
+	for want, lists := range map[string][]string{
+		"0 1":      {listOf(0, 4, old), listOf(0, 4, old), listOf(0, 1, ""), listOf(0, 2, ended)},
+		"24 25":    {listOf(20, 24, old), listOf(20, 25, old), listOf(20, 26, ended)},
+		"90 91 92": {listOf(20, 24, ended), listOf(90, 91, ""), listOf(90, 93, ended)},
+	} {
+		f := follow(t, nil, lists...)
+		f.Live = true
+		if got := rest(t, f); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestAnUndatedListThatHasStoppedIsNotTakenForLive(t *testing.T) {
+	if known.Bug(t, "feed-237", `got "21 22 23`) {
+		return
+	}
+	if got := rest(t, follow(t, nil, append(slices.Repeat([]string{listOf(20, 24, "")}, 20), listOf(0, 1, ""), listOf(0, 2, ended))...)); got != "0 1" {
 		t.Errorf("got %q", got)
 	}
 }

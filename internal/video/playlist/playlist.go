@@ -88,7 +88,7 @@ func (c Client) load(ctx context.Context, address *url.URL) (list, error) {
 		return parseDASH(text, address, from)
 	}
 	l, err := parse(string(text), from.address)
-	l.written = from.written
+	l.provenance = from
 	return l, err
 }
 
@@ -118,6 +118,9 @@ func (c Client) fetch(ctx context.Context, p piece) (data []byte, from provenanc
 			return nil, from, err
 		}
 		defer file.Close()
+		if info, err := file.Stat(); err == nil {
+			from.written = info.ModTime()
+		}
 		body = io.NewSectionReader(file, p.start, mostLen+1)
 	} else {
 		byteRange := ""

@@ -64,6 +64,7 @@ type Opening struct {
 	Pace   Pace
 	Finite bool                   // it has an end, and could be begun again
 	Read   func(demux.Sink) error // if nil, ffmpeg opens the input itself
+	Stride time.Duration          // of a playlist: how long a segment may be
 	Args   []string               // with which it does so
 }
 

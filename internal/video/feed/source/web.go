@@ -154,11 +154,11 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	best := slices.MaxFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
 	defer stop()
-	first, err := s.follower(demux.Picture, best.Address).Next(limited)
+	first, skipped, err := s.follower(demux.Picture, best.Address).Resume(limited, false)
 	if err != nil {
 		return Opening{}, cmp.Or(context.Cause(limited), err)
 	}
-	return Opening{Pace: Playlist, Finite: !first.Live, Read: func(to demux.Sink) error {
+	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Read: func(to demux.Sink) error {
 		var tracks []demux.Track
 		for _, r := range best.Sound {
 			tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
@@ -171,7 +171,7 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 			f, sound := s.follower(demux.Sound, best.Sound[i].Address), only(demux.Sound, to)
 			limited, stop := context.WithTimeout(ctx, silenceLimit)
 			defer stop()
-			first, _ := f.Next(limited)
+			first, _, _ := f.Resume(limited, skipped)
 			pictures, heard := demux.Apart(ctx)
 			apart.Go(func() { follow(ctx, f, first, heard, sound) })
 			segments, to = pictures, only(demux.Picture, to)
@@ -183,7 +183,7 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 }
 
 func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower {
-	f := cmp.Or(s.place.followers[kind], &playlist.Follower{Client: s.Web, Warn: func(err error) { s.Log.Warn(err.Error()) }})
+	f := cmp.Or(s.place.followers[kind], &playlist.Follower{Client: s.Web, Live: s.Live, Warn: func(err error) { s.Log.Warn(err.Error()) }})
 	s.place.followers[kind], f.Address = f, address
 	return f
 }

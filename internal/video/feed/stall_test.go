@@ -1,0 +1,43 @@
+package feed
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+func TestALivePlaylistThatStallsIsPlayedOutAndResumesFromThePresent(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i color=s=128x72:r=25:d=30,geq=30+floor(T):128:128 -qp 0 -g 25 -hls_time 1 -hls_list_size 0"), filepath.Join(dir, "a.m3u8"))...)
+	var shown atomic.Int32
+	c := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/a.m3u8" {
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		} else {
+			w.Write([]byte(listOf(0, map[bool]int{true: 2, false: 30}[shown.Load() < 50], "")))
+		}
+	}) + "/a.m3u8")
+	c.openLimit = time.Hour
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	var seconds []byte
+	Run(ctx, c, quiet, each(func(f media.Frame) {
+		if ctx.Err() == nil {
+			if seconds = append(seconds, f.Picture[0]-30); shown.Add(1) == 60 {
+				stop()
+			}
+		}
+	}))
+	if seconds = slices.Compact(seconds); !slices.Equal(seconds, []byte{0, 1, 27}) {
+		t.Errorf("it showed %d frames, of the seconds %v", shown.Load(), seconds)
+	}
+}
