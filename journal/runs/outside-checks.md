@@ -19,7 +19,6 @@ Their second readings left these changed tests less strict than at 47688dc1:
 | --- | --- |
 | The page's size | Its limits rose by 2%. |
 | The phone held sideways | Its viewer has already agreed to share. |
-| The damaged player | The short file has a length. Without one, the page now asks again for ever. |
 | A playlist's missed end | The relay is given the missing segments. The other case is [relay-216](../bugs/relay-216.md). |
 | The origin's counts of skips | [A stall of the whole process](../bugs/test-22.md) excuses one. |
 | The audit's groups | A member that lost its disk has 60 s more to copy the archive. Those on small disks have no archive, because of [archive-22](../bugs/archive-22.md). |

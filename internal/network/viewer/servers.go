@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/network/streamlink"
 )
 
 // posted takes a bulletin from the peer, which cannot be called back until it has returned.
@@ -27,10 +28,18 @@ func (v *Viewer) follow(now mesh.Time, b stream.Bulletin) {
 	v.peer.UseTrackers(listed, spare, members)
 	v.courier.follow(now)
 	list, _ := v.site.List()
-	if address := v.link.With(list).HLS(); address != "" && !slices.Equal(hlsServers(list), v.hlsFrom) {
+	if !slices.Equal(hlsServers(list), v.hlsFrom) {
 		v.hlsFrom = hlsServers(list)
-		v.hls.Store(address)
+		v.hls.Store(television(v.link, list))
 	}
+}
+
+// television returns a list's address for HLS, or else the link's. A relay that the broadcaster vouched for, and no longer lists, has been retired.
+func television(link streamlink.Link, list servers.List) string {
+	if address := link.With(list).HLS(); address != "" || link.HLSIsVouchedFor() {
+		return address
+	}
+	return link.HLS()
 }
 
 func hlsServers(l servers.List) []string { return append(l.Addresses(servers.Relay), l.CDN) }
@@ -41,6 +50,5 @@ func (v *Viewer) Servers() (list servers.List) {
 	return list
 }
 
-// HLS returns an address for a television, or "". It is the signed list's if that has one, and otherwise the link's.
-// It stays the same until the list's relays or CDN change.
+// HLS returns an address for a television, or "". It stays the same until the list's relays or CDN change.
 func (v *Viewer) HLS() string { return v.hls.Load().(string) }

@@ -20,6 +20,9 @@ import (
 // syncEvery is how many bytes are written between syncs. Gigabytes written back at once would hold up a ledger on the same disk.
 const syncEvery = 8 << 20
 
+// leastPause is the shortest that a report can show, since it gives tenths of a second.
+const leastPause = 50 * time.Millisecond
+
 // ErrEmpty says that there is nothing to write.
 var ErrEmpty = errors.New("the archive has none of that video")
 
@@ -287,7 +290,7 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 		return
 	}
 	// Due times follow the encoder's clock, by up to a five-hundredth.
-	if w.skipTo(next.Seq, NotKept); rest() > w.length+time.Duration(between)*w.length/500 {
+	if w.skipTo(next.Seq, NotKept); rest() > leastPause+time.Duration(between+1)*w.length/500 {
 		w.Holes = append(w.Holes, Hole{At: w.Length, Length: rest(), Cause: Pause})
 	}
 }

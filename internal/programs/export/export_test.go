@@ -115,6 +115,18 @@ func TestEveryHoleIsNamedWithItsCause(t *testing.T) {
 	}
 }
 
+func TestAPauseThatIsShorterThanASegmentIsAHole(t *testing.T) {
+	f := stream.Format{Segment: 4 * time.Second, Delay: 8 * time.Second, Ladder: []int{1}}
+	signed := func(seq uint32, due time.Duration) *stream.Manifest {
+		return must(stream.Sign(key, id.Name, f, seq, time.Hour+due, [][]byte{{1}})).Manifest
+	}
+	for late, want := range map[time.Duration][]string{8 * time.Millisecond: nil, 3 * time.Second: {"at 0:00:00, 3s is missing (the feed paused)"}} {
+		w := writer{length: f.Segment, next: 2}
+		w.explainGap(signed(1, 0), signed(2, f.Segment+late))
+		wantHoles(t, w.Result, want...)
+	}
+}
+
 func TestAPartIsChosenByTheMatchsTimeOrTheClocks(t *testing.T) {
 	t.Parallel()
 	a := broadcast(t, "vvxvvvppvvxxxvvv", theClip) // the match is from segment 3, two seconds after 15:00

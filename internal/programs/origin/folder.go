@@ -95,8 +95,12 @@ const unlistedText = "The link was secret before this folder was upgraded, and s
 
 // keepUnlisted reports whether the folder is one of release 0.1 or 0.2, which gave the link to nobody, or has been. It must be called before the conversion.
 func (f folder) keepUnlisted() (bool, error) {
-	name, _ := f.name(Config{})
-	names, _ := store.Peek(filepath.Join(f.path, broadcastsDir, name)).List() // with no last broadcast, there is nothing to convert
+	broadcasts, _ := os.ReadDir(filepath.Join(f.path, broadcastsDir)) // a new folder has none
+	var names []string
+	for _, b := range broadcasts {
+		its, _ := store.Peek(filepath.Join(f.path, broadcastsDir, b.Name())).List()
+		names = append(names, its...)
+	}
 	if upgrade.IsDue(names) {
 		return true, f.note(unlistedFile, unlistedText)
 	}

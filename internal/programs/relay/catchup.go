@@ -18,6 +18,7 @@ func catchUp(ctx context.Context, to *hls.Server, from *memory) {
 		case <-ctx.Done():
 			return
 		}
+		from.Reach(ctx) // or, if the origin were lost, the relay would go by one from when a viewer last rewound
 		var found []stream.Segment
 		for _, seq := range slices.Backward(to.Lacks()) {
 			seg, err := from.base(ctx, seq)

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// The origin is asked for the reach no oftener than reachEvery, and only while viewers ask. A member has pullWithin to answer.
+	// The origin is asked for the reach no oftener than reachEvery. A member has pullWithin to answer.
 	reachEvery = 2 * time.Second
 	pullWithin = 2 * time.Second
 	// keptCost is the memory that an object takes beyond its bytes.
@@ -72,6 +72,15 @@ func (m *memory) add(seg stream.Segment, layers int) {
 	defer m.mu.Unlock()
 	if m.reach.First > 0 { // so that the reach grows while the origin is away
 		m.reach.Last = max(m.reach.Last, seg.Seq)
+	}
+}
+
+// shut forgets a reach that has any segment up to the last of a match, since another has begun.
+func (m *memory) shut(last uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.reach.First <= last {
+		m.reach, m.sure, m.reached = objects.Reach{}, false, time.Time{}
 	}
 }
 

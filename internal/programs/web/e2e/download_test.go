@@ -189,8 +189,8 @@ func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
 func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
-	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, r *http.Request) {
-		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(module[:len(module)/4]))
+	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
+		w.Write(module[:len(module)/4])
 	})
 	b.until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
 }

@@ -112,3 +112,12 @@ func TestAPageThatRestedPlaysTheNextBroadcastAtTheBareAddress(t *testing.T) {
 	o.playClip()
 	b.until("!player.paused && video.played.length && video.played.end(0) > video.played.start(0) + 1")
 }
+
+func TestAReplayShowsTheBaseOfWhatItsDecoderRefuses(t *testing.T) {
+	t.Parallel()
+	_, b := filmSpoilt(t, "(s.layers > 1 ? [s.top] : [])")
+	b.awaitSegments(12)
+	eval[any](b, `window.replayed = [], player.addEventListener("layermesh:replayed", (e) => replayed.push(e.detail)), player.behind = 8, 0`)
+	b.awaitReplayed(4)
+	b.insist("player.behind > 4 && replayed.every((s) => s.layers == 1)")
+}

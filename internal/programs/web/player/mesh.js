@@ -44,7 +44,7 @@ const SLOW = 8000, FROZEN = 20000;
 
 /** @type {RequestCache | undefined} How the browser is to use its own, in which a damaged copy would stay, and a frozen one hold up the next. */
 let cache;
-let damaged = false; // one download has been
+let damaged = NaN; // the size of the last download that was
 
 // A failure that may pass is a TypeError, as the network's own are.
 async function fetchModule() {
@@ -61,9 +61,8 @@ async function fetchModule() {
   if (!ok || !body) throw new (status >= 500 || status === 429 ? TypeError : Error)(`the player could not be fetched (status ${status})`);
   cache = undefined; // this copy has replaced the bad one, and a download that breaks can go on from it
   const reader = body.getReader();
-  // An answer with no length may have been cut short, and a page is a portal's.
-  const whole = headers.has("Content-Length") && !headers.get("Content-Type")?.includes("html");
-  return { whole, read: () => patiently(reader.read()), stop: () => frozen.abort() };
+  const portal = headers.get("Content-Type")?.includes("html");
+  return { portal, length: headers.get("Content-Length"), read: () => patiently(reader.read()), stop: () => frozen.abort() };
 }
 
 // What has come by the first look is taken to have needed so many ms.
@@ -75,14 +74,14 @@ const NEAR = 2500;
 /** @param {((rest: number) => void) | null} nearing */
 async function compile(nearing) {
   const file = await fetchModule(), began = performance.now() - BEFORE_LOOKING;
-  let come = 0;
+  let come = 0, received = 0;
   /** @type {Error | undefined} */
   let broken;
   const body = new ReadableStream({
     async pull(out) {
       const { done, value } = await file.read().catch((error) => Promise.reject((broken = error)));
       if (done) out.close();
-      else out.enqueue(value);
+      else (received += value.length), out.enqueue(value);
     },
   });
   const counter = new TransformStream({
@@ -98,9 +97,9 @@ async function compile(nearing) {
   } catch (error) {
     if (broken) throw new TypeError(broken.message);
     file.stop();
-    // Once may be a mishap on the way. Twice is the host's own file.
-    const Kind = damaged && file.whole ? Error : TypeError;
-    [cache, damaged] = ["reload", file.whole];
+    // Once may be a mishap on the way. Twice, at the same size, is the host's own file.
+    const size = file.portal ? NaN : Number(file.length ?? (received || NaN)), Kind = size === damaged ? Error : TypeError;
+    [cache, damaged] = ["reload", size];
     throw new Kind(`the player is damaged, or may not be run here (${error})`);
   }
 }

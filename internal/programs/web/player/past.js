@@ -12,6 +12,8 @@ const REACH_EVERY = 20, REACH_RETRY = 2;
 const QUICK = 0.4, SLOW = 0.9, AMPLE = 3;
 // A server, or a cache before it, may deny a segment for so many seconds after it has fallen due.
 const SETTLING = 5;
+// After the decoder has refused an upper layer, only the base is given for so many seconds.
+const WARY = 120;
 
 /**
  * ask resolves to what the peer finds, as types/internal.d.ts describes.
@@ -41,6 +43,7 @@ export class Past {
   #reaching;
   #nextReach = 0;
   #layers = 1; // to ask for
+  #refused = -Infinity; // when the decoder last refused an upper layer
 
   /**
    * @param {() => Peer | null} peer
@@ -88,6 +91,10 @@ export class Past {
     if (!tracks) return;
     this.length = tracks.video.samples.reduce((sum, { start, end }) => sum + end - start, 0) || this.length;
     this.#recent.add(segment, this.length);
+  }
+
+  refuseUpperLayers() {
+    this.#refused = now();
   }
 
   /** look resolves once the servers have lately been asked how far back they go. */
@@ -138,11 +145,12 @@ export class Past {
    */
   async find(seq, inHand, signal) {
     const own = this.#recent.from(seq), peer = this.#peer();
-    if (own?.seq === seq) return (this.#layers = own.layers), own;
+    const wary = now() < this.#refused + WARY;
+    if (own?.seq === seq) return (this.#layers = own.layers), wary ? { ...own, layers: 1, top: own.base } : own;
     if (this.#isAhead(seq)) return "ahead";
     if (!peer || signal.aborted) return undefined;
 
-    const began = now(), layers = Math.min(this.#layers, this.#mostLayers()), settled = this.#isSettled(seq);
+    const began = now(), layers = wary ? 1 : Math.min(this.#layers, this.#mostLayers()), settled = this.#isSettled(seq);
     /** @type {Handed | null | false | undefined} */
     const found = await ask((done) => peer.recall.segment(done, seq, layers), signal);
     const took = (now() - began) / this.length / (inHand > AMPLE * this.length ? 2 : 1);

@@ -37,6 +37,7 @@ export class Replay {
   /** @type {Set<number>} Those after it that no server has whole. */
   #absent = new Set();
   #lost = 0; // seconds, since the last that was placed
+  #upper = false; // an upper layer has gone to the decoder
   #ahead = false; // the next is not yet due
   #fed = now(); // when the video last had something to show
 
@@ -54,7 +55,7 @@ export class Replay {
     this.#listener = listener;
     this.#from = from;
     this.#last = { seq: Math.floor(from) - 1 };
-    const { signal } = this.#stopped, fail = () => signal.aborted || listener.failed(Math.max(this.#last.seq, Math.floor(from)) + 1);
+    const { signal } = this.#stopped, fail = () => signal.aborted || this.#fail();
     video.addEventListener("error", fail, { signal });
     this.#fetch(signal).catch(fail);
     this.#watch(signal);
@@ -71,6 +72,12 @@ export class Replay {
 
   stop() {
     this.#stopped.abort();
+  }
+
+  // A decoder that has had more than the base tries the same pictures again with only that.
+  #fail() {
+    if (this.#upper) this.#past.refuseUpperLayers();
+    this.#listener.failed(this.#upper ? this.position : Math.max(this.#last.seq, Math.floor(this.#from)) + 1);
   }
 
   get #current() {
@@ -139,6 +146,7 @@ export class Replay {
   async #append({ seq, layers, base, top }, signal) {
     const video = this.#video, tracks = choose(base, top) ?? choose(base, base);
     if (!tracks) return;
+    this.#upper ||= layers > 1;
     // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.
     const { samples } = tracks.sound, start = this.#end, shift = start - samples[0].start;
     this.#captions.add(tracks.video, shift).catch((error) => console.warn("no captions:", error));
