@@ -190,7 +190,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		}
 		isWhole, stopped := coding.Format == "" || coding.Format == "mp4", true // before its input did
 		alive, kill := context.WithCancel(r.ctx)
-		t.kill.Store(&kill)
+		if coding.Format != "" { // or no other could take its place
+			t.kill.Store(&kill)
+		}
 		err = r.ffmpeg(alive, append(input, output...), coding, func(ctx context.Context, to io.Writer) {
 			t.input.Store(to)
 			prepared := func(data []byte) []byte { return data }
