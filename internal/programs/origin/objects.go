@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -118,4 +119,15 @@ func mountObjects(s *Server, rt *router) {
 	}
 	rt.handle("GET "+s.objects.Folder()+objects.NowName, anyone, current, whileServing(s.objects.ServeNow))
 	rt.handle("GET "+pullFolder+"{secret}/", door, current, serve)
+}
+
+// discreet refuses the addresses that a router would redirect to a secret path. A CDN would pass that on to whoever asked.
+func discreet(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if rest, secret := strings.CutPrefix(r.URL.Path, pullFolder); secret && (path.Clean(r.URL.Path) != r.URL.Path || !strings.Contains(rest, "/")) {
+			http.NotFound(w, r)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
 }

@@ -177,7 +177,7 @@ func (s *Server) start(o Options) error {
 		s.tasks.Go(func() { ingest.Synthesize(s.ctx, s.intake) })
 	}
 	s.public.routes = s.publicRoutes()
-	s.serve(s.public, s.public.routes)
+	s.serve(s.public, discreet(s.public.routes))
 	s.serve(s.admin, s.adminHandler(ingestToken, adminToken))
 	if manager != nil {
 		s.tasks.Go(func() { manager.Run(s.ctx) })

@@ -22,7 +22,7 @@ type secrets struct {
 	Name        string   `toml:"name"`
 	IngestToken string   `toml:"ingest_token"`
 	AdminToken  string   `toml:"admin_token"`
-	Unlisted    bool     `toml:"unlisted,omitempty"`       // as the unlistedFile
+	Unlisted    bool     `toml:"unlisted,omitempty"`       // by the settings or the unlistedFile
 	New         bool     `toml:"new,omitempty"`            // the broadcast has yet to begin
 	Used        []string `toml:"used,multiline,omitempty"` // as in the usedFile
 	Key         string   `toml:"key,multiline"`
@@ -30,8 +30,8 @@ type secrets struct {
 
 const (
 	secretsHeading = "# For `layermesh group import`. Keep this secret: whoever has it can broadcast as you.\n"
-	// longestSecrets is many times what an export takes.
-	longestSecrets = 16 << 10
+	// longestSecrets has room for the names of over 100,000 broadcasts.
+	longestSecrets = 16 << 20
 	shareSecrets   = "on one machine run `layermesh group new`, and copy its secrets to the others with `layermesh group export` and `layermesh group import`"
 )
 
@@ -93,7 +93,7 @@ func Export(cfg Config, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	s := secrets{Name: name, Key: string(encodeKey(key)), Unlisted: f.has(unlistedFile), New: f.begins(name)}
+	s := secrets{Name: name, Key: string(encodeKey(key)), Unlisted: cfg.Unlisted || f.has(unlistedFile), New: f.begins(name)}
 	if s.Used, err = f.usedLines(); err != nil {
 		return err
 	}
@@ -145,7 +145,7 @@ func Import(cfg Config, r io.Reader) (name string, err error) {
 		if err := f.use(s.Used...); err != nil {
 			return err
 		}
-		if s.Unlisted {
+		if s.Unlisted && !cfg.Unlisted {
 			if err := f.note(unlistedFile, unlistedText); err != nil {
 				return err
 			}

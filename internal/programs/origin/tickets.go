@@ -3,6 +3,7 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"layermesh/internal/network/streamlink"
 )
@@ -12,6 +13,9 @@ func (c Config) requireTickets(link *streamlink.Link) (err error) {
 	issuer, ok := streamlink.ParseKey(c.TicketIssuer)
 	switch {
 	case c.TicketIssuer == "" && c.TicketURL == "":
+		if given, _ := ReadLink(c.Data); given.Issuer != nil && given.Stream.Tag() == link.Stream.Tag() {
+			return fmt.Errorf("this broadcast has needed tickets; set ticket_issuer again, or to let anyone watch, delete %s", filepath.Join(c.Data, linkFile))
+		}
 		return nil
 	case !ok:
 		return errors.New("ticket_issuer is not a public key; use the one that `layermesh keygen --tickets` prints")
@@ -24,4 +28,12 @@ func (c Config) requireTickets(link *streamlink.Link) (err error) {
 	}
 	link.Issuer = issuer
 	return nil
+}
+
+// terms returns the name by which members know each other's broadcast. One that would serve anyone is given none of a paid one's video.
+func (c Config) terms(name string) string {
+	if c.TicketIssuer != "" {
+		return name + ", with ticket_issuer"
+	}
+	return name
 }

@@ -1,0 +1,77 @@
+package origin
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"layermesh/internal/network/ports"
+	"layermesh/internal/programs/dashboard"
+)
+
+var anIssuer = dashboard.KeyText(bytes.Repeat([]byte{1}, 32))
+
+func TestNoAnswerToACDNHoldsItsSecretPath(t *testing.T) {
+	r := start(t, testConfig(t), true)
+	for _, asked := range []string{"", "//", "/objects//now", "/objects/./now", "/objects/x/../now", "/objects/.."} {
+		reply := must(http.DefaultTransport.RoundTrip(must(http.NewRequest(http.MethodGet, r.pullURL()+asked, nil))))
+		if reply.Body.Close(); reply.Header.Get("Location") != "" {
+			t.Errorf("%q is sent to %s", asked, reply.Header.Get("Location"))
+		}
+	}
+}
+
+func TestAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer(t *testing.T) {
+	cfg := paidConfig(t)
+	start(t, cfg, true).stop()
+	cfg.TicketIssuer = ""
+	if s, err := Start(t.Context(), cfg, Options{Log: quiet}); err == nil {
+		t.Cleanup(func() { s.Wait() })
+		t.Fatal("it has started for anyone")
+	}
+	must(0, os.Remove(filepath.Join(cfg.Data, linkFile)))
+	start(t, cfg, false)
+}
+
+func TestAMemberWithoutTheIssuerIsGivenNoPaidVideo(t *testing.T) {
+	paid := testConfig(t)
+	paid.Member, paid.TicketIssuer = ports.Loopback(), anIssuer
+	first := start(t, paid, true)
+	var secrets bytes.Buffer
+	must(0, Export(paid, &secrets))
+	open := paid
+	open.Data, open.Member, open.TicketIssuer = t.TempDir(), ports.Loopback(), ""
+	open.Members = []string{paid.Member, open.Member, ports.Loopback()}
+	must(Import(open, &secrets))
+	start(t, open, false)
+	await(t, "it has answered", func() bool {
+		err := first.group.Reach(t.Context(), open.Member)
+		if err == nil {
+			t.Fatal("it was taken for a member")
+		}
+		return strings.Contains(err.Error(), "ticket_issuer")
+	})
+}
+
+func TestSecretsCarryALongHistoryAndKeepTheLinkUnlisted(t *testing.T) {
+	from := testConfig(t)
+	to := from
+	from.Unlisted, to.Data = true, t.TempDir()
+	start(t, from, true).stop()
+	used := must(os.ReadFile(filepath.Join(from.Data, usedFile)))
+	for i := range 1000 {
+		used = fmt.Appendf(used, "%016x match-%[1]d\n", i)
+	}
+	must(0, os.WriteFile(filepath.Join(from.Data, usedFile), used, 0o600))
+	var secrets bytes.Buffer
+	must(0, Export(from, &secrets))
+	if _, err := Import(to, &secrets); err != nil {
+		t.Fatal(err)
+	} else if !start(t, to, false).Server.cfg.Unlisted {
+		t.Error("the new machine gives the link to anyone")
+	}
+}
