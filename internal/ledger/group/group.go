@@ -150,6 +150,7 @@ func (l *Link) dial(ctx context.Context, member, protocol string) (net.Conn, err
 // accept lets strangers hold only a few connections, shared by source, so that they cannot keep a member out.
 func (l *Link) accept(guard *httpd.Guard, calls *calls) {
 	config := l.id.config("", protocols...)
+	guard.Expect(l.id.token)
 	for {
 		socket, err := guard.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -11,7 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
+
+	"layermesh/internal/network/httpd"
 )
 
 // ErrOtherKey says that whatever answered does not hold the broadcaster's key.
@@ -24,6 +27,7 @@ type identity struct {
 	public      ed25519.PublicKey
 	name        string
 	certificate tls.Certificate
+	token       string // by which it gets past a flood of the others' ports
 }
 
 func newIdentity(key ed25519.PrivateKey, name, self string) (identity, error) {
@@ -35,7 +39,7 @@ func newIdentity(key ed25519.PrivateKey, name, self string) (identity, error) {
 	private := ed25519.NewKeyFromSeed(seed)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: self, Organization: []string{name}}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	return identity{private.Public().(ed25519.PublicKey), name, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}}, err
+	return identity{private.Public().(ed25519.PublicKey), name, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, string(seed)}, err
 }
 
 // member returns the address of the member at the other end. TLS makes it prove that it holds its certificate's key.
@@ -52,6 +56,9 @@ func (id identity) member(c tls.ConnectionState) (string, error) {
 
 // config is for either end. If want is not empty, the other end must be that member.
 func (id identity) config(want string, protocols ...string) *tls.Config {
+	if want != "" {
+		protocols = append(slices.Clone(protocols), httpd.Knock(id.token))
+	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.certificate}, NextProtos: protocols,
 		ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
