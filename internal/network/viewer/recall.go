@@ -203,8 +203,11 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 		return nil, nil
 	}
 	v.loop.Do(func(now mesh.Time) {
+		if v.tickets == nil || v.tickets.Status(now).State == ticket.Lacking {
+			return
+		}
 		// A proof works for whoever is sent it, and anyone can write a link.
-		if pass = r.passes[s.address].ForPast(seq); pass == nil && s.signed && v.tickets != nil && v.tickets.Status(now).State != ticket.Lacking {
+		if pass = r.passes[s.address].ForPast(seq); pass == nil && s.signed {
 			proof = v.endpoint.ProveTicket(now, r.c.names)
 		}
 	})

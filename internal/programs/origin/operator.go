@@ -92,7 +92,7 @@ func (s *Server) sharedSettings() map[string]string {
 	return map[string]string{
 		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
 		"ice": fmt.Sprint(c.ICE), "page": c.Page, "unlisted": fmt.Sprint(c.Unlisted), "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
-		"cdn_fill": c.CDNFill, "cdn_mbps": fmt.Sprint(c.CDNMbps),
+		"cdn_fill": c.CDNFill, "cdn_mbps": fmt.Sprint(c.CDNMbps), "rewind_s": fmt.Sprint(c.RewindS),
 		"relay_keys":                     fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
 		"a digest of " + ingestTokenFile: digest(ingestTokenFile), "a digest of " + adminTokenFile: digest(adminTokenFile),
 	}

@@ -63,7 +63,7 @@ func newRewinder(s *Server) *rewinder {
 		_, err := l.members.List(ctx)
 		return err != nil
 	}
-	if l.limits.Limit > 0 {
+	if l.limits.Limit > 0 || s.group != nil { // a member with no archive reads the others'
 		p.furthest = time.Duration(s.cfg.RewindS) * time.Second
 	}
 	return p

@@ -63,6 +63,19 @@ func TestAPauseBringsNoOlderVideoWithinReach(t *testing.T) {
 	}
 }
 
+func TestAMemberWithNoArchiveServesTheOthersOlderVideo(t *testing.T) {
+	g := newTeam(t, 3)
+	g.crash(2)
+	g.cfgs[2].ArchiveGB = 0
+	g.start(2)
+	g.encoder().more(t, 2)
+	m := g.members[2]
+	await(t, "it serves the first segment", func() bool {
+		status, _ := get(http.DefaultClient, m.public.url+cdnPath(m.broadcast.Key)+m.objects.PastFolder()+"1/1.layer")
+		return status == http.StatusOK
+	})
+}
+
 func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.DelayMs, cfg.UploadMbps = 1000, 2.4 // whose share is 50 kB a second
