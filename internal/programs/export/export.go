@@ -213,8 +213,8 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 		}
 	}
 	w.skipTo(s.want.Last+1, NotKept)
-	if m := w.last; m != nil && m.Seq == s.want.Last && s.to > m.Due+2*w.length {
-		w.Holes = append(w.Holes, Hole{At: w.Length, Length: s.to - m.Due - w.length, Cause: Pause})
+	if m := w.last; m != nil && m.Seq == s.want.Last && s.after(m) > w.length {
+		w.Holes = append(w.Holes, Hole{At: w.Length, Length: s.after(m), Cause: Pause})
 	}
 	if err := w.movie.Finish(); err != nil {
 		return Result{}, err
@@ -229,12 +229,30 @@ func (s *Selection) before(first *stream.Manifest) []Hole {
 		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
 	}
 	for _, m := range s.known.Matches {
-		// A ledger that was lost in mid-match takes its next segment for the match's first.
-		if gap := first.Due - first.Format.Delay - first.Length() - m.Start; m.First == first.Seq && afterJump(first) && gap > first.Format.Delay {
+		switch gap := first.Due - first.Format.Delay - first.Length() - m.Start; {
+		case m.First != first.Seq:
+		case afterJump(first) && gap > first.Format.Delay: // a ledger that was lost in mid-match takes its next segment for the match's first
 			return []Hole{{Length: gap, Cause: NotKept}}
+		case gap > 2*first.Length(): // the segment that was being made at the start is no part of the match
+			return []Hole{{Length: gap, Cause: Pause}}
 		}
 	}
 	return nil
+}
+
+// after returns how much of the time that is wanted comes after its last segment.
+func (s *Selection) after(last *stream.Manifest) time.Duration {
+	over := last.Due + last.Length()
+	if s.to != 0 {
+		return s.to - over
+	}
+	for _, m := range s.known.Matches {
+		// A match that is ended after its last picture has gone takes the time of that order, which is a delay ahead of due times.
+		if m.State == programme.Ended && m.Last == last.Seq && m.End > over+leastPause {
+			return m.End + last.Format.Delay - last.Due
+		}
+	}
+	return 0
 }
 
 // afterJump reports whether a segment is the first of a ledger that had lost count, which takes every number before it for a break.

@@ -189,6 +189,18 @@ func TestTimeThatIsMissingAtEitherEndIsAHole(t *testing.T) {
 	wantHoles(t, got, "at 0:00:00, 12s is missing (not in the archive)")
 }
 
+func TestAMatchThatHadNoFeedAtItsStartOrItsEndHasHoles(t *testing.T) {
+	t.Parallel()
+	a, start := broadcast(t, "pppppvv", theClip), time.Duration(kickOff.UnixNano())
+	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, Start: start, End: start + 37*time.Second, First: 1, Last: 2}}
+	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
+	wantHoles(t, got, "at 0:00:00, 5s is missing (the feed paused)", "at 0:00:02, 30s is missing (the feed paused)")
+
+	a.Matches[0].Start, a.Matches[0].End = start+4*time.Second, start+16*time.Second // when the last picture left the screen
+	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
+	wantHoles(t, got)
+}
+
 func TestATimeIntoAMatchIsRefusedIfItsStartIsUnknown(t *testing.T) {
 	t.Parallel()
 	s := broadcast(t, "vxxppppxvvvv", theClip).choose(t, archive.Span{First: 2})

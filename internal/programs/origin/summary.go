@@ -3,11 +3,13 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -106,6 +108,9 @@ func summaries(s *Server) http.HandlerFunc {
 		if format := query.Get("format"); err != nil || format != "" && format != "json" {
 			http.Error(w, "give a match's number, as in ?match=3, and format=json if you want no page", http.StatusBadRequest)
 			return
+		} else if own := s.broadcast.Identity(); !slices.Contains([]string{"", own.Name, string(archive.LabelOf(own))}, query.Get("broadcast")) {
+			http.Error(w, "this origin is running another broadcast", http.StatusMisdirectedRequest)
+			return
 		}
 		match, err := summaryOf(air, uint32(id))
 		if err != nil {
@@ -145,7 +150,7 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 		return sum, cmp.Or(err, fmt.Errorf("%s has no such broadcast; give the origin's --config or --data", cfg.Data))
 	}
 	if name == current {
-		if sum, answered, err := askForSummary(ctx, cfg, address, id); answered || address != "" {
+		if sum, answered, err := askForSummary(ctx, cfg, name, address, id); answered || address != "" {
 			return sum, err
 		}
 	}
@@ -155,6 +160,10 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
 	match, err := summaryOf(air, id)
+	if name != current && match.End == 0 { // it ended with its broadcast
+		match.State, match.Last, match.End = programme.Ended, air.Last.Seq, air.Last.Due+air.Format.Segment
+		air.Now = max(air.Now, match.End)
+	}
 	if err == nil {
 		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)
 	}
@@ -167,12 +176,16 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 	return sum, nil
 }
 
-func askForSummary(ctx context.Context, cfg Config, address string, id uint32) (sum summary.Summary, answered bool, err error) {
+func askForSummary(ctx context.Context, cfg Config, name, address string, id uint32) (sum summary.Summary, answered bool, err error) {
 	c, err := NewClient(cfg, address)
 	if err != nil {
 		return sum, false, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s%s?format=json&match=%d", c.address, summaryPath, id), nil)
+	query := url.Values{"format": {"json"}, "match": {fmt.Sprint(id)}, "broadcast": {name}}
+	if key, err := ReadKey(folder{store.Peek(cfg.Data), cfg.Data}.keyPath(cfg)); err == nil { // a name may be used again with another key
+		query.Set("broadcast", string(archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name})))
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.address+summaryPath+"?"+query.Encode(), nil)
 	if err != nil {
 		return sum, false, err
 	}
