@@ -38,9 +38,12 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 	} else if c.Book.BaseIndex > 0 {
 		return errors.New("the folder has a ledger already")
 	}
-	s := state{Members: []string{cfg.Self}, Last: past.Furthest, Doubt: !past.Whole, Renumber: !past.Whole}
+	s := state{Members: []string{cfg.Self}, Last: past.Furthest}
 	if n := len(past.Segments); n > 0 && past.Segments[n-1].Seq > s.Last.Seq {
 		s.Last = past.Segments[n-1].Mark
+	}
+	if !past.Whole {
+		s.suspect()
 	}
 	if s.Last.Seq > 0 {
 		if err := past.Format.Validate(); err != nil {

@@ -132,6 +132,7 @@ type Handover struct {
 	Air      Air       // since that
 	Former   bool      // the encoder has a later one, of another broadcast
 	Billed   *Bulletin `json:",omitzero"` // the programme, as a viewer has shown it to another member
+	Watched  mesh.Time `json:",omitzero"` // likewise, when the latest manifest was due
 	Again    bool      // the receipt is this very segment's
 	Keeps    bool      // the encoder can hand over again what is not yet due
 	Leftover bool      // the segment is kept from before, and is never to go out as new video

@@ -71,9 +71,15 @@ func hasSlip(names []string, file string) bool {
 }
 
 func (c *contents) findBacklog(names []string) {
-	c.slips, c.backlog = c.Book.committed(), map[uint32]string{}
+	c.slips, c.backlog, c.signed = c.Book.committed(), map[uint32]string{}, map[string]stream.Mark{}
 	for _, name := range names {
-		if hasSlip(names, name) {
+		if video, is := strings.CutSuffix(name, signedSuffix); is {
+			video += videoSuffix
+			c.signed[video] = c.slips[video].Record.Mark
+			if _, there := slices.BinarySearch(names, video); !there {
+				c.files[video] = false
+			}
+		} else if hasSlip(names, name) {
 			c.backlog[numberOf(name)] = name
 		} else if name == slipFile(numberOf(name)) && c.backlog[numberOf(name)] == "" { // its video would have come before it
 			c.files[name] = false
@@ -84,7 +90,7 @@ func (c *contents) findBacklog(names []string) {
 // leaving returns the videos that a head no longer names, and that the archive lacks. Any slip that they have may be of a save that was cut short.
 func (d *disk) leaving(named map[string]bool) (videos []string) {
 	for video := range d.files {
-		if s, known := d.slips[video]; known && !named[video] && d.owes != nil && d.owes(s.Record.Seq) {
+		if s, known := d.slips[video]; known && !named[video] && d.cfg.Owes != nil && d.cfg.Owes(s.Record.Seq) {
 			videos = append(videos, video)
 		}
 	}
@@ -96,13 +102,13 @@ func (d *disk) leaving(named map[string]bool) (videos []string) {
 func (d *disk) settle(fs store.FS) {
 	var copied []uint32
 	for seq, video := range d.backlog {
-		if _, named := d.files[video]; !named && !d.owes(seq) {
+		if _, named := d.files[video]; !named && !d.cfg.Owes(seq) {
 			copied = append(copied, seq)
 		}
 	}
 	slices.Sort(copied)
 	for _, seq := range copied[:min(len(copied), mostSettled)] {
-		if remove(fs, slipFile(seq)) && remove(fs, d.backlog[seq]) {
+		if remove(fs, slipFile(seq)) && d.discard(fs, d.backlog[seq]) {
 			delete(d.backlog, seq)
 		}
 	}
@@ -111,7 +117,7 @@ func (d *disk) settle(fs store.FS) {
 // Settle deletes some of what the archive now has, from the backlog of a ledger that is not running. It reports whether any backlog is left.
 func Settle(fs store.FS, owes func(seq uint32) bool) (left bool) {
 	names, _ := fs.List() // the operator may have deleted the folder
-	c := contents{disk: disk{files: map[string]bool{}, owes: owes}}
+	c := contents{disk: disk{files: map[string]bool{}, cfg: Config{Owes: owes}}}
 	c.findBacklog(names)
 	c.settle(fs)
 	return len(c.backlog) > 0

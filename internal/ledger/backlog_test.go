@@ -95,17 +95,19 @@ func TestVideoThatWaitsInTheLedgerOutlivesItsKey(t *testing.T) {
 	var copied uint32
 	w, n := unarchived(1, &copied)
 	n.start()
-	w.run(25 * sec)
 	for _, copied = range []uint32{0, 100} {
-		some, failed := n.ledger.History().SaveManifests(n.disk, n.cfg.Owes)
+		w.run(25 * sec)
 		keyless, err := ledger.PeekHistory(n.disk, n.cfg.Identity(), nil)
-		if failed != nil || err != nil || some != (copied == 0) {
-			t.Fatal(some, failed, err)
+		if err != nil {
+			t.Fatal(err)
 		}
 		for _, seq := range []uint32{1, 20} {
-			if seg, err := keyless.Read(n.disk, seq); (err == nil) != some || some && !bytes.Equal(seg.Raw, w.audit.manifests[seq].Raw) {
+			if seg, err := keyless.Read(n.disk, seq); (err == nil) != (copied == 0) || err == nil && !bytes.Equal(seg.Raw, w.audit.manifests[seq].Raw) {
 				t.Errorf("with %d archived, segment %d gives %v", copied, seq, err)
 			}
 		}
+	}
+	if names, _ := n.disk.List(); strings.Count(strings.Join(names, ""), ".signed") > ledger.LeastKept(format)+1 {
+		t.Errorf("once the archive has everything, the folder has %v", names)
 	}
 }

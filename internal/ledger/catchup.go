@@ -93,7 +93,9 @@ func (m *member) catchUp(now mesh.Time) {
 	if c.outside, c.misfit = !slices.Contains(best.Members, m.self), m.wants.misfit(best.Fixed, best.Members, m.peers, false); c.outside || c.misfit != nil {
 		return
 	}
-	if m.parted.vouched(answers, answers[m.self]) {
+	// The rest are given a moment, since they could show that every one of the majority's disks is old.
+	together := now > m.began+answerLife && slices.Contains(append([]string{m.self}, m.parted.Witnesses...), who) && m.parted.mutual(answers, m.self)
+	if m.parted.vouched(answers, answers[m.self]) || together {
 		m.lag = lag{{best.Log.Applied, now - behindAfter - 1}} // raft brings it the rest, and until then it is behind
 		m.adopt(now, m.book.Term)
 		return

@@ -244,6 +244,7 @@ func (m *member) store(now mesh.Time, ready raft.Ready, responses []*pb.Message)
 		m.raft.appended = now
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) || slices.ContainsFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
+		m.stopped = farewell{}
 		for _, p := range m.peers {
 			p.farewell = 0 // in another group, its witnesses may not meet every majority
 		}

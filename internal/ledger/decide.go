@@ -52,7 +52,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if h.Former && s.lost() && !l.member.alone() {
 		return Receipt{}, nil, errOutdated
 	}
-	l.billed = later(l.billed, h.Billed)
+	l.billed, l.watched = later(l.billed, h.Billed), max(l.watched, h.Watched)
 	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(h)); e != nil {
 		return Receipt{}, e, errWait
 	}
@@ -113,8 +113,9 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	case s.lost():
 		err = ErrLost
 	default:
-		if e, err = l.admit(now, r); err == nil {
-			e, err = l.place(now, f, r)
+		next, p := l.hearFeed(now, f, r)
+		if e, err = l.admit(now, r, p); err == nil {
+			e, err = l.place(now, f, r, next, p)
 		}
 	}
 	return Receipt{}, e, err
@@ -141,10 +142,9 @@ func (l *Ledger) takeBack(now mesh.Time, r *request) (*entry, error) {
 	return &entry{Segment: &again}, errWait
 }
 
-// place makes the entry of a new segment.
-func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, error) {
+// hearFeed returns the turn that a new segment would have, and the pace of its feed, which is followed between matches too.
+func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pace) {
 	m, h := &l.member, r.Handover
-	s := &m.book.now
 	t := m.clock.time(now)
 	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t, Source: h.Source}
 	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
@@ -153,6 +153,13 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request) (*entry, erro
 	l.noteFeed(t, next.Feed)
 	p := l.paces[next.Feed].after(f, next.Index, r.ready)
 	l.paces[next.Feed], next.Late = p, p.late
+	return next, p
+}
+
+// place makes the entry of a new segment.
+func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p pace) (*entry, error) {
+	m, h := &l.member, r.Handover
+	s, t := &m.book.now, m.clock.time(now)
 
 	natural, own := next.Handed+f.Delay, next.Feed == s.Turn.Feed
 	var at slot
@@ -230,7 +237,8 @@ func (l *Ledger) noteFeed(t mesh.Time, name string) {
 func (l *Ledger) pause(now mesh.Time) *entry {
 	m := &l.member
 	s := &m.book.now
-	if s.unclaimed() || s.Doubt && m.clock.sure() {
+	unsure := s.Doubt && !s.restsInDoubt(m.clock.time(l.opened), m.clock.time(now))
+	if s.unclaimed() || unsure && m.clock.sure() {
 		return nil
 	}
 	f := s.format(m.clock.time(now), l.cfg.Format)
@@ -248,7 +256,7 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 	}
 	m.clock.guess(now, s.At)
 	until := (m.clock.time(now) + f.NoticeHolds()).Truncate(time.Millisecond)
-	if next := s.Last.Due + f.Segment; s.Doubt {
+	if next := s.Last.Due + f.Segment; unsure {
 		until = 0 // it cannot say which segment is the newest, but viewers need the time
 	} else if until < next+f.NoticeEvery()/2 {
 		until = min(until, next) // an encoder that is only just back must not lose a segment for the sake of a moment

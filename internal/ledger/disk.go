@@ -67,9 +67,10 @@ type disk struct {
 	headLen int64
 	files   map[string]bool // videos and spare markers, and whether each is whole
 
-	owes    func(seq uint32) bool // as [Config.Owes]
-	slips   map[string]slip       // of the committed segments among the files
-	backlog map[uint32]string     // the videos that have a slip on the disk
+	cfg     Config
+	signed  map[string]stream.Mark // the videos that may have a manifest beside them, and its place if that is known
+	slips   map[string]slip        // of the committed segments among the files
+	backlog map[uint32]string      // the videos that have a slip on the disk
 }
 
 // contents is what a folder held.
@@ -91,7 +92,7 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &contents{disk: disk{files: map[string]bool{}, owes: cfg.Owes}}
+	c := &contents{disk: disk{files: map[string]bool{}, cfg: cfg}}
 	if slices.Contains(names, HeadFile) {
 		if err := c.readHead(fs, cfg); err != nil {
 			return nil, err
@@ -114,6 +115,19 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	c.readVideos(fs, cfg)
 	c.findBacklog(names)
 	return c, nil
+}
+
+// spendFarewell returns the head's, unless an earlier start has found it. It then sets the marker back, which needs no room, so that no later start does.
+func (c *contents) spendFarewell(fs store.FS) (farewell, error) {
+	if c.Farewell.Number == 0 || !c.original || c.marker != fmt.Sprint(markerPrefix, c.Saves) {
+		return farewell{}, nil
+	}
+	spent := fmt.Sprint(markerPrefix, c.Saves-1)
+	if err := fs.Rename(c.marker, spent); err != nil {
+		return farewell{}, err
+	}
+	c.marker = spent
+	return c.Farewell, fs.Sync()
 }
 
 func (c *contents) readHead(fs store.FS, cfg Config) error {
@@ -182,16 +196,18 @@ func (d *disk) job(h head) func(store.FS) error {
 	videos := maps.Clone(h.Book.videos)
 	return func(fs store.FS) error {
 		named := h.Book.named()
-		maps.DeleteFunc(videos, func(name string, _ []byte) bool { return d.files[name] || !named[name] })
-		if d.owes != nil {
+		var manifests map[string]*stream.Manifest
+		if d.cfg.Owes != nil {
+			manifests = d.manifests(&h.Book, videos)
 			maps.Copy(d.slips, h.Book.committed())
 			d.settle(fs) // first, since the disk may be full
 		}
-		if err := d.commit(fs, h, videos, d.leaving(named)); err != nil {
+		maps.DeleteFunc(videos, func(name string, _ []byte) bool { return d.files[name] || !named[name] })
+		if err := d.commit(fs, h, videos, manifests, d.leaving(named)); err != nil {
 			return err
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.files)) {
-			if !named[name] && (d.backlog[numberOf(name)] == name || remove(fs, name)) { // otherwise the next job tries again
+			if !named[name] && (d.backlog[numberOf(name)] == name || d.discard(fs, name)) { // otherwise the next job tries again
 				delete(d.files, name)
 			}
 		}
@@ -201,7 +217,7 @@ func (d *disk) job(h head) func(store.FS) error {
 }
 
 // commit waits for the disk twice: for all the new bytes, and then for the head's name.
-func (d *disk) commit(fs store.FS, h head, videos map[string][]byte, leaving []string) (err error) {
+func (d *disk) commit(fs store.FS, h head, videos map[string][]byte, manifests map[string]*stream.Manifest, leaving []string) (err error) {
 	left, err := fs.MakeRoom(sizeOf(videos) + d.headLen + jobSlack)
 	if err != nil {
 		return err
@@ -233,6 +249,10 @@ func (d *disk) commit(fs store.FS, h head, videos map[string][]byte, leaving []s
 		d.files[name] = false
 		draft(name, videos[name])
 	}
+	for _, video := range slices.Sorted(maps.Keys(manifests)) {
+		d.signed[video] = stream.Mark{}
+		draft(signedFile(video), manifests[video].Raw)
+	}
 	for _, video := range leaving {
 		draft(slipFile(numberOf(video)), seal(d.slips[video]))
 	}
@@ -242,6 +262,9 @@ func (d *disk) commit(fs store.FS, h head, videos map[string][]byte, leaving []s
 	}
 	for name := range videos {
 		d.files[name] = true
+	}
+	for video, m := range manifests {
+		d.signed[video] = m.Mark()
 	}
 	if err := fs.Rename(draftFile, HeadFile); err != nil {
 		return err

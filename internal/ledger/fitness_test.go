@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -267,9 +266,6 @@ func TestModelNoFarewellLetsAnOldDiskIn(t *testing.T) {
 }
 
 func TestTwoMembersThatStopCleanlyBesideADeadOneStartAgain(t *testing.T) {
-	if known.Bug(t, "group-30", `the broadcast went only`) {
-		return
-	}
 	w := onAir(1, 3)
 	w.nodes[2].kill()
 	w.run(2 * sec)

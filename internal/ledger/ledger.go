@@ -33,6 +33,7 @@ type Ledger struct {
 
 	shown       evidence  // the furthest that the log could not account for, when it was shown
 	billed      *Bulletin // the latest programme that has been shown
+	watched     mesh.Time // when the latest manifest that a viewer has shown was due
 	nextShowing mesh.Time // of those to the leader
 	firstMade   uint32    // the first number that was given since the start, or the last jump
 	reused      uint32    // one that has been found, since the start, to have been signed twice
@@ -59,6 +60,9 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied,
 		business: func() ([]Feed, []uint64) { return l.feeds, l.held() }, parted: c.Farewell,
 		wants: timingOf(cfg.Format), segmentBytes: int(WithLadder(cfg.Format).Rate(stream.MaxLayers) * cfg.Format.Segment.Seconds()),
+	}
+	if m.stopped, err = c.spendFarewell(fs); err != nil {
+		return nil, err
 	}
 	if len(m.seeds) == 0 {
 		m.seeds = []string{cfg.Self}

@@ -34,6 +34,8 @@ type member struct {
 	resigned bool
 	suspect  bool                    // its disk was blank or a copy, and it has not caught up since
 	parted   farewell                // that the disk had at the start, until raft has run
+	stopped  farewell                // the same, if no earlier start had found it, until the members change
+	began    mesh.Time               // to catch up
 	parting  farewell                // once it is stopping
 	applied  func(mesh.Time, *entry) // is told of each entry that is committed from then on
 
@@ -42,7 +44,7 @@ type member struct {
 
 // begin sets the member to catch up.
 func (m *member) begin(now mesh.Time) {
-	m.boot, m.token = m.rng.Uint64(), m.rng.Uint64()
+	m.boot, m.token, m.began = m.rng.Uint64(), m.rng.Uint64(), now
 	m.raft, m.catching, m.lag, m.waiting, m.inJob, m.nextBeacon = nil, catchUp{}, nil, nil, nil, now
 }
 
@@ -102,7 +104,7 @@ func (m *member) beacon(now mesh.Time) beacon {
 	b := beacon{
 		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew, Suspect: m.suspect, Novices: m.book.now.Novices,
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
-		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number,
+		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number, Stopped: m.stopped,
 	}
 	_, b.Pace = m.pace(now)
 	if next := m.book.tip().Members; !slices.Equal(next, b.Members) {
@@ -118,6 +120,9 @@ func (m *member) sendBeacon(now mesh.Time, to string, b beacon) {
 	b.Sent, b.Time = now, m.clock.time(now)
 	if p := m.peers[to]; p != nil && p.Boot != 0 {
 		b.Echo, b.Held, b.Vouch = echo{p.Boot, p.Sent}, now-p.came, p.farewell
+		if p.again {
+			b.Stopped = farewell{}
+		}
 	}
 	m.host.Send(to, Quick, pack([]byte{kindBeacon}, b))
 }
@@ -125,7 +130,11 @@ func (m *member) sendBeacon(now mesh.Time, to string, b beacon) {
 func (m *member) hear(now mesh.Time, from string, b beacon) {
 	p, own := m.peers[from], m.book.position()
 	restarted := b.Boot != p.Boot
+	if restarted && p.Parting != 0 && m.parting.Number != 0 {
+		return // this member's disk may say that it has not started again
+	}
 	p.hear(now, b)
+	m.noteVouches()
 	akin := !b.Log.foreign(own)
 	if akin && own.Last > 0 {
 		m.latestEpoch = max(m.latestEpoch, b.Log.Epoch)

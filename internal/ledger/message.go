@@ -49,8 +49,9 @@ type beacon struct {
 	Wants   timing        // by its settings
 	Fixed   timing        `json:",omitzero"` // by its log
 
-	Parting uint64 `json:",omitzero"` // the number of its [farewell], once it is stopping
-	Vouch   uint64 `json:",omitzero"` // that of the receiver's
+	Parting uint64   `json:",omitzero"` // the number of its [farewell], once it is stopping
+	Vouch   uint64   `json:",omitzero"` // that of the receiver's
+	Stopped farewell `json:",omitzero"` // as in [member]
 }
 
 // echo is the Boot and Sent of the last beacon that the sender had from the receiver.

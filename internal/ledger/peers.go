@@ -29,9 +29,17 @@ type peer struct {
 	flow      flow
 	id        uint64 // raft's name for it
 	farewell  uint64 // the number of the one that this member can vouch for, or 0
+	again     bool   // more than one start of it has been heard from
 }
 
+// hasStopped reports whether the last that was heard from it was a farewell that this member can vouch for.
+func (p *peer) hasStopped() bool { return p.Parting != 0 && p.farewell == p.Parting }
+
 func (p *peer) hear(now mesh.Time, b beacon) {
+	p.again = p.again || p.Boot != 0 && b.Boot != p.Boot
+	if p.again {
+		b.Stopped = farewell{}
+	}
 	if b.Parting != 0 && b.Parting != p.Parting {
 		p.farewell = b.Parting
 	} else if b.Boot != p.Boot && p.Parting == 0 {

@@ -17,7 +17,7 @@ import (
 // ErrOffAir refuses a segment between matches. The encoder drops it, and goes on.
 var ErrOffAir = errors.New("no match is live, so this video is not going out; start one on the dashboard, or with `layermesh match start`")
 
-// errBeforeStart refuses a segment that an encoder had in hand when a match was started.
+// errBeforeStart refuses a segment that an encoder had in hand, or was making, when a match was started.
 var errBeforeStart = fmt.Errorf("%w: it is from before the match was started", ErrOverdue)
 
 // Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
@@ -83,7 +83,7 @@ func (s *state) applyProgramme(e *entry) {
 			s.Started = s.At
 		}
 		s.Programme, _ = s.after(o) // the leader has tried it on this very state
-		s.Ordered, s.Renumber = true, false
+		s.Ordered, s.Renumber = true, s.Renumber && s.Programme.Count == 0
 	}
 	if e.Turn != nil {
 		s.Programme = s.Programme.Fed(e.Segment.Seq)
@@ -91,12 +91,13 @@ func (s *state) applyProgramme(e *entry) {
 }
 
 // admit returns why a new segment may not go out, or nil. It may first need an entry, and then returns that, with errWait.
-func (l *Ledger) admit(now mesh.Time, r *request) (*entry, error) {
+func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	s, h := &l.member.book.now, r.Handover
+	underway := feedName(h.Feed) == s.Turn.Feed && s.Turn.Taken >= s.Started
 	switch ready := l.member.clock.time(r.ready); {
-	case s.Programme.OnAir() && ready >= s.Started:
+	case s.Programme.OnAir() && ready >= s.Started && (underway || l.member.clock.time(p.began) >= s.Started):
 		return nil, nil
-	case s.Programme.Held && s.goesOn(h, ready):
+	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched)):
 		resumed := s.Programme
 		resumed.Held = false
 		return &entry{Learned: &resumed}, errWait

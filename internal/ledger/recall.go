@@ -93,14 +93,11 @@ func (h History) Read(fs store.FS, seq uint32) (_ stream.Segment, err error) {
 	if err != nil {
 		return stream.Segment{}, err
 	}
-	layers, whole := cut(video, r.Sizes)
-	if !whole || r.sum(video) != r.Sum {
+	if _, whole := cut(video, r.Sizes); !whole || r.sum(video) != r.Sum {
 		return stream.Segment{}, fmt.Errorf("segment %d is damaged, or is still being saved", seq)
 	}
 	if h.cfg.Key == nil {
-		return readSigned(fs, h.id, seq, video)
+		return readSigned(fs, h.id, r, video)
 	}
-	heading := r.receipt(s.Format).heading()
-	heading.Extras = r.Extras
-	return heading.Sign(h.cfg.Key, h.cfg.Name, layers)
+	return s.sign(h.cfg, video)
 }

@@ -4,21 +4,14 @@ import (
 	"bytes"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
-// An origin saves the manifests of waiting video only now and then. Under another key, its archive reads the old ledger with none.
+// Under another key, an origin's archive reads the old ledger with none.
 func TestTheLastWaitingVideoOutlivesAKillAndItsKey(t *testing.T) {
-	if known.Bug(t, "archive-26", "the last segment cannot be archived") {
-		return
-	}
 	w, n := unarchived(1, new(uint32))
 	n.start()
 	w.run(10900 * ms)
-	if _, err := n.ledger.History().SaveManifests(n.disk, n.cfg.Owes); err != nil {
-		t.Fatal(err)
-	}
 	saved := w.audit.last
 	w.run(600 * ms)
 	n.wantRecalled(t, 1, w.audit.last)

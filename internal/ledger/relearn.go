@@ -20,6 +20,11 @@ var ErrHeld error = answered{
 	Reason:  "the origin has been restored, and does not know whether the match has ended; go on with `layermesh match start`",
 }
 
+var errUnvouched error = answered{
+	Refusal: newAnswered(0, Receipt{}, ErrDoubt).Refusal,
+	Reason:  "the disk may have missed segments and orders, so nothing is going out; check the machine's clock, and go on with `layermesh match start`",
+}
+
 // Air is what an encoder says of its answers since its last receipt.
 type Air uint8
 
@@ -43,7 +48,9 @@ func (s *state) within(seq uint32) Within {
 
 // misgiving returns what the operator must be told of a log that may have lost entries, or nil.
 func (s *state) misgiving() error {
-	if live, _ := s.Programme.Live(); s.Programme.Held {
+	if s.Programme.Held && s.Programme.Count == 0 {
+		return errUnvouched
+	} else if live, _ := s.Programme.Live(); s.Programme.Held {
 		return answered{
 			Refusal: newAnswered(0, Receipt{}, ErrDoubt).Refusal,
 			Reason:  fmt.Sprintf("the disk may have missed the end of match %d, so nothing is going out; go on with `layermesh match start %[1]d`, or end it", live.ID),
@@ -118,7 +125,21 @@ func (s *state) goesOn(h *Handover, ready mesh.Time) bool {
 	slack := f.Segment / 2
 	if h.Air == OnAir { // another encoder may count among those that it skipped the ones that were refused
 		slack = Patience(f) + time.Duration(h.Skipped)*f.Segment
+	} else if h.Keeps && s.Programme.Count == 0 { // it has given back all that a viewer could show
+		slack = f.Delay
 	}
 	live, _ := s.Programme.Live()
-	return h.Air != OffAir && live.Has(r.Seq) && ready+f.Delay <= r.Due+f.Segment+slack
+	return h.Air != OffAir && (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && ready+f.Delay <= r.Due+f.Segment+slack
+}
+
+// hadNoProgramme reports whether a viewer, who has shown a manifest that was due at a time, was there to the last and knew of none. It would have shown that first.
+func (s *state) hadNoProgramme(watched mesh.Time) bool {
+	return s.Programme.Count == 0 && watched != 0 && watched >= s.Last.Due-s.Format.Delay
+}
+
+// restsInDoubt reports whether a log in doubt, which was opened at a time, can promise a pause: no match is live,
+// whatever it has missed is overdue, and no witness has told of a segment after its last.
+func (s *state) restsInDoubt(opened, t mesh.Time) bool {
+	latest, _ := s.Programme.Latest()
+	return s.Programme.Between() && !s.lost() && t > horizon(s.Format, opened) && latest.Last <= s.Last.Seq
 }

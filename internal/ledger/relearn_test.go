@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
@@ -256,9 +255,6 @@ func TestAnOriginThatStopsAsAMatchEndsStartsWithAnotherLadder(t *testing.T) {
 }
 
 func TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness(t *testing.T) {
-	if known.Bug(t, "order-40", "on air by itself") {
-		return
-	}
 	w := onAir(1, 1)
 	n := w.nodes[0]
 	backup := n.disk.Copy()
@@ -281,9 +277,6 @@ func TestViewersAreToldWhereTheLiveMatchBegan(t *testing.T) {
 }
 
 func TestARestoredOriginPromisesAPauseBetweenMatches(t *testing.T) {
-	if known.Bug(t, "order-41", "no signal") {
-		return
-	}
 	w, n := inMatch(t)
 	n.obey(t, w.order(programme.End, ""))
 	n.comeBack(n.disk.Copy(), 10*sec)
@@ -324,9 +317,6 @@ func TestAViewersProgrammeDeletesNoPostponedMatch(t *testing.T) {
 }
 
 func TestARestoreOntoAClockThatIsALittleSlowReusesNoNumber(t *testing.T) {
-	if known.Bug(t, "lim-14", "signed twice") {
-		return
-	}
 	w := onAir(1, 1)
 	n := w.nodes[0]
 	backup := n.disk.Copy()

@@ -1,54 +1,58 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
+	"strings"
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
 )
 
-// A ledger keeps no signatures, since it can make them again. But the operator may change the key while video is
-// waiting for an archive that is failing. So the manifests of that video are saved beside it.
+// A ledger can make its signatures again, but the key may be changed while video is waiting for the archive. So each video
+// is saved with its manifest. Like the video, that is read only once a committed entry names it.
 
-func signedFile(seq uint32) string { return fmt.Sprintf("%010d-signed", seq) }
+const signedSuffix = ".signed"
 
-// SaveManifests saves those of some of the segments that the archive lacks, and deletes any that are no longer needed. It reports whether the folder has any.
-// It touches no file of a job's, so it may run beside one.
-func (h History) SaveManifests(fs store.FS, owes func(seq uint32) bool) (some bool, _ error) {
-	held, unheld := h.Held(fs)
-	names, err := fs.List()
-	if err = cmp.Or(unheld, err); err != nil {
-		return true, err
-	}
-	held = slices.DeleteFunc(held, func(seq uint32) bool { return !owes(seq) })
-	for _, name := range names {
-		if _, needed := slices.BinarySearch(held, numberOf(name)); !needed && name == signedFile(numberOf(name)) {
-			some = !remove(fs, name) || some
+func signedFile(video string) string { return strings.TrimSuffix(video, videoSuffix) + signedSuffix }
+
+// manifests returns those that the folder lacks of a book's videos, by their videos' names.
+func (d *disk) manifests(b *book, videos map[string][]byte) map[string]*stream.Manifest {
+	lacking, f := map[string]*stream.Manifest{}, b.tip().Format
+	for _, r := range b.wanted() {
+		if video, held := videos[r.file()]; held && d.signed[r.file()] != r.Mark && lacking[r.file()] == nil {
+			if seg, err := (slip{r, f}).sign(d.cfg, video); err == nil { // the leader logs nothing that cannot be signed
+				lacking[r.file()] = seg.Manifest
+			}
 		}
 	}
-	var syncs []func() error
-	for _, seq := range held {
-		if _, saved := slices.BinarySearch(names, signedFile(seq)); saved || len(syncs) == mostSettled {
-			continue
-		} else if seg, err := h.Read(fs, seq); err != nil {
-			continue // the archive reports it
-		} else if finish, err := store.Draft(fs, signedFile(seq), seg.Raw); err == nil {
-			syncs = append(syncs, finish)
-		} else {
-			remove(fs, signedFile(seq))
-			return true, cmp.Or(err, fs.Together(syncs...))
-		}
-	}
-	return some || len(held) > 0, fs.Together(syncs...)
+	return lacking
+}
+
+func (s slip) sign(cfg Config, video []byte) (stream.Segment, error) {
+	heading := s.Record.receipt(s.Format).heading()
+	heading.Extras = s.Record.Extras
+	layers, _ := cut(video, s.Record.Sizes)
+	return heading.Sign(cfg.Key, cfg.Name, layers)
 }
 
 // readSigned joins a video to its saved manifest, and checks it.
-func readSigned(fs store.FS, id stream.Identity, seq uint32, video []byte) (stream.Segment, error) {
-	raw, err := fs.Read(signedFile(seq))
+func readSigned(fs store.FS, id stream.Identity, r record, video []byte) (stream.Segment, error) {
+	raw, err := fs.Read(signedFile(r.file()))
 	if err != nil {
 		return stream.Segment{}, err
 	}
-	return id.Assemble(raw, video)
+	seg, err := id.Assemble(raw, video)
+	if err == nil && seg.Mark() != r.Mark {
+		return stream.Segment{}, fmt.Errorf("the manifest of segment %d is from a save that was cut short", r.Seq)
+	}
+	return seg, err
+}
+
+// discard deletes a file, and first any manifest that it has. It reports whether both are gone.
+func (d *disk) discard(fs store.FS, name string) bool {
+	if _, has := d.signed[name]; has && !remove(fs, signedFile(name)) {
+		return false
+	}
+	delete(d.signed, name)
+	return remove(fs, name)
 }

@@ -7,7 +7,7 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// signer holds the only use of the key. It signs from the committed state alone, so a
+// signer makes all that is announced. It signs from the committed state alone, so a
 // leader that has been deposed has nothing new to sign, and every member makes the same bytes.
 type signer struct {
 	cfg  Config
@@ -38,7 +38,7 @@ func (g *signer) publish(now mesh.Time, b *book) {
 			g.announce(s.Format, r, video)
 		}
 	}
-	if s.Paused > g.paused && s.Floor > now && !s.Doubt {
+	if s.Paused > g.paused && s.Floor > now {
 		g.paused = s.Paused
 		g.host.Notify(stream.Notice{At: s.Paused, Until: s.Floor, Clock: s.Format.Clock, Newest: s.Last}.Sign(g.cfg.Key, g.cfg.Name))
 	}

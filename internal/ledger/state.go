@@ -179,7 +179,7 @@ func (s *state) take(r record, keep int) {
 func (s *state) distrust(now mesh.Time, d *doubt) {
 	shown := d.Shown
 	if s.Last.Seq == 0 {
-		s.Format = shown.Format
+		s.Format, s.Programme = shown.Format, s.Programme.Hold()
 	} else if shown.Seq > s.Last.Seq {
 		s.Format.Clock = cmp.Or(shown.Format.Clock, s.Format.Clock)
 		s.changeLadder(shown.Format.Ladder)
@@ -190,12 +190,15 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 		s.suspect()
 		s.Programme.Held, s.Ordered = s.Programme.Held && !d.Started, d.Started
 	}
-	s.Floor = max(s.Floor, horizon(s.Format, now))
+	s.Floor, s.Paused = max(s.Floor, horizon(s.Format, now)), 0
 }
 
 // suspect takes in that the log may have missed entries.
 func (s *state) suspect() {
-	s.Doubt, s.Claimed, s.Ordered, s.Renumber, s.Programme = true, false, false, true, s.Programme.Hold()
+	s.Doubt, s.Claimed, s.Ordered, s.Renumber, s.Paused = true, false, false, true, 0
+	if s.Last.Seq > 0 || s.Programme.Count > 0 {
+		s.Programme = s.Programme.Hold()
+	}
 }
 
 // unclaimed reports whether this may be an idle copy, beside the origin that is in use. It must then sign nothing, and take no viewers.

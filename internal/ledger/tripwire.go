@@ -17,7 +17,7 @@ type evidence struct {
 // Witness takes a manifest that a viewer, tracker or relay has shown, already verified.
 func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 	shown := evidence{Receipt{Mark: m.Mark(), Format: m.Format, Breaks: m.Breaks, Run: m.Run}, m}
-	if l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
+	if l.watched = max(l.watched, m.Due); l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
 		l.shown = shown
 		l.settle(now)
 	}
@@ -25,11 +25,11 @@ func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 
 // passOn has a follower show the leader a place that its own log cannot account for. Unless that log is in doubt, it may only be a moment behind, so it waits until the place is due.
 func (l *Ledger) passOn(now mesh.Time) {
-	m := &l.member
-	overdue := m.book.now.Doubt || l.shown.Due < m.clock.time(now)
-	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || m.book.now.Doubt && m.book.now.lacksBill(l.billed)) {
+	m, s := &l.member, &l.member.book.now
+	overdue := s.Doubt || l.shown.Due < m.clock.time(now)
+	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || s.Doubt && s.lacksBill(l.billed) || s.Programme.Held && s.hadNoProgramme(l.watched)) {
 		l.nextShowing = now + LongestHold
-		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt, Billed: l.billed}}, ready: now, local: true, answer: func(Receipt, error) {}})
+		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt, Billed: l.billed, Watched: l.watched}}, ready: now, local: true, answer: func(Receipt, error) {}})
 	}
 }
 

@@ -39,7 +39,7 @@ func Synthesize(ctx context.Context, l Ledger) {
 		st := l.Status()
 		f, seq := ledger.WithLadder(st.Format), st.Last.Seq+1
 		age := st.Time - (st.Last.Due - f.Delay + f.Segment)
-		if wait = retryEvery; !st.Leads || !st.Programme.OnAir() || age < 0 {
+		if wait = retryEvery; !st.Leads || !st.Programme.OnAir() && !st.Programme.Held || age < 0 {
 			wait = min(wait, age.Abs())
 			continue
 		}

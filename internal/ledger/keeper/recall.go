@@ -23,11 +23,6 @@ func (k *Keeper) History(id stream.Identity) archive.Source {
 // Catalogue returns what the ledger knows of the matches. It never waits for the disk.
 func (k *Keeper) Catalogue() archive.Catalogue { return catalogueOf(k.committed()) }
 
-// SaveManifests is [ledger.History.SaveManifests].
-func (k *Keeper) SaveManifests(owes func(seq uint32) bool) (some bool, _ error) {
-	return k.committed().SaveManifests(k.fs, owes)
-}
-
 func (k *Keeper) committed() (h ledger.History) {
 	running := false
 	if k.loop.Do(func(mesh.Time) { h, running = k.ledger.History(), true }); running {

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// Hold returns the programme with its live match, if it has one, kept off air.
+// Hold returns the programme with whatever was on air kept off air.
 func (p Programme) Hold() Programme {
-	p.Held = p.first(Live) >= 0
+	p.Held = p.Count == 0 || p.first(Live) >= 0
 	return p
 }
 

@@ -85,6 +85,8 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	air.Now, o.Planned, o.Title = air.Now.Truncate(time.Millisecond), o.Planned.Truncate(time.Millisecond), strings.TrimSpace(o.Title)
 	if err := o.check(air.Now); err != nil {
 		return p, err
+	} else if p.Count == 0 && p.Held && o == (Order{Action: Start}) {
+		return Programme{}, nil
 	}
 	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held}
 	// Whatever went out before there was a programme becomes its first match. If that is still going out, only an End stops it.
@@ -92,6 +94,7 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 		next.add(Match{State: Live, Start: air.Began, First: 1})
 		if air.Until <= air.Now && o.Action != End {
 			next.Matches[0].end(air, air.Until)
+			next.Held = false
 		}
 	}
 	if err := next.apply(o, air); err != nil {

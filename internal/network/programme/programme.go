@@ -56,12 +56,12 @@ type Programme struct {
 	Matches []Match
 	// Count is the last ID that was given.
 	Count uint32
-	// Held keeps the live match off air, since it may have been ended in a part of the log that was lost. Viewers are not told.
+	// Held keeps the live match, or a channel that has had none, off air, since it may have been ended in a part of the log that was lost. Viewers are not told.
 	Held bool `json:",omitzero"`
 }
 
 // OnAir reports whether video is to go out.
-func (p Programme) OnAir() bool { return p.Count == 0 || p.first(Live) >= 0 && !p.Held }
+func (p Programme) OnAir() bool { return !p.Held && (p.Count == 0 || p.first(Live) >= 0) }
 
 // Find returns the match that has an ID.
 func (p Programme) Find(id uint32) (Match, bool) {

@@ -73,13 +73,9 @@ func (l *library) open() {
 	l.kept = archive.NewArchivist(l.archive, archive.Sources{
 		Ledgers: ledgers, Movable: l.movable, Members: l.members, Rate: catchUpShare * s.cfg.upload(), Lines: func() archive.Lines { return linesOf(s.keeper.Status()) },
 	})
-	stopped := make(chan struct{})
-	s.tasks.Go(func() {
-		defer close(stopped)
-		l.kept.Run(s.ctx)
-	})
+	s.tasks.Go(func() { l.kept.Run(s.ctx) })
 	if l.limits.Limit > 0 {
-		s.tasks.Go(func() { l.saveManifests(stopped) })
+		_ = s.saved.Mkdir(string(l.limits.Current)) // which tells the key, if the archive has no folder that does; the ledger reports its disk
 	}
 	s.tasks.Go(l.reserve)
 	s.tasks.Go(l.settleEarlier)
@@ -103,7 +99,7 @@ func broadcastsIn(cfg Config, key ed25519.PrivateKey) ([]archive.Label, error) {
 	labels, err := archive.Labels(cfg.archiveRoot())
 	folders, _ := os.ReadDir(filepath.Join(cfg.Data, broadcastsDir)) // the operator may have deleted it
 	for _, folder := range folders {
-		noted, _ := archive.Labels(filepath.Join(cfg.Data, broadcastsDir, folder.Name())) // by [library.saveManifests]
+		noted, _ := archive.Labels(filepath.Join(cfg.Data, broadcastsDir, folder.Name())) // by [library.open]
 		labels = append(labels, noted...)
 		if key != nil && namePattern.MatchString(folder.Name()) {
 			labels = append(labels, archive.LabelOf(ledger.Config{Key: key, Name: folder.Name()}.Identity()))
@@ -129,21 +125,6 @@ func (l *library) movable() archive.Inventory {
 		return nil
 	}
 	return archive.Inventory{l.limits.Current: {Held: archive.Spans{{First: 1, Last: uint32(last)}}}}
-}
-
-// saveManifests lets video that is kept waiting outlive the key. It goes on until the archivist has stopped.
-func (l *library) saveManifests(stopped <-chan struct{}) {
-	for ticks, some, last := time.Tick(reserveEvery), false, false; !last; {
-		select {
-		case <-ticks:
-		case <-stopped:
-			last = true
-		}
-		if st := l.kept.Status(); some || st.Problem != nil || last && st.Backlog > 0 {
-			_ = l.server.saved.Mkdir(string(l.limits.Current))      // which tells the key, if the archive has no folder that does
-			some, _ = l.server.keeper.SaveManifests(l.archive.Owed) // it is tried again, and the ledger reports its disk
-		}
-	}
 }
 
 // settleEarlier deletes the backlogs of earlier broadcasts, as the archive copies them.
