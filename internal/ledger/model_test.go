@@ -213,9 +213,8 @@ func (t *trial) recover() error {
 	}
 	t.startAll()
 	t.addEncoder(0)
-	lost := func() bool { return t.diskLost && t.nodes[0].status().Last.Seq == 0 }
-	if t.run(3 * sec); lost() {
-		n := t.nodes[0]
+	t.run(3 * sec)
+	if n := t.nodes[0]; t.diskLost && (n.status().Last.Seq == 0 || n.status().Programme.Held) {
 		n.call(func(now mesh.Time) { n.ledger.Witness(now, t.audit.manifests[t.audit.last]) })
 	}
 	var err error

@@ -310,16 +310,31 @@ func TestVideoThatALedgerCannotGiveIsReported(t *testing.T) {
 }
 
 func TestAMemberWithNoRoomDoesNotStayUnready(t *testing.T) {
-	if known.Bug(t, "archive-22", `still unready.*no room`) {
-		return
+	for _, second := range []Span{{1, 30}, {3, 30}} {
+		simulated(t, func(t *testing.T) {
+			cfg := config(t.TempDir(), "final", 100)
+			cfg.Spare, cfg.Free = blockLen, func(string) (float64, error) { return 0, nil }
+			holding := func(s Span) Source { return record(t, config(t.TempDir(), "final", 100), told(30), s) }
+			k := run(t, cfg, holding(Span{5, 30}), holding(Span{1, 30}), holding(second))
+			if time.Sleep(time.Minute); (k.Lacks() == nil) != (second.First == 1) {
+				t.Errorf("with a second copy of %v, it says %v", second, k.Lacks())
+			}
+		})
 	}
+}
+
+func TestAMemberThatIsBackInTouchIsReadyAtOnce(t *testing.T) {
 	simulated(t, func(t *testing.T) {
-		cfg := config(t.TempDir(), "final", 100)
-		cfg.Spare, cfg.Free = blockLen, func(string) (float64, error) { return 0, nil }
-		ledger, other := record(t, config(t.TempDir(), "final", 100), told(30), Span{5, 30}), record(t, config(t.TempDir(), "final", 100), told(30), Span{1, 30})
-		k := run(t, cfg, ledger, other)
-		if time.Sleep(time.Minute); k.Lacks() != nil {
-			t.Errorf("it is still unready: %v", k.Lacks())
+		other := &fickle{Source: record(t, config(t.TempDir(), "final", 100), told(30), Span{1, 30})}
+		k := run(t, config(t.TempDir(), "final", 100), other.Source, other)
+		time.Sleep(time.Minute)
+		for cut := 3 * time.Second; cut < 6*time.Second; cut += 700 * time.Millisecond {
+			other.silent.Store(true)
+			time.Sleep(cut)
+			other.silent.Store(false)
+			if time.Sleep(2 * hailEvery); k.Lacks() != nil {
+				t.Errorf("after a cut of %v, it says %v", cut, k.Lacks())
+			}
 		}
 	})
 }

@@ -54,7 +54,7 @@ func (m *Members) Run(ctx context.Context) {
 		m.Survey(ctx)
 		for began := time.Now(); ctx.Err() == nil && time.Since(began) < surveyEvery; {
 			pause(ctx, hailEvery, nil)
-			if _, err := m.remembered(func(Member) bool { return false }); err != nil {
+			if m.outdated() != nil {
 				break
 			}
 		}
@@ -176,4 +176,16 @@ func (m *Members) Read(ctx context.Context, label Label, seq uint32) (stream.Seg
 		}
 	}
 	return stream.Segment{}, worst
+}
+
+// twice returns the segments of a broadcast that at least two of those in touch hold.
+func (m *Members) twice(label Label) (twice Spans) {
+	var once Spans
+	for _, member := range m.Now() {
+		if a := m.last(member.Address); member.InTouch && a.answers {
+			held := a.holds[label].Held
+			once, twice = unite(slices.Concat(once, held)), unite(slices.Concat(twice, held.Without(held.Without(once))))
+		}
+	}
+	return twice
 }

@@ -114,6 +114,9 @@ func (k *Archivist) Lacks() error {
 		return err
 	}
 	offered = k.settled(offered, own)
+	if errors.Is(k.Status().Problem, ErrNoRoom) { // to wait would not help, and the next replacement leaves a copy
+		offered = offered.without(k.from.Members.twice)
+	}
 	if lacking := length(k.wants(offered.without(func(label Label) Spans { return own[label].Held })), offered); lacking > 0 {
 		err := fmt.Errorf("this member has yet to copy %v of the archive from the others", lacking)
 		if problem := k.Status().Problem; problem != nil {

@@ -208,7 +208,7 @@ func (o orders) changeMember(e *errand, c Change) error {
 		}
 	}
 	if c.Retire != "" {
-		if err := s.library.onlyAt(c.Retire); err != nil {
+		if err := cmp.Or(s.library.onlyAt(c.Retire), saveSummariesOf(s, c.Retire)); err != nil {
 			return invalid("%v", err)
 		}
 	}

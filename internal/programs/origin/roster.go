@@ -49,10 +49,14 @@ type memo struct {
 	Commanded servers.List            // the servers that a command has added or retired
 	Settings  map[uint64]servers.List // each member's, by its ID, as they were last applied
 	Lease     lease
+	Carried   *commanded `json:",omitzero"` // the latest that any member has brought from the last broadcast, until all have had their say
 }
 
-// commanded is the contents of the commandedFile. It counts only for a log that has no list yet.
-type commanded struct{ Named, Added servers.List }
+// commanded is the contents of the commandedFile. It counts only for a log's first list.
+type commanded struct {
+	Named, Added servers.List
+	Version      uint64 // of the list that it was taken from
+}
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
 func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*roster, error) {
@@ -174,8 +178,11 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
-	if b.Version == 0 && len(st.Members) == 1 { // a member of a group may have missed a command
-		d.list.Servers, d.memo.Commanded = slices.Concat(d.list.Servers, r.carried.Added.Servers), r.carried.Named
+	if b.Version == 0 || d.memo.Carried != nil && r.carried.Version > d.memo.Carried.Version {
+		d.memo.Carried = &r.carried
+	}
+	if d.memo.Carried != nil && r.complete(d.list, st) { // any one member may have missed a command
+		d.inherit()
 	}
 	d.recover(r.forgotten.Load(), r.settings)
 	d.apply(r.applied(d, st), r.settings)
@@ -185,6 +192,18 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	d.memo.Settings[r.own.ID] = r.settings
 	d.memo.Lease.name(members, r.own.ID, r.keys)
 	return d
+}
+
+// inherit repeats the last broadcast's commands, except for the servers that one has named since.
+func (d *draft) inherit() {
+	for _, s := range without(d.memo.Carried.Named, func(s servers.Server) bool { return has(d.memo.Commanded, s) }).Servers {
+		if d.memo.Commanded = with(d.memo.Commanded, s); has(d.memo.Carried.Added, s) {
+			d.list = with(d.list, s)
+		} else {
+			d.list = without(d.list, same(s))
+		}
+	}
+	d.memo.Carried = nil
 }
 
 // applied returns this member's settings as they were last applied to a list.
@@ -249,7 +268,7 @@ func (r *roster) carry(f folder) error {
 	if len(d.memo.Commanded.Servers) == 0 {
 		return nil
 	}
-	text, err := json.Marshal(commanded{d.memo.Commanded, without(d.memo.Commanded, func(s servers.Server) bool { return !has(d.list, s) })})
+	text, err := json.Marshal(commanded{d.memo.Commanded, without(d.memo.Commanded, func(s servers.Server) bool { return !has(d.list, s) }), d.from.Version})
 	return cmp.Or(err, f.note(commandedFile, string(text)))
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
@@ -23,6 +22,8 @@ func listsCarriedRelay(added ...bool) bool {
 		r.own, r.carried.Named = r.member(m.Address), with(servers.List{}, relay)
 		if added[i] {
 			r.carried.Added = r.carried.Named
+		} else {
+			r.carried.Version++
 		}
 		a := must(r.revise(b, st).amendment())
 		b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
@@ -31,9 +32,6 @@ func listsCarriedRelay(added ...bool) bool {
 }
 
 func TestAGroupCarriesACommandsRelayIntoTheNextBroadcast(t *testing.T) {
-	if known.Bug(t, "order-44", "the group has forgotten the relay") {
-		return
-	}
 	if !listsCarriedRelay(true, true, true) {
 		t.Error("the group has forgotten the relay")
 	}
@@ -42,7 +40,7 @@ func TestAGroupCarriesACommandsRelayIntoTheNextBroadcast(t *testing.T) {
 func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
 	if !listsCarriedRelay(true) {
 		t.Fatal("not even one origin carries the relay over")
-	} else if listsCarriedRelay(true, false, false) {
+	} else if listsCarriedRelay(true, false, false) || listsCarriedRelay(false, false, true) {
 		t.Error("the retired relay is back")
 	}
 }

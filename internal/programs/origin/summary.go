@@ -19,6 +19,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
@@ -83,11 +84,27 @@ func openClerk(s *Server) *summary.Clerk {
 	if s.group != nil {
 		s.membersMux.Handle("POST "+summary.SharePath, c.Shares())
 		s.membersMux.Handle("POST "+summary.LatePath, c.Late())
+		s.membersMux.Handle("POST "+summary.HeirPath, c.Heir(s.group.Client(), func() []string { return otherMembers(s) }))
 		s.tasks.Go(func() { c.HandOver(s.ctx, s.group.Client(), func() []string { return otherMembers(s) }) })
 		compare := c.Comparer(s.group.Client(), func() []string { return otherMembers(s) })
 		s.tasks.Go(func() { compare(s.ctx) })
 	}
 	return c
+}
+
+// saveSummariesOf has another member save whatever one has counted, if that is running.
+func saveSummariesOf(s *Server, member string) (err error) {
+	if s.group == nil || !slices.ContainsFunc(s.keeper.Status().Members, func(m ledger.Member) bool { return m.Address == member && m.Running }) {
+		return nil
+	} else if member == s.cfg.Member {
+		err = summary.Bequeath(s.ctx, s.group.Client(), "http://"+member, otherMembers(s))
+	} else {
+		err = s.clerk.Inherit(s.ctx, s.group.Client(), "http://"+member)
+	}
+	if err != nil {
+		return fmt.Errorf("that member's summaries cannot be copied: %w; try again, or stop it first to give up any that only it has", err)
+	}
+	return nil
 }
 
 // summaryOf returns the match to sum up, as [Kept.Match] chooses it.

@@ -14,6 +14,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"sync"
@@ -23,6 +24,8 @@ import (
 const (
 	// SharePath is where members serve each other their minutes.
 	SharePath = "/minutes"
+	// HeirPath is where one that is leaving has another take them.
+	HeirPath = "/heir"
 
 	// The others are asked for their latest minutes every compareEvery, and for all of them every compareAllEvery. They have answerWithin.
 	compareEvery    = 10 * time.Second
@@ -177,6 +180,34 @@ func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string
 	return each(others, func(member string) error {
 		return c.take(ctx, client, member, scope{book: book{c.broadcast, match}}, func() error { return nil })
 	})
+}
+
+// Inherit saves all the fuller minutes of a member that is about to leave.
+func (c *Clerk) Inherit(ctx context.Context, client *http.Client, member string) error {
+	flush := func() error { return c.shelf.flush(ctx) }
+	return cmp.Or(c.take(ctx, client, member, scope{}, flush), flush())
+}
+
+// Heir returns the handler for [HeirPath], which does that for the member that the request names. The caller must keep strangers from it.
+func (c *Clerk) Heir(client *http.Client, others func() []string) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if member := r.URL.Query().Get("of"); !slices.Contains(others(), member) {
+			http.Error(w, "that is no member", http.StatusBadRequest)
+		} else if err := c.Inherit(r.Context(), client, member); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		}
+	})
+}
+
+// Bequeath has the others inherit from this member, which they know by an address. It fails unless one of them has.
+func Bequeath(ctx context.Context, client *http.Client, self string, others []string) error {
+	failed := each(others, func(member string) error {
+		return post(ctx, client, member+HeirPath+"?of="+url.QueryEscape(self), nil, nil)
+	})
+	if len(others) > 0 && len(failed) == len(others) {
+		return errors.New("no other member has confirmed that it has them")
+	}
+	return nil
 }
 
 // take copies a member's fuller minutes in a scope. It calls save after each hour, and stops if that fails.
