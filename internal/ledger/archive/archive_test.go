@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
