@@ -24,6 +24,9 @@ func (c *keygenCmd) Run(stdout io.Writer) error {
 	}
 	file = cmp.Or(c.File, file)
 	key, err := origin.CreateKey(file)
+	if err == nil && !c.Tickets {
+		err = origin.MarkUnused(file)
+	}
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,11 @@ var errSlowClock = fmt.Errorf("%w: the machine's clock is behind the broadcast's
 
 // decide returns the answer to a request, or else errWait, and perhaps an entry that must be committed first.
 func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
+	if a := r.Amendment; a != nil && a.Order != nil { // segments are judged by its time
+		if err := l.settleTime(now); err != nil {
+			return Receipt{}, nil, err
+		}
+	}
 	if r.Amendment != nil {
 		e, err := l.amend(now, r.Amendment)
 		return Receipt{}, e, err
@@ -53,7 +58,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		return Receipt{}, nil, errOutdated
 	}
 	l.billed, l.watched = later(l.billed, h.Billed), max(l.watched, h.Watched)
-	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(h)); e != nil {
+	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(l.member.clock.time(now), h)); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt) {
@@ -77,13 +82,8 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	// An encoder takes the time from its answer, so none is given without that.
 	c := &l.member.clock
-	if at := l.member.raft.ledSince + guessAfter; !c.set && s.Last.Seq > 0 && now < at {
-		l.nextLook = min(l.nextLook, at)
-		return Receipt{}, nil, errWait
-	} else if !c.set && s.unclaimed() && l.opened+l.cfg.Wall < s.At-clockSlack {
-		return Receipt{}, nil, errSlowClock
-	} else if !s.lost() {
-		c.guess(now, s.At)
+	if err := l.settleTime(now); err != nil {
+		return Receipt{}, nil, err
 	}
 	if i >= 0 {
 		old := s.Recent[i]
@@ -119,6 +119,20 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		}
 	}
 	return Receipt{}, e, err
+}
+
+// settleTime returns nil once the clock is set, or the log is lost.
+func (l *Ledger) settleTime(now mesh.Time) error {
+	c, s := &l.member.clock, &l.member.book.now
+	if at := l.member.raft.ledSince + guessAfter; !c.set && s.Last.Seq > 0 && now < at {
+		l.nextLook = min(l.nextLook, at)
+		return errWait
+	} else if !c.set && s.unclaimed() && l.opened+l.cfg.Wall < s.At-clockSlack {
+		return errSlowClock
+	} else if !s.lost() {
+		c.guess(now, s.At)
+	}
+	return nil
 }
 
 // lacks reports whether the log is without a segment that an encoder with this receipt keeps, and that is not yet due.
@@ -165,7 +179,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p 
 	var at slot
 	var err error
 	switch heard := l.opened + min(f.NoticeHolds(), longestWitnessWait); {
-	case !own && m.alone() && !s.Doubt && s.Last.Seq > 0 && now < heard:
+	case !own && m.alone() && !s.Doubt && (s.Last.Seq > 0 || !l.cfg.New) && now < heard:
 		// The feed that the disk knows has a receipt by which an image would be found out. Another must wait for viewers to redial.
 		l.nextLook = min(l.nextLook, heard)
 		return nil, errWait
@@ -179,7 +193,11 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p 
 	case own && next.Index >= 0 && next.Index <= s.Turn.Index:
 		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
 	case own:
-		at, err = s.follow(f, t, natural, int(min(int64(h.Skipped), next.Index-s.Turn.Index-1)))
+		skipped := min(int64(h.Skipped), next.Index-s.Turn.Index-1)
+		if s.Programme.Between() { // those were of no match
+			skipped = 0
+		}
+		at, err = s.follow(f, t, natural, int(skipped))
 		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.until-LongestHold-l.turnSeen)
 	case s.covers(f, next, p.hasty):
 		err = ErrCovered

@@ -276,3 +276,45 @@ func TestTwoMembersThatStopCleanlyBesideADeadOneStartAgain(t *testing.T) {
 	w.run(3 * sec)
 	w.wantKept(t, false)
 }
+
+func TestThreeOfFiveThatStopCleanlyStartAgain(t *testing.T) {
+	w := onAir(1, 5)
+	w.nodes[3].kill()
+	w.nodes[4].kill()
+	w.run(2 * sec)
+	for _, step := range []func(*node){(*node).stop, (*node).start} {
+		for _, n := range w.nodes[:3] {
+			step(n)
+		}
+	}
+	w.run(3 * sec)
+	w.wantKept(t, false)
+}
+
+// A and B stop together. A answers B and C for just long enough for them to go on. Then C dies, and B is put back.
+func TestAJointFarewellIsGoodForOneStart(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := onAir(1, 3)
+		a, b, c := w.nodes[0], w.nodes[1], w.nodes[2]
+		c.kill()
+		w.run(2 * sec)
+		a.stop()
+		b.stop()
+		image, last := b.disk.Snapshot(), w.audit.last
+		a.drag = time.Hour
+		w.startAll()
+		w.run(45 * ms)
+		w.isolate(a, true)
+		if w.run(10 * sec); w.audit.last == last {
+			t.Fatal("the others did not go on")
+		}
+		if c.kill(); restarts {
+			a.job, a.drag = nil, 0
+			a.comeBack(a.disk, 0)
+		}
+		b.comeBack(image, sec)
+		w.isolate(a, false)
+		w.run(5 * sec)
+		wantProblem(t, b, ledger.ErrCatchingUp)
+	}
+}

@@ -13,7 +13,7 @@ type pace struct {
 	index  int64         // of its last segment
 	ready  mesh.Time     // when that was
 	late   time.Duration // and how long it had been held up
-	began  mesh.Time     // when its first picture was made
+	making time.Duration // and how long before that its first picture was made
 	hasty  bool          // it came much sooner after the one before than it lasts
 	rested mesh.Time     // when it will have got over the last time that it was held up
 	steady mesh.Time     // when the feed was last keeping time
@@ -22,22 +22,22 @@ type pace struct {
 // after returns the pace once there has been another segment.
 func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	if p == (pace{}) {
-		p = pace{index: index, ready: ready, began: ready, steady: ready}
+		p = pace{index: index, ready: ready, steady: ready}
 		if index > 0 {
-			p.began -= f.Segment
+			p.making = f.Segment
 		}
 		return p
 	} else if index >= 0 && index <= p.index {
 		return p
 	}
-	next := pace{index: index, ready: ready, began: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, rested: p.rested}
+	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, rested: p.rested}
 	slip := ready - p.ready - time.Duration(min(index-p.index, mostVoids))*f.Segment
 	// One that keeps time again, or never makes the time up, has left that much out.
 	if late := p.late + slip; index >= 0 && late > 0 && slip.Abs() > f.Segment/4 && ready < p.steady+f.Delay+f.Segment {
 		next.late, next.steady = late, p.steady
 	}
 	if p.late+slip > -f.Segment/2 { // or else it is a recording, which takes no time to make
-		next.began -= next.late + f.Segment
+		next.making = next.late + f.Segment
 	}
 	if next.late > behindBy(f) {
 		next.rested = ready + f.Delay/2

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/programme"
 )
 
 // twins returns one origin with two encoders of the same feed, so that their indexes agree. The second has it later.
@@ -110,6 +111,7 @@ func TestAFileAtFullSpeedIsNotSpentInTheMomentThatItMustWait(t *testing.T) {
 		if w.run(200 * ms); restored {
 			most = 3
 			n.comeBack(n.disk.Copy(), 0)
+			n.ask(w.order(programme.Start, ""))
 		}
 		if dropped := send("second"); dropped > most {
 			t.Errorf("with a restore %v, %d of 20 were dropped", restored, dropped)

@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
 // These tests are of one origin that has only its disk and what it is shown to go by.
@@ -43,6 +44,12 @@ func (n *node) goOn(t *testing.T, count int) (first ledger.Receipt) {
 		}
 	}
 	return first
+}
+
+// release gives the operator's word that a channel which is held is to go on.
+func (n *node) release(t *testing.T) {
+	t.Helper()
+	n.obey(t, n.w.order(programme.Start, ""))
 }
 
 func (n *node) restartOn(disk *store.Mem) {
@@ -84,6 +91,8 @@ func TestAPauseBeforeTwoLostDisksReusesNoNumber(t *testing.T) {
 		n.goOn(t, 5)
 		if n.restartOn(backup.Copy()); shownAtFirst {
 			n.show(w.audit.manifests[10])
+		} else {
+			n.release(t)
 		}
 		n.goOn(t, 40)
 		n.restartOn(&store.Mem{})
@@ -283,6 +292,7 @@ func TestABlankDiskKeepsTheFormatThatItIsShown(t *testing.T) {
 		}
 		n.cfg.Format = stream.Format{Segment: sec, Delay: format.Delay}
 		n.start()
+		n.release(t)
 		if got := n.goOn(t, 3); !got.Format.Equal(shown.Receipt.Format) {
 			t.Errorf("the format is now %+v", got.Format)
 		}

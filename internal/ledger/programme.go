@@ -20,6 +20,9 @@ var ErrOffAir = errors.New("no match is live, so this video is not going out; st
 // errBeforeStart refuses a segment that an encoder had in hand, or was making, when a match was started.
 var errBeforeStart = fmt.Errorf("%w: it is from before the match was started", ErrOverdue)
 
+// QuietSegments is how long a feed may be silent and still count as on air.
+const QuietSegments = 3
+
 // Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
 const (
 	idsAtOnce = 1000
@@ -56,7 +59,7 @@ func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
 
 func (s *state) air(t mesh.Time) programme.Air {
 	f := s.Format
-	return programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment}
+	return programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment, Quiet: s.Turn.Taken != 0 && t >= s.Turn.Taken+QuietSegments*max(f.Segment, time.Second)}
 }
 
 func (s *state) after(o *obeyed) (programme.Programme, error) {
@@ -95,7 +98,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	s, h := &l.member.book.now, r.Handover
 	underway := feedName(h.Feed) == s.Turn.Feed && s.Turn.Taken >= s.Started
 	switch ready := l.member.clock.time(r.ready); {
-	case s.Programme.OnAir() && ready >= s.Started && (underway || l.member.clock.time(p.began) >= s.Started):
+	case s.Programme.OnAir() && ready >= s.Started && (underway || ready-p.making >= s.Started):
 		return nil, nil
 	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched)):
 		resumed := s.Programme

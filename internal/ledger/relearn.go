@@ -93,16 +93,19 @@ func (s *state) learnBill(shown *Bulletin) *entry {
 }
 
 // learnMatch returns the entry that takes in what an encoder shows of the programme, or nil.
-func (s *state) learnMatch(h *Handover) *entry {
+func (s *state) learnMatch(t mesh.Time, h *Handover) *entry {
 	r := h.Receipt
-	if _, known := s.Programme.Find(r.Match); !s.Doubt || s.Ordered || r.Seq == 0 || r.Seq < s.Last.Seq && !known && s.Programme.Count > 0 {
+	own, known := s.Programme.Find(r.Match)
+	if !s.Doubt || s.Ordered || r.Seq == 0 || r.Seq < s.Last.Seq && !known && s.Programme.Count > 0 {
 		return nil // nothing is in doubt, or the operator has spoken since, or the match is long past
 	}
 	f := r.Format
 	m := programme.Match{ID: r.Match, State: programme.Live, First: r.First, Start: r.Due - f.Delay - time.Duration(r.Seq-r.First)*f.Segment}
 	shown := programme.Programme{Count: r.Match}
-	if h.Air == OffAir {
-		m.State, m.Last, m.End, shown.Count = programme.Ended, s.Last.Seq, s.Last.Due+f.Segment, max(r.Match, 1)
+	if own.State == programme.Ended {
+		m.State, m.Last, m.End = own.State, r.Seq, r.Due+f.Segment
+	} else if h.Air == OffAir { // it is known only to have ended by now
+		m.State, m.Last, m.End, shown.Count = programme.Ended, s.Last.Seq, max(t.Truncate(time.Millisecond), s.Last.Due+f.Segment), max(r.Match, 1)
 	}
 	if r.Match != 0 {
 		shown.Matches = []programme.Match{m}

@@ -122,7 +122,8 @@ func TestABacklogFromBeforeTheStartDoesNotGoOut(t *testing.T) {
 	if _, err := n.submit(old); !errors.Is(err, ledger.ErrOverdue) {
 		t.Errorf("it got %v", err)
 	}
-	if got, err := n.submit(segment(1)); err != nil || got.Seq != 1 {
+	w.run(sec)
+	if got, err := n.submit(segment(2)); err != nil || got.Seq != 1 {
 		t.Errorf("the next got %d, %v", got.Seq, err)
 	}
 }
@@ -178,6 +179,7 @@ func TestAGroupWithMostDisksBlankOrCopiedReusesNoNumber(t *testing.T) {
 		w.startAll()
 		w.addEncoder(0)
 		w.run(10 * sec)
+		kept.release(t)
 		w.wantKept(t, true)
 	}
 }
@@ -191,11 +193,14 @@ func TestARestoreOntoAClockThatIsSeenToBeSlowWaitsUntilThatIsPutRight(t *testing
 	n.cutPower()
 	n.comeBack(backup, 10*sec)
 	w.addEncoder(0)
-	w.run(20 * sec)
+	if w.run(20 * sec); !errors.Is(n.ask(w.order(programme.Start, "")), ledger.ErrBusy) {
+		t.Error("an order overruled the clock")
+	}
 	n.kill()
 	n.wall = 0
 	n.start()
 	w.run(5 * sec)
+	n.release(t)
 	w.wantKept(t, true)
 }
 
@@ -208,6 +213,7 @@ func TestARequestThatWasHeldUpIsNotAiredAgainAfterALostDisk(t *testing.T) {
 	next := segment(20)
 	next.Receipt = got
 	n.submit(next)
+	n.release(t)
 	w.run(3 * sec)
 	if _, err := n.submit(segment(1)); !errors.Is(err, ledger.ErrOverdue) {
 		t.Errorf("it got %v", err)
@@ -325,6 +331,11 @@ func TestARestoreOntoAClockThatIsALittleSlowReusesNoNumber(t *testing.T) {
 	n.cutPower()
 	n.comeBack(backup, 10*sec)
 	w.addEncoder(0)
-	w.run(5 * sec)
+	w.run(8 * sec)
+	wantProblem(t, n, ledger.ErrDoubt)
+	n.cutPower()
+	n.wall = 0
+	n.start()
+	n.release(t)
 	w.wantKept(t, true)
 }

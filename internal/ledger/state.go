@@ -178,6 +178,8 @@ func (s *state) take(r record, keep int) {
 // distrust takes in a place that was signed without this log's knowledge.
 func (s *state) distrust(now mesh.Time, d *doubt) {
 	shown := d.Shown
+	// A channel with no programme that has been on air since then is not held, or a replay could stop it.
+	goesOn := d.Started || s.Programme.Count == 0 && shown.Due < s.Last.Due
 	if s.Last.Seq == 0 {
 		s.Format, s.Programme = shown.Format, s.Programme.Hold()
 	} else if shown.Seq > s.Last.Seq {
@@ -188,7 +190,7 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
 	if s.Renumber = true; !s.Doubt {
 		s.suspect()
-		s.Programme.Held, s.Ordered = s.Programme.Held && !d.Started, d.Started
+		s.Programme.Held, s.Ordered = s.Programme.Held && !goesOn, d.Started
 	}
 	s.Floor, s.Paused = max(s.Floor, horizon(s.Format, now)), 0
 }

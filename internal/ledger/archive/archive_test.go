@@ -309,8 +309,8 @@ func TestVideoThatALedgerCannotGiveIsReported(t *testing.T) {
 }
 
 func TestAMemberWithNoRoomDoesNotStayUnready(t *testing.T) {
-	for _, second := range []Span{{1, 30}, {3, 30}} {
-		simulated(t, func(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		for _, second := range []Span{{1, 30}, {3, 30}} {
 			cfg := config(t.TempDir(), "final", 100)
 			cfg.Spare, cfg.Free = blockLen, func(string) (float64, error) { return 0, nil }
 			holding := func(s Span) Source { return record(t, config(t.TempDir(), "final", 100), told(30), s) }
@@ -318,8 +318,8 @@ func TestAMemberWithNoRoomDoesNotStayUnready(t *testing.T) {
 			if time.Sleep(time.Minute); (k.Lacks() == nil) != (second.First == 1) {
 				t.Errorf("with a second copy of %v, it says %v", second, k.Lacks())
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestAMemberThatIsBackInTouchIsReadyAtOnce(t *testing.T) {

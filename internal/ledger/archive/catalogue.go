@@ -85,7 +85,7 @@ func (c Catalogue) lists(m programme.Match) bool {
 // mergeMatch gives a match its latest title, and its first end. A restored ledger may end it again, and can then only guess where.
 func mergeMatch(a, b programme.Match) programme.Match {
 	title := cmp.Or(b.Title, a.Title)
-	if b.End < a.End {
+	if b.End < a.End || b.End == a.End && b.Last > a.Last {
 		a, b = b, a
 	}
 	if a.State == programme.Live {

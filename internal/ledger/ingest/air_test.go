@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"reflect"
@@ -12,6 +14,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/programme"
 )
 
 // headersSent returns a header of each of a new feed's three segments, which all get the same answer.
@@ -53,4 +56,20 @@ func TestTheFirstWordOfAReceiptInAMatchIsAReceiptWithNoMatch(t *testing.T) {
 	if got, ok := parseReceipt(strings.Fields(whole.String())[0]); !ok || !reflect.DeepEqual(got, plain) {
 		t.Errorf("the first word of %q was read as %q", whole, got)
 	}
+}
+
+func TestASegmentWhoseSenderHasHungUpBeginsNoMatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &stub{ledger.Status{Format: slowly, Programme: programme.Programme{Count: 1}}, func(ledger.Handover) ledger.Receipt {
+			t.Error("it was passed on")
+			return ledger.Receipt{}
+		}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		client := clientOn((&Handler{Token: "secret", Ledger: l}).ServeHTTP)
+		if _, err := client.Put(ctx, Segment{Feed: "main", Ready: time.Now(), Layers: [][]byte{{1}}}, ""); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it got %v", err)
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -22,6 +22,10 @@ import (
 // buffers. It is less than an encoder waits before it tries again.
 const staleFor = 50 * time.Millisecond
 
+// HangUpWithin is how long it takes to learn that whoever sent a request has gone. One that has lain
+// in the buffers of a frozen machine, or of a broken line, comes with the end of its connection just behind it.
+const HangUpWithin = 20 * time.Millisecond
+
 // sendOnEvery is how often a member sends on an encoder whose segments reach it too slowly. The encoder's own line may be at fault.
 const sendOnEvery = 30 * time.Second
 
@@ -127,7 +131,7 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 		return Ack{}, err
 	}
 	own := digest(feed+"/"+index, handover.Layers...)
-	if handover.Again = shown.place.Seq > 0 && shown.own == own; !handover.Again && h.heldUp(arrived) {
+	if handover.Again = shown.place.Seq > 0 && shown.own == own; !handover.Again && (h.heldUp(arrived) || h.abandoned(r)) {
 		return Ack{}, errHeldUp
 	} else if h.trickles(node.Now() - arrived) {
 		return Ack{}, errTrickle
@@ -158,6 +162,12 @@ func (h *Handler) heldUp(arrived mesh.Time) bool {
 	}
 	h.heard, h.owed = max(h.heard, arrived), arrived < h.fresh
 	return h.owed
+}
+
+// abandoned reports whether a segment that could begin a match has lain in a broken line, and so has the end of its connection just behind it.
+// Another encoder may have been calling all the while, so no silence need show that.
+func (h *Handler) abandoned(r *http.Request) bool {
+	return h.Ledger.Status().Programme.Between() && !sleep(r.Context(), HangUpWithin)
 }
 
 // trickles takes the time that a segment took to arrive, and reports whether its encoder would fare better at another member.

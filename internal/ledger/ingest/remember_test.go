@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
 // encode is a whole run of an encoder.
@@ -137,6 +139,10 @@ func TestAReceiptOutlivesAnotherBroadcast(t *testing.T) {
 		s.boot("accident", true, &store.Mem{})
 		s.encode(dir, 1)
 		s.loseDisk()
+		s.encode(dir, 1)
+		s.with(func(l *ledger.Ledger) {
+			l.Amend(s.now(), ledger.Amendment{Order: &programme.Order{Action: programme.Start}}, func(error) {})
+		})
 		if s.encode(dir, 4); len(s.numbers()) == 0 || s.numbers()[0] <= 3 {
 			s.Errorf("it went on with %v", s.numbers())
 		}

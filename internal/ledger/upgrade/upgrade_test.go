@@ -21,6 +21,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
 // The folders in testdata were written by the released programs themselves. testdata/make-folder says how.
@@ -216,7 +217,10 @@ func TestAFolderThatMayHaveMissedSomethingJumps(t *testing.T) {
 		c.spoil(f)
 		_, _, err := Run(f, f.cfg)
 		o := f.open()
-		o.now += 10 * time.Second
+		o.now += time.Second
+		o.Amend(o.now, ledger.Amendment{Order: &programme.Order{Action: programme.Start}}, func(error) {})
+		o.settle()
+		o.now += 9 * time.Second
 		if got, refusal := o.put(13); err != nil || got.Seq <= 12+20 {
 			t.Errorf("with %s, it went on after 20 segments' time with %d: %v", name, got.Seq, cmp.Or(err, refusal))
 		}

@@ -54,6 +54,7 @@ type Air struct {
 	Last  uint32    // the newest segment, or 0
 	Began mesh.Time // when the first was made
 	Until mesh.Time // when the newest leaves viewers' screens
+	Quiet bool      // the feed has stopped
 	Used  uint32    // IDs up to this may have been given, in a part of the log that was lost
 }
 
@@ -89,10 +90,10 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 		return Programme{}, nil
 	}
 	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held}
-	// Whatever went out before there was a programme becomes its first match. If that is still going out, only an End stops it.
+	// Whatever went out before there was a programme becomes its first match. If that is still being fed, only an End stops it.
 	if p.Count == 0 && air.Last > 0 {
 		next.add(Match{State: Live, Start: air.Began, First: 1})
-		if air.Until <= air.Now && o.Action != End {
+		if (air.Quiet || air.Until <= air.Now) && o.Action != End {
 			next.Matches[0].end(air, air.Until)
 			next.Held = false
 		}

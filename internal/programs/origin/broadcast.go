@@ -44,6 +44,9 @@ func (s *Server) openFolder(o Options) error {
 		return err
 	}
 	b := &s.broadcast
+	if err := s.folder.claim(s.cfg, b, o.New); err != nil {
+		return err
+	}
 	s.saved.path = filepath.Join(s.cfg.Data, broadcastsDir, b.Name)
 	if s.saved.Dir, err = s.hold(s.saved.path); err != nil {
 		return err

@@ -13,9 +13,6 @@ import (
 	"layermesh/internal/programs/dashboard"
 )
 
-// quietSegments is how long the feed may be silent and still count as on air.
-const quietSegments = 3
-
 // condition is how the origin is faring.
 type condition struct {
 	status  dashboard.Status
@@ -43,7 +40,7 @@ func (s *Server) condition() condition {
 	}
 	is := func(kind error) bool { return errors.Is(st.Problem, kind) }
 	live, _ := st.Programme.Live()
-	switch quiet := quietSegments * st.Format.Segment; {
+	switch quiet := ledger.QuietSegments * st.Format.Segment; {
 	case is(ledger.ErrRival):
 		c.status, c.cause = dashboard.Failing, "rival"
 	case is(ledger.ErrDisk):

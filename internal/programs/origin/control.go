@@ -208,7 +208,9 @@ func (o orders) changeMember(e *errand, c Change) error {
 		}
 	}
 	if c.Retire != "" {
-		if err := cmp.Or(s.library.onlyAt(c.Retire), saveSummariesOf(s, c.Retire)); err != nil {
+		if err := s.library.onlyAt(c.Retire); err != nil {
+			return invalid("%v", err)
+		} else if err := e.insist(func() error { return saveSummariesOf(s, c.Retire) }); err != nil { // it may have died just now
 			return invalid("%v", err)
 		}
 	}

@@ -25,13 +25,12 @@ const (
 	ingestTokenFile = "ingest.token"
 	adminTokenFile  = "admin.token"
 	linkFile        = "link"
-	currentFile     = "current"     // the name of the last broadcast
-	usedFile        = "used"        // every broadcast that the folder has had
-	beginFile       = "begin"       // the name of a group's broadcast that the operator has said is new, until it has begun
-	beginBirthFile  = "begin.birth" // by which a copy of that gives itself away
-	commandedFile   = "commanded"   // what commands have done to the trackers and relays, for the next broadcast
-	unlistedFile    = "unlisted"    // is there if the link was once given only to those who had it, and does what that setting does
-	broadcastsDir   = "broadcasts"  // a folder for each name, with its ledger
+	currentFile     = "current"    // the name of the last broadcast
+	usedFile        = "used"       // every broadcast that the folder has had
+	beginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
+	commandedFile   = "commanded"  // what commands have done to the trackers and relays, for the next broadcast
+	unlistedFile    = "unlisted"   // is there if the link was once given only to those who had it, and does what that setting does
+	broadcastsDir   = "broadcasts" // a folder for each name, with its ledger
 )
 
 const beginAnew = "begin a new broadcast, which has a new link, with --new and a name never used before (or none)"
@@ -77,10 +76,7 @@ func (f folder) tokens() (ingestToken, adminToken string, err error) {
 // dropTokens removes them if a broadcast is the first under a new key, since whoever had the old key had those too.
 func (f folder) dropTokens(b ledger.Config) error {
 	lines, err := f.usedLines()
-	if len(lines) == 0 || slices.ContainsFunc(lines, func(line string) bool {
-		_, b.Name, _ = strings.Cut(line, " ")
-		return line == usedLine(b)
-	}) {
+	if len(lines) == 0 || hasKey(lines, b.Key) {
 		return err
 	}
 	for _, name := range []string{ingestTokenFile, adminTokenFile} {
@@ -146,12 +142,11 @@ func (f folder) keyPath(cfg Config) string { return cmp.Or(cfg.Key, filepath.Joi
 
 // name returns that of the broadcast to resume, or "" if there is none.
 func (f folder) name(cfg Config) (string, error) {
-	if cfg.Name != "" || !f.has(currentFile) {
-		return cfg.Name, nil
-	}
 	path := filepath.Join(f.path, currentFile)
 	name, err := textfile.Value(path)
-	if err != nil || !namePattern.MatchString(name) {
+	if cfg.Name != "" && !answersTo(name, cfg.Name) || !f.has(currentFile) {
+		return cfg.Name, nil
+	} else if err != nil || !namePattern.MatchString(name) {
 		return "", fmt.Errorf("%s is damaged; give the broadcast's name with --name", path)
 	}
 	return name, nil
@@ -174,10 +169,10 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 	}
 	if b.Name == "" {
 		// With a name that nobody has used, it does not matter what the disk forgot.
-		b.Name, b.New = time.Now().Format("2006-01-02-")+strings.ToLower(rand.Text()[:8]), true
+		b.Name, b.New = time.Now().Format("2006-01-02-")+drawLetters(), true
 	}
 	if f.needsKey(cfg) {
-		if err := store.WriteFile(f, keyFile, newKey()); err != nil {
+		if err := cmp.Or(store.WriteFile(f, keyFile, newKey()), MarkUnused(f.keyPath(cfg))); err != nil {
 			return b, err
 		}
 		b.New = true // and likewise with a new key
@@ -188,10 +183,10 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 
 // adopt makes a broadcast the folder's own, and one that is never to be begun again.
 func (f folder) adopt(b ledger.Config) error {
-	if err := cmp.Or(f.use(usedLine(b)), f.note(currentFile, b.Name)); err != nil || !f.has(beginFile) {
+	if err := cmp.Or(f.use(b.Key, usedLine(b)), f.note(currentFile, b.Name)); err != nil || !f.has(beginFile) {
 		return err
 	}
-	_ = f.Remove(beginBirthFile) // a folder of release 0.3 has none
+	_ = f.Remove(beginFile + birthSuffix) // a folder of release 0.3 has none
 	return f.Remove(beginFile)
 }
 
@@ -216,29 +211,4 @@ func (f folder) usedLines() (lines []string, err error) {
 func (f folder) used(b ledger.Config) (bool, error) {
 	lines, err := f.usedLines()
 	return slices.Contains(lines, usedLine(b)), err
-}
-
-// use adds lines to the usedFile, unless it has them.
-func (f folder) use(more ...string) error {
-	lines, err := f.usedLines()
-	more = slices.DeleteFunc(more, func(line string) bool { return slices.Contains(lines, line) })
-	if len(more) == 0 || err != nil {
-		return err
-	}
-	return f.note(usedFile, strings.Join(append(lines, more...), "\n"))
-}
-
-// begin saves the operator's word that a group's broadcast is new.
-func (f folder) begin(name string) error {
-	if err := f.note(beginFile, name); err != nil {
-		return err
-	}
-	return f.note(beginBirthFile, f.Birth(beginFile))
-}
-
-// begins reports whether that word was given here. One that comes from a backup may be from before the broadcast.
-func (f folder) begins(name string) bool {
-	given, _ := textfile.Value(filepath.Join(f.path, beginFile))
-	birth, _ := f.Read(beginBirthFile)
-	return given == name && string(birth) == f.Birth(beginFile)+"\n"
 }

@@ -9,15 +9,13 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/programme"
 )
 
 const (
 	// changeWithin is how long a change is tried, through elections and other members' changes.
 	changeWithin = 10 * time.Second
-	// hangUpWithin is how long it takes to learn that whoever sent a request has gone. One that has lain
-	// in the buffers of a frozen machine, or of a broken line, comes with the end of its connection just behind it.
-	hangUpWithin = 20 * time.Millisecond
 )
 
 // Order is a [programme.Order] as the operator sends it.
@@ -77,7 +75,7 @@ func (o orders) begin(ctx context.Context, expires time.Time) (*errand, error) {
 		left = min(left, max(instant(expires), 0)-st.Time)
 	}
 	e.once, e.limit, e.found = ledger.Once{ID: rand.Uint64(), Until: st.Time + left}, time.Now().Add(left), st
-	if time.Sleep(hangUpWithin); left <= 0 || ctx.Err() != nil {
+	if time.Sleep(ingest.HangUpWithin); left <= 0 || ctx.Err() != nil {
 		return nil, fmt.Errorf("nothing has been changed: %w", ledger.ErrExpired)
 	}
 	return e, nil

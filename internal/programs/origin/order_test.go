@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/ports"
@@ -135,6 +134,7 @@ func TestAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 		t.Error("a new machine has begun it again")
 	}
 	must(0, os.Remove(filepath.Join(spare.Data, usedFile)))
+	must(0, MarkUnused(spare.Key)) // so that it keeps the name
 	if must(NewGroup(spare)); pass(spare, old) == nil {
 		t.Error("a machine that has had it has agreed to begin it again")
 	}
@@ -190,16 +190,13 @@ func TestABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
 	s.stop()
 	must(0, os.RemoveAll(s.saved.path))
 	s = start(t, cfg, false)
-	await(t, "it has been shown the past", func() bool { return s.keeper.Status().Programme.Held || s.keeper.Status().Jumped > 0 })
+	await(t, "it has been shown the past", func() bool { return s.keeper.Status().Programme.Count > 0 || s.keeper.Status().Jumped > 0 })
 	if live, _ := s.keeper.Status().Programme.Live(); live.Title != "Final" {
 		t.Errorf("it has gone on air with %+v", s.keeper.Status().Programme)
 	}
 }
 
 func TestABlankMachineDoesNotBeginAUsedName(t *testing.T) {
-	if known.Bug(t, "new-9", "under the same link") {
-		return
-	}
 	cfg := testConfig(t)
 	first := start(t, cfg, false)
 	used := first.insist(t, 0)

@@ -45,7 +45,7 @@ func TestRestoredBackupReusesNoNumber(t *testing.T) {
 	live := func(cfg Config) uint32 {
 		s := start(t, cfg, false)
 		defer s.stop()
-		return handInRun(t, s, rand.Text(), 0, 1)[0].Seq
+		return handInRun(t, s.released(t), rand.Text(), 0, 1)[0].Seq
 	}
 	live(cfg)
 	if err := os.CopyFS(backup.Data, os.DirFS(cfg.Data)); err != nil {
@@ -82,7 +82,7 @@ func TestAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 		handIn(t, second, "main", 10, last.Receipt)
 		return second.keeper.Status().Last.Seq >= last.Seq
 	})
-	if got := handInRun(t, second, "standby", 0, 1)[0].Seq; got <= last.Seq {
+	if got := handInRun(t, second.released(t), "standby", 0, 1)[0].Seq; got <= last.Seq {
 		t.Fatalf("the origin was shown the receipt for %d, and then gave %d", last.Seq, got)
 	}
 }
@@ -126,7 +126,7 @@ func TestBackupRestoredInPlaceReusesNoNumber(t *testing.T) {
 	first.stop()
 
 	restoreInPlace(t, backup, cfg.Data)
-	if got := handInRun(t, start(t, cfg, false), "b", 0, 1)[0].Seq; got <= used {
+	if got := handInRun(t, start(t, cfg, false).released(t), "b", 0, 1)[0].Seq; got <= used {
 		t.Fatalf("%d numbers had been used, and the restored folder went on with %d", used, got)
 	}
 }

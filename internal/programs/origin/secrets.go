@@ -63,6 +63,8 @@ func NewGroup(cfg Config) (name string, err error) {
 		b, err := f.choose(cfg, true)
 		if err != nil {
 			return err
+		} else if err := f.claim(cfg, &b, true); err != nil {
+			return err
 		}
 		if used, err := f.used(b); used || err != nil {
 			return cmp.Or(err, fmt.Errorf("the broadcast %q has already begun; choose another name", b.Name))
@@ -124,7 +126,7 @@ func Import(cfg Config, r io.Reader) (name string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if cfg.Name != "" && cfg.Name != s.Name {
+	if cfg.Name != "" && !answersTo(s.Name, cfg.Name) {
 		return "", fmt.Errorf("these are the secrets of %q, but the settings name %q; take the name out of the settings", s.Name, cfg.Name)
 	}
 	return s.Name, change(cfg, func(f folder) error {
@@ -142,7 +144,7 @@ func Import(cfg Config, r io.Reader) (name string, err error) {
 		if own, err := ReadKey(f.keyPath(cfg)); err != nil || !own.Equal(key) {
 			return cmp.Or(err, fmt.Errorf("%s is another key, and links may depend on it; move it away, and import again", f.keyPath(cfg)))
 		}
-		if err := f.use(s.Used...); err != nil {
+		if err := f.use(key, s.Used...); err != nil {
 			return err
 		}
 		if s.Unlisted && !cfg.Unlisted {

@@ -1,0 +1,132 @@
+package origin
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/textfile"
+)
+
+// A name must be begun only once with a key. A folder can tell that one is unused only if it has had every broadcast of that key, and is no copy.
+// Any other folder adds random letters to the name. See journal/bugs/new-9.md.
+
+const (
+	// birthSuffix names the file by which a copy of another gives itself away.
+	birthSuffix = ".birth"
+	// unusedSuffix does so for a key, until a folder has taken that up.
+	unusedSuffix = ".unused"
+
+	drawnLen = 8
+	// longestStem leaves a name room for those, and a dot.
+	longestStem = 55
+)
+
+func drawLetters() string { return strings.ToLower(rand.Text()[:drawnLen]) }
+
+func stem(name string) string { return fmt.Sprintf("%.*s.", longestStem, name) }
+
+// answersTo reports whether a broadcast's name is the one that the operator gave, or was drawn from it.
+func answersTo(name, given string) bool {
+	letters, drawn := strings.CutPrefix(name, stem(given))
+	return name == given || drawn && len(letters) == drawnLen
+}
+
+// MarkUnused says that a key has just been made.
+func MarkUnused(keyPath string) error {
+	dir, file := store.Peek(filepath.Dir(keyPath)), filepath.Base(keyPath)
+	return store.WriteFile(dir, file+unusedSuffix, []byte(dir.Birth(file)))
+}
+
+// takeKey makes this the folder that has had all of a key's broadcasts, if no other has taken it up.
+func (f folder) takeKey(keyPath string, key ed25519.PrivateKey) error {
+	dir, file := store.Peek(filepath.Dir(keyPath)), filepath.Base(keyPath)
+	if birth, err := dir.Read(file + unusedSuffix); err == nil && string(birth) == dir.Birth(file) && dir.Remove(file+unusedSuffix) == nil {
+		lines, err := f.usedLines()
+		if err = cmp.Or(err, dir.Sync()); err != nil {
+			return err
+		}
+		return f.saveUsed(lines, key)
+	}
+	return nil
+}
+
+// claim gives a broadcast that is to be begun a name that cannot have been used, unless the folder knows whether its own has.
+func (f folder) claim(cfg Config, b *ledger.Config, begin bool) error {
+	if err := f.takeKey(f.keyPath(cfg), b.Key); err != nil || !begin || cfg.Name == "" {
+		return err
+	}
+	used, err := f.used(*b)
+	if current, _ := f.name(Config{}); answersTo(current, b.Name) { // one that is damaged is about to be replaced
+		b.Name = current
+	} else if !used && !f.knowsAllOf(b.Key) {
+		b.Name = stem(b.Name) + drawLetters()
+	}
+	return err
+}
+
+// isOriginal reports whether a file is the one that was written here. Release 0.3 noted no births, so its files are judged by their times.
+func (f folder) isOriginal(name, birth string) bool {
+	noted, _ := f.Read(name + birthSuffix)
+	return string(noted) == birth+"\n" || !f.has(name+birthSuffix) && !f.Backdated(name)
+}
+
+func (f folder) usedBirth(key ed25519.PrivateKey) string {
+	return fmt.Sprintf("%s %x", f.Birth(usedFile), key.Public())
+}
+
+// knowsAllOf reports whether the usedFile has every broadcast of a key.
+func (f folder) knowsAllOf(key ed25519.PrivateKey) bool {
+	lines, _ := f.usedLines() // one that cannot be read has none
+	return f.isOriginal(usedFile, f.usedBirth(key)) && (f.has(usedFile+birthSuffix) || hasKey(lines, key))
+}
+
+// hasKey reports whether any of the usedFile's lines is of a key.
+func hasKey(lines []string, key ed25519.PrivateKey) bool {
+	return slices.ContainsFunc(lines, func(line string) bool {
+		_, name, _ := strings.Cut(line, " ")
+		return line == usedLine(ledger.Config{Key: key, Name: name})
+	})
+}
+
+// use adds lines to the usedFile, unless it has them. The key is the folder's present one.
+func (f folder) use(key ed25519.PrivateKey, more ...string) error {
+	lines, err := f.usedLines()
+	more = slices.DeleteFunc(more, func(line string) bool { return slices.Contains(lines, line) })
+	if len(more) == 0 || err != nil {
+		return err
+	} else if !f.knowsAllOf(key) {
+		key = nil
+	}
+	return f.saveUsed(append(lines, more...), key)
+}
+
+// saveUsed replaces the usedFile. It then has every broadcast of the key, unless that is nil.
+func (f folder) saveUsed(lines []string, key ed25519.PrivateKey) error {
+	if err := f.note(usedFile+birthSuffix, "incomplete"); err != nil {
+		return err
+	} else if err := f.note(usedFile, strings.Join(lines, "\n")); err != nil || key == nil {
+		return err
+	}
+	return f.note(usedFile+birthSuffix, f.usedBirth(key))
+}
+
+// begin saves the operator's word that a group's broadcast is new.
+func (f folder) begin(name string) error {
+	if err := f.note(beginFile, name); err != nil {
+		return err
+	}
+	return f.note(beginFile+birthSuffix, f.Birth(beginFile))
+}
+
+// begins reports whether that word was given here. One that comes from a backup may be from before the broadcast.
+func (f folder) begins(name string) bool {
+	given, _ := textfile.Value(filepath.Join(f.path, beginFile))
+	return given == name && f.isOriginal(beginFile, f.Birth(beginFile))
+}

@@ -1,0 +1,52 @@
+package origin
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
+)
+
+// released gives an origin the operator's word to go on, if it is waiting for that.
+func (r running) released(t *testing.T) running {
+	await(t, "it is on air", func() bool {
+		return !r.keeper.Status().Programme.Held || orders{r.Server}.obey(t.Context(), Order{Action: programme.Start}) == nil
+	})
+	return r
+}
+
+func TestOnlyAFolderThatKnowsEveryNameOfItsKeyBeginsOneAsItIsGiven(t *testing.T) {
+	begin := func(cfg Config, name string, isNew bool) string {
+		cfg.Name = name
+		s := start(t, cfg, isNew)
+		defer s.stop()
+		return s.broadcast.Name
+	}
+	cfg := testConfig(t)
+	backup, semi := cfg, begin(cfg, "semi", true)
+	backup.Data = t.TempDir()
+	must(0, os.CopyFS(backup.Data, os.DirFS(cfg.Data)))
+	final, again := begin(cfg, "final", true), begin(backup, "final", true)
+	if resumed := begin(backup, "final", false); semi != "semi" || final != "final" || again == final || resumed != again {
+		t.Errorf("the folder began %q and %q; its backup began %q, and resumed %q", semi, final, again, resumed)
+	}
+}
+
+func TestAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
+	cfg := testConfig(t)
+	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
+	must(NewGroup(cfg))
+	f, path := folder{store.Peek(cfg.Data), cfg.Data}, filepath.Join(cfg.Data, beginFile)
+	must(0, os.Remove(path+birthSuffix))
+	if !must(f.choose(cfg, false)).New {
+		t.Error("it does not begin")
+	}
+	must(0, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	if must(f.choose(cfg, false)).New == f.Backdated(beginFile) {
+		t.Errorf("on %s, a copy begins", runtime.GOOS)
+	}
+}
