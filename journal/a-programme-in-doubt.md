@@ -11,20 +11,19 @@
 A held match goes on at the operator's word, or if an encoder's next segment follows on from a receipt of that match. `Layermesh-Skipped` alone would not do for that: by the guide, an encoder may count refused segments in it.
 What is learned is signed under a version only one above the last. Under the present time it would replace the copy of a viewer who had yet to show it.
 
-Such a log also serves viewers, and signs its list of servers, once an order or an encoder has shown that it is the one in use. It signs no notice until it has jumped, since it cannot say which segment is the newest.
+Such a log also serves viewers, and signs its list of servers, once an order or an encoder has shown that it is the one in use. In a match it signs no notice until it has jumped, since it cannot say which segment is the newest.
 
 **Matches' IDs** are never given faster than ten a second after the first thousand, counted from the broadcast's start. So a restored log can pass all that it may have given. The cost is long IDs after a restore.
 
 **A group** is in doubt if a majority of its disks are blank or copies. The first attempt counted every blank disk, and the model jumped on 3 seeds of 3,000: a member that had just been added, and had never run, was counted beside one real loss.
 The log now names such members. The cost is that two lost disks of three always make a gap.
 
+A channel with no programme is held like a live match ([order-40](bugs/order-40.md)). That was first thought impossible, since such a channel was promised to resume by itself.
+
 ## What cannot be known
 
-- A backup from before the first order, with an encoder that has no receipt and no viewer, is byte for byte a channel that has no programme. Such a channel is promised to resume by itself, so this one airs what it is fed (order-40).
 - An encoder that was cut off before a match ended says what one that was on air says. Only a viewer or tracker corrects it.
 - A clock that is slow by less than the time since the last known segment looks like a shorter outage. One that is over a minute behind that segment is refused.
-- A blank machine that is given a used name with `--new` has nothing to check it against. A random ID in each link would mend that, but a link could then not be made from a key and a name (new-9).
-- A segment goes out whole or not at all, so the one that is being made at `match start` either loses the match's first moment or shows the one before. It goes out.
 
 ## What an independent test of these fixes found
 

@@ -19,14 +19,13 @@ type keygenCmd struct {
 
 func (c *keygenCmd) Run(stdout io.Writer) error {
 	file, use := "origin.key", "Links will show its public half: key=%[2]s\nBroadcast with: layermesh origin --key %[1]s\n"
+	create := origin.CreateSigningKey
 	if c.Tickets {
+		create = origin.CreateKey
 		file, use = "tickets.key", "Give %[1]s to your site, and the origin only its public half: layermesh origin --ticket-issuer=%[2]s\n"
 	}
 	file = cmp.Or(c.File, file)
-	key, err := origin.CreateKey(file)
-	if err == nil && !c.Tickets {
-		err = origin.MarkUnused(file)
-	}
+	key, err := create(file)
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func (m *member) catchUp(now mesh.Time) {
 	}
 	answers := m.peers.answers(now, m.boot)
 	for address, p := range m.peers {
-		if answers[address] == nil && m.alone() && m.book.outgrownBy(p.beacon, m.self) {
+		if answers[address] == nil && m.alone() && m.book.outgrownBy(p.beacon, address, m.self) {
 			return // its own answer would be enough
 		}
 	}

@@ -101,7 +101,8 @@ func sameSettings(s state, want stream.Format) error {
 // tell it what it has missed. It reports whether the book must be saved before it is used.
 func resume(b *book, cfg Config, original bool) bool {
 	s := b.tip()
-	lone := len(b.now.Members) == 1 && len(s.Members) == 1
+	retired := slices.Contains(s.Former, cfg.Self) && !slices.Contains(s.Members, cfg.Self)
+	lone := len(b.now.Members) == 1 && len(s.Members) == 1 && !retired
 	switch {
 	case b.BaseIndex == 0 && cfg.Alone:
 		s = state{Doubt: true, Epoch: 1}

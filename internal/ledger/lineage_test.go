@@ -72,3 +72,33 @@ func TestALogFromBeforeEveryDiskWasLostReplacesNoLaterOne(t *testing.T) {
 		}
 	}
 }
+
+// shrunk returns a group of three from which all but the first have been retired.
+func shrunk(t *testing.T) *world {
+	w := onAir(1, 3)
+	w.audit.quorum = 0
+	for _, n := range w.nodes[1:] {
+		w.nodes[0].obey(t, ledger.Amendment{Remove: n.cfg.Self})
+		w.run(sec)
+		n.kill()
+	}
+	return w
+}
+
+func TestTheLastMemberToBeRetiredDoesNotRestartAsTheOrigin(t *testing.T) {
+	w := shrunk(t)
+	w.nodes[2].start()
+	w.run(3 * sec)
+	wantProblem(t, w.nodes[2], ledger.ErrOutside)
+}
+
+func TestARetiredMemberDoesNotStopAnOriginThatHasLostItsDisk(t *testing.T) {
+	w := shrunk(t)
+	n := w.nodes[0]
+	n.cfg.Members = nil
+	n.comeBack(&store.Mem{}, 20*sec)
+	w.run(3 * sec)
+	w.nodes[1].start()
+	w.run(3 * sec)
+	w.wantKept(t, true)
+}

@@ -154,7 +154,7 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 		m.clock.hear(from, reading{bounds.Interval{Least: b.Time - now, Most: b.Time - now + p.roundTrip}, now, b.TimeSet})
 	}
 	removed := b.Log.Epoch == own.Epoch && b.Log.Applied > own.Applied && !slices.Contains(b.Members, m.self)
-	if m.raft != nil && (m.book.outgrownBy(b, m.self) || akin && (removed || b.Log.Epoch > own.Epoch) ||
+	if m.raft != nil && (m.book.outgrownBy(b, from, m.self) || akin && (removed || b.Log.Epoch > own.Epoch) ||
 		m.peers.supplanted(own, m.book.now.Members) || m.wants.misfit(timingOf(m.book.now.Format), m.book.now.Members, m.peers, true) != nil) {
 		m.begin(now)
 	}
@@ -165,7 +165,12 @@ func (m *member) hear(now mesh.Time, from string, b beacon) {
 }
 
 // outgrownBy reports whether a beacon shows that an origin whose disk says that it is alone has since become one of a group.
-func (b *book) outgrownBy(other beacon, self string) bool {
+// A log that was begun apart from this one may instead be a retired machine's, from before this disk was lost.
+func (b *book) outgrownBy(other beacon, from, self string) bool {
+	inUse := !b.now.Doubt && b.now.Last.Seq > 0
+	if other.Log.foreign(b.position()) && !other.Running && (inUse || !slices.Contains(other.Members, from)) {
+		return false
+	}
 	return len(b.now.Members) <= 1 && len(other.Members) > 1 && slices.Contains(other.Members, self) && other.Log.compare(b.position()) > 0
 }
 

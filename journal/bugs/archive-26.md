@@ -1,9 +1,11 @@
 # archive-26: a change of key silently stranded video that was waiting in the ledger
 
-**Found by:** an independent test of [the redesigned archive](../the-archive-loses-nothing.md).
+**Found** by an independent test of [the redesigned archive](../the-archive-loses-nothing.md).
 
-**Cause:** The ledger keeps no signatures, and makes them again with the key.
+**Cause.** The ledger kept no signatures, and made them again with the key.
 
-**Fix:** While the archive is failing, and at a stop, the manifests of the waiting video are saved beside it. If the origin is killed, and is next started with another key, its last seconds may have none. `archive_failing` reports those, and an export with the earlier key reads them.
+**Fix.** Each video is saved with its manifest, in the same step. The first fix saved manifests once a second while the archive was failing, and so missed the last before a kill.
 
-**Test:** `TestVideoThatWaitsInTheLedgerOutlivesItsKey` and `TestVideoThatALedgerCannotGiveIsReported`.
+**Cost.** One more hash of each segment, and one more small file, which is synced together with the rest. The disk may hold the manifest of an entry that is never committed. Nothing reads that.
+
+**Test:** `TestTheLastWaitingVideoOutlivesAKillAndItsKey`, `TestVideoThatWaitsInTheLedgerOutlivesItsKey`.

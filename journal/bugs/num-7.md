@@ -10,4 +10,4 @@
 
 **Tests.** `TestNewDoesNotBeginANameThatTheFolderRemembers`.
 
-**Left.** On another data folder, `--new` still takes the operator's word until a witness speaks.
+**Later.** [new-9](new-9.md) deals with another data folder.

@@ -1,7 +1,13 @@
 # order-40: A backup from before the first match airs whatever it is fed
 
-**Found** while mending order-13. It is open.
+**Found** while mending order-13.
 
-**Cause.** With no receipt and no viewer, nothing shows that there was a programme. See [What a log in doubt believes](../a-programme-in-doubt.md).
+**Cause.** A log in doubt held a live match, but took a missing programme for none.
 
-**Test:** `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, which is expected to fail.
+**Fix.** A channel with no programme is held too. It goes on if an encoder follows on from its receipt, if a viewer or tracker that was there to the last shows no programme, or at `match start`. See [What a log in doubt believes](../a-programme-in-doubt.md).
+
+At first any strange manifest held it, so a replay of an old one could stop a feed that sends no receipts. One that is older than what the log has aired itself now does not.
+
+**Cost.** After a restore with a new encoder and nobody watching, the operator must give one command.
+
+**Test:** `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, `TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator`.

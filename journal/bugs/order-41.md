@@ -1,7 +1,9 @@
 # order-41: After a restore between matches, waiting viewers have the reason `no_signal`
 
-**Found** while checking order-13. It is open. They are shown the programme, and play the next match.
+**Found** while checking order-13.
 
-**Cause.** A notice names the newest segment, which the log cannot know. See [What a log in doubt believes](../a-programme-in-doubt.md).
+**Cause.** A notice names the newest segment, so a log in doubt signed none.
 
-**Test:** `TestARestoredOriginPromisesAPauseBetweenMatches`, which is expected to fail.
+**Fix.** Between matches it signs them once whatever it has missed is overdue, unless a witness has told of a later segment. With no witness, the notice may name a segment that is older than the true last.
+
+**Test:** `TestARestoredOriginPromisesAPauseBetweenMatches`.

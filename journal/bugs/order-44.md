@@ -1,7 +1,9 @@
 # order-44: A group's next broadcast lacks the servers that commands added
 
-**Found** as a part of [order-25](order-25.md), which is fixed only for one origin. It is open.
+**Found** as a part of [order-25](order-25.md).
 
-**Cause.** Each member notes the commands in its own folder, and may have missed one. Carrying them over brought a retired relay back, so a group starts from its settings alone.
+**Cause.** Each member notes the commands in its own folder, and may have missed one. To take the first member's brought a retired relay back.
 
-**Test:** `TestAGroupCarriesACommandsRelayIntoTheNextBroadcast`, which is expected to fail. A fix must also pass `TestAMemberThatMissedARetireDoesNotBringTheRelayBack`.
+**Fix.** The notes have the version of the list that they were taken from. The log collects the newest, and applies it once every member has listed itself. One origin goes the same way.
+
+**Test:** `TestAGroupCarriesACommandsRelayIntoTheNextBroadcast`, `TestAMemberThatMissedARetireDoesNotBringTheRelayBack`.

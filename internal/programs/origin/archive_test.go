@@ -168,7 +168,7 @@ func TestWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testin
 	wantEvery(t, must(OpenArchive(t.Context(), cfg, "", "")), 3)
 
 	cfg.Key = filepath.Join(t.TempDir(), "another.key")
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	next := start(t, cfg, true)
 	await(t, "it is archived", func() bool { return next.archived(t, first.library.limits.Current, 3) })
 	next.stop()

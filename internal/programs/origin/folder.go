@@ -172,7 +172,7 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 		b.Name, b.New = time.Now().Format("2006-01-02-")+drawLetters(), true
 	}
 	if f.needsKey(cfg) {
-		if err := cmp.Or(store.WriteFile(f, keyFile, newKey()), MarkUnused(f.keyPath(cfg))); err != nil {
+		if err := cmp.Or(store.WriteFile(f, keyFile, newKey()), markUnused(f.keyPath(cfg))); err != nil {
 			return b, err
 		}
 		b.New = true // and likewise with a new key

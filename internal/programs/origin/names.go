@@ -38,8 +38,17 @@ func answersTo(name, given string) bool {
 	return name == given || drawn && len(letters) == drawnLen
 }
 
-// MarkUnused says that a key has just been made.
-func MarkUnused(keyPath string) error {
+// CreateSigningKey is [CreateKey] for one that is to sign video.
+func CreateSigningKey(path string) (ed25519.PrivateKey, error) {
+	key, err := CreateKey(path)
+	if err != nil {
+		return nil, err
+	}
+	return key, markUnused(path)
+}
+
+// markUnused says that a key has just been made.
+func markUnused(keyPath string) error {
 	dir, file := store.Peek(filepath.Dir(keyPath)), filepath.Base(keyPath)
 	return store.WriteFile(dir, file+unusedSuffix, []byte(dir.Birth(file)))
 }

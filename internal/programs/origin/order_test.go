@@ -134,7 +134,7 @@ func TestAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 		t.Error("a new machine has begun it again")
 	}
 	must(0, os.Remove(filepath.Join(spare.Data, usedFile)))
-	must(0, MarkUnused(spare.Key)) // so that it keeps the name
+	must(0, markUnused(spare.Key)) // so that it keeps the name
 	if must(NewGroup(spare)); pass(spare, old) == nil {
 		t.Error("a machine that has had it has agreed to begin it again")
 	}

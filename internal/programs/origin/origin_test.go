@@ -144,7 +144,7 @@ func TestResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
 func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	s := must(Start(t.Context(), cfg, Options{Log: quiet}))
 	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.condition().seq != 0 {
 		t.Fatalf("got %v after segment %d", err, s.condition().seq)

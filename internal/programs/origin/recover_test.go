@@ -50,7 +50,7 @@ func (c pictures) after(t *testing.T, seq uint32) uint32 {
 func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic = filepath.Join(t.TempDir(), "key"), "final", true
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 
 	// The link names a proxy, so that it outlasts the first origin's port.
 	var backend atomic.Value
@@ -89,7 +89,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 func TestALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", ports.Loopback(), 12_000
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	first := start(t, cfg, true)
 	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)
 	e.more(t, 5)

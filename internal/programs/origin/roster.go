@@ -178,6 +178,9 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
+	if b.Version != 0 && b.Memo == nil && r.listed != nil {
+		d.recallCommands(*r.listed)
+	}
 	if b.Version == 0 || d.memo.Carried != nil && r.carried.Version > d.memo.Carried.Version {
 		d.memo.Carried = &r.carried
 	}
@@ -192,6 +195,15 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	d.memo.Settings[r.own.ID] = r.settings
 	d.memo.Lease.name(members, r.own.ID, r.keys)
 	return d
+}
+
+// recallCommands finds those of release 0.3, which kept no memo, from how its list differs from the settings that it had applied.
+func (d *draft) recallCommands(settings servers.List) {
+	for _, s := range slices.Concat(d.list.Servers, settings.Servers) {
+		if s.Role != servers.Member && has(d.list, s) != has(settings, s) {
+			d.memo.Commanded = with(d.memo.Commanded, s)
+		}
+	}
 }
 
 // inherit repeats the last broadcast's commands, except for the servers that one has named since.

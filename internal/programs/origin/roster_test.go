@@ -44,3 +44,13 @@ func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
 		t.Error("the retired relay is back")
 	}
 }
+
+func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
+	retired, added := servers.Server{Role: servers.Relay, Address: aRelay}, servers.Server{Role: servers.Relay, Address: aRelay + "/new"}
+	r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: with(servers.List{}, retired)}
+	r.own, r.listed = r.member(""), &r.settings
+	d := r.revise(ledger.Bulletin{Version: 1, Body: with(servers.List{}, added).Encode()}, ledger.Status{Members: make([]ledger.Member, 1)})
+	if got := d.memo.Commanded; !has(got, retired) || !has(got, added) {
+		t.Errorf("it remembers %+v", got)
+	}
+}

@@ -77,7 +77,7 @@ func TestEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
 func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 	cfg := longConfig(t)
 	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	last := must(handIn(t, start(t, cfg, true), "a", 0, ""))
 	cfg.Data = t.TempDir()
 	s := start(t, cfg, false)

@@ -36,13 +36,13 @@ func wantSecondsWatched(t *testing.T, cfg Config, want int) {
 func TestASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Name, cfg.Key = "final", filepath.Join(t.TempDir(), "key")
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	playMatch(t, cfg, 3)
 	must(0, os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)))
 	wantSecondsWatched(t, cfg, 3)
 
 	cfg.Key = filepath.Join(t.TempDir(), "key")
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	playMatch(t, cfg, 1)
 	wantSecondsWatched(t, cfg, 1)
 }

@@ -83,7 +83,7 @@ func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
 	}))
 	t.Cleanup(front.Close)
 	cfg.Key, cfg.Name, cfg.Trackers = filepath.Join(t.TempDir(), "key"), "final", []string{front.URL}
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	return cfg, func(origin running) {
 		apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
 		t.Cleanup(apart.Load().Close)

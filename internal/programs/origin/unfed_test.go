@@ -42,7 +42,7 @@ func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
 func TestABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.URL = filepath.Join(t.TempDir(), "key"), "cup-final", "https://live.example.org"
-	must(CreateKey(cfg.Key))
+	must(CreateSigningKey(cfg.Key))
 	first := start(t, cfg, true)
 	last := must(first.put(t, 0))
 	first.stop()

@@ -132,3 +132,20 @@ func TestMembersThatEachMissPartOfAMinuteHaveAllOfItBetweenThem(t *testing.T) {
 	early.Gather(t.Context(), reaching(counted(t.TempDir(), m)), theOther(), m.First)
 	near(t, "seconds", 60*must(early.Sum(m)).Minutes, 60, 1e-9)
 }
+
+func TestAMemberThatLeavesHasAnotherSaveItsMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, folder := match(1, 0, 60*s), t.TempDir()
+		heir := clerkOf(folder, m).Heir(reaching(counted(t.TempDir(), m)), theOther)
+		client := &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {
+			reply := httptest.NewRecorder()
+			heir.ServeHTTP(reply, r)
+			return reply.Result(), nil
+		})}
+		if Bequeath(t.Context(), client, "http://stranger", []string{"http://heir"}) == nil {
+			t.Error("it has inherited from a stranger")
+		}
+		must(0, Bequeath(t.Context(), client, "http://other", []string{"http://heir"}))
+		near(t, "seconds", 60*must(Saved(folder, final, Air{}, m)).Minutes, 30, 1e-9)
+	})
+}

@@ -1,0 +1,9 @@
+# order-55: A former encoder's receipt cut a recorded match short
+
+**Found** by an independent test of match days, on real processes.
+
+**Cause.** A blank log ended the match at the first receipt that it was shown, and the archive prefers the earlier of two ends.
+
+**Fix.** A later receipt of the match extends it. An end that is guessed has the time of the guess, so the archive keeps the true one.
+
+**Test:** `TestAFormerEncodersReceiptDoesNotCutAMatchShort`.
