@@ -166,6 +166,10 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	}
 	l.noteFeed(t, next.Feed)
 	p := l.paces[next.Feed].after(f, next.Index, r.ready)
+	// A new leader has only the log to tell it of the segment before.
+	if last := m.book.now.Turn; l.paces[next.Feed] == (pace{}) && last.Feed == next.Feed && last.Index+1 == next.Index {
+		p.making = pace{index: last.Index, ready: last.Handed, steady: last.Handed, late: last.Late}.after(f, next.Index, next.Handed).making
+	}
 	l.paces[next.Feed], next.Late = p, p.late
 	return next, p
 }

@@ -111,7 +111,7 @@ func (g *laggard) moveOn() {
 		g.wantOnlyStalls(err)
 		return err == nil
 	})
-	g.seq = handInRun(g.T, g.members[other], "next", 0, 1)[0].Seq
+	g.seq = g.members[other].insist(g.T, 1).Seq
 }
 
 // restart does that while the member is down, and brings it back unheard, on a disk that has been through something.

@@ -49,7 +49,7 @@ func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
 	retired, added := servers.Server{Role: servers.Relay, Address: aRelay}, servers.Server{Role: servers.Relay, Address: aRelay + "/new"}
 	r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: with(servers.List{}, retired)}
 	r.own, r.listed = r.member(""), &r.settings
-	d := r.revise(ledger.Bulletin{Version: 1, Body: with(servers.List{}, added).Encode()}, ledger.Status{Members: make([]ledger.Member, 1)})
+	d := r.revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(with(servers.List{}, added))).Encode()}, ledger.Status{Members: make([]ledger.Member, 1)})
 	if got := d.memo.Commanded; !has(got, retired) || !has(got, added) {
 		t.Errorf("it remembers %+v", got)
 	}

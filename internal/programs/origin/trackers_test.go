@@ -109,6 +109,7 @@ func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 	begin(first)
 	time.Sleep(time.Second)
 	cfg.Data = t.TempDir()
+	must(0, markUnused(cfg.Key)) // as on an image of the machine
 	second := start(t, cfg, true)
 	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
 		for _, s := range []running{first, second} {
