@@ -3,7 +3,9 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log/slog"
 	"maps"
@@ -178,6 +180,11 @@ func (d *Dashboard) Reports() http.Handler {
 	})
 }
 
+// Veil returns what a relay's /healthz gives in place of a tag. The tag itself would let anyone play an unlisted broadcast as HLS.
+func Veil(tag string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte("layermesh veil\x00"+tag)))
+}
+
 // visitRelays asks every listed address who is there. The answer also serves as a report, for relays that cannot reach the origin's port.
 func (d *Dashboard) visitRelays(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, visitEvery)
@@ -199,9 +206,10 @@ func (d *Dashboard) visitRelays(ctx context.Context) {
 		visits.Go(func() {
 			answered := false
 			d.visit(ctx, address, asks, func(r Relay) {
-				if r.Addr = 0; !r.isSound(tag) {
+				if r.Addr = 0; !r.isSound(Veil(tag)) {
 					return
 				}
+				r.Tag = tag
 				d.mu.Lock()
 				defer d.mu.Unlock()
 				l.keys = append(slices.DeleteFunc(l.keys, func(key string) bool { return key == r.Key }), r.Key)

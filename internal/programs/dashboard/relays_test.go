@@ -32,7 +32,11 @@ func newRelay(viewers int) *relay {
 	}, key, time.Now()}
 }
 
-func (r *relay) ServeHTTP(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.Relay) }
+func (r *relay) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	public := r.Relay
+	public.Tag = Veil(r.Tag)
+	json.NewEncoder(w).Encode(public)
+}
 
 func (o *origin) post(body []byte) int {
 	w := httptest.NewRecorder()

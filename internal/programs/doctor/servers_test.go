@@ -222,7 +222,7 @@ func TestRelays(t *testing.T) {
 	link.Stream.Name = "replay"
 	want(t, checkRelay(t.Context(), link, 0), Fail, `and not "replay"`)
 	judge := func(h relay.Health) Finding {
-		h.OK, h.Stream, h.Tag = true, link.Stream.Name, link.TagText()
+		h.OK, h.Stream, h.Tag = true, link.Stream.Name, dashboard.Veil(link.TagText())
 		return judgeRelay("it", link, h)
 	}
 	want(t, judge(relay.Health{TicketProblem: "Pay first."}), Fail, "--ticket-url")

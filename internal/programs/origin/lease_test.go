@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -36,7 +37,9 @@ func newTenant(t *testing.T) *tenant {
 		if path.Base(req.URL.Path) == objects.NowName {
 			w.Write([]byte(r.now.Load().(string)))
 		} else {
-			json.NewEncoder(w).Encode(r.health())
+			public := r.health()
+			public.Tag = dashboard.Veil(public.Tag)
+			json.NewEncoder(w).Encode(public)
 		}
 	}))
 	t.Cleanup(r.Close)
@@ -132,7 +135,7 @@ func relaysAfterARestore(t *testing.T, blank, witness bool) (listed []string, ad
 		})
 	}
 	o.stop()
-	must(0, os.RemoveAll(ledgers))
+	must(0, errors.Join(os.RemoveAll(ledgers), os.RemoveAll(filepath.Join(cfg.Data, commandedFile))))
 	must(0, os.CopyFS(ledgers, os.DirFS(backup)))
 	o = start(t, cfg, false)
 	if witness {

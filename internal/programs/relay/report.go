@@ -60,7 +60,7 @@ func (r *Relay) health(w http.ResponseWriter, req *http.Request) {
 		r.visitors.add(address)
 	}
 	h := r.Health()
-	h.Addr, h.Name = 0, "" // anyone can read this
+	h.Addr, h.Name, h.Tag = 0, "", dashboard.Veil(h.Tag) // anyone can read this
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	if !h.OK {

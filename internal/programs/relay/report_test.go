@@ -65,8 +65,8 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	awaitMetrics("audience 4", "relay_children 1", "relay_queued 2", "base_on_time_ratio 0.5", `problem{cause="relays_full"} 1`)
 
 	var h Health
-	if json.Unmarshal([]byte(get(c.Relays[0]+"/healthz")), &h); h.Key == "" || h.Addr != 0 {
-		t.Errorf("/healthz must give the key, and no address in the mesh: %+v", h)
+	if json.Unmarshal([]byte(get(c.Relays[0]+"/healthz")), &h); h.Key == "" || h.Addr != 0 || h.Tag == o.Link().TagText() {
+		t.Errorf("/healthz must give the key, and no address in the mesh or of the video: %+v", h)
 	}
 }
 
