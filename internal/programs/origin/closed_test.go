@@ -2,13 +2,20 @@ package origin
 
 import (
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/dashboard"
 )
@@ -74,4 +81,20 @@ func TestSecretsCarryALongHistoryAndKeepTheLinkUnlisted(t *testing.T) {
 	} else if !start(t, to, false).Server.cfg.Unlisted {
 		t.Error("the new machine gives the link to anyone")
 	}
+}
+
+func TestAnEncoderKnocksInItsHello(t *testing.T) {
+	var knocked atomic.Bool
+	port := httptest.NewUnstartedServer(nil)
+	port.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		knocked.Store(slices.Contains(hello.SupportedProtos, httpd.Knock("the token")))
+		return nil, errors.New("that is enough")
+	}}
+	port.StartTLS()
+	defer port.Close()
+	encoder := must(ingest.NewClient(port.URL, "the token"))
+	await(t, "it has knocked", func() bool {
+		get(encoder.HTTP, port.URL)
+		return knocked.Load()
+	})
 }
