@@ -25,6 +25,7 @@ func shelf(t *testing.T) (dir, site string) {
 		out[len(out)-1] = filepath.Join(dir, out[len(out)-1])
 		mediatest.FFmpeg(t, nil, append([]string{"-f", "lavfi", "-i", "color=s=128x72:r=25:d=6,geq=30+N:128:128", "-qp", "0", "-g", "25", "-bf", "0"}, out...)...)
 	}
+	os.Chtimes(filepath.Join(dir, "a.m3u8"), time.Time{}, time.Now().Add(time.Hour)) // or its packager would seem dead to a test that waits for its turn
 	server := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	t.Cleanup(server.Close)
 	return dir, server.URL
