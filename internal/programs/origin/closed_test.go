@@ -94,7 +94,7 @@ func TestAnEncoderKnocksInItsHello(t *testing.T) {
 	defer port.Close()
 	encoder := must(ingest.NewClient(port.URL, "the token"))
 	await(t, "it has knocked", func() bool {
-		get(encoder.HTTP, port.URL)
-		return knocked.Load()
+		_, err := encoder.HTTP.Get(port.URL)
+		return err != nil && knocked.Load()
 	})
 }

@@ -143,7 +143,7 @@ func (g *laggard) questions() map[string][]question {
 			return strings.Contains(body, words) || !strings.Contains(body, "Old") && (own.Status == dashboard.Failing || own.Status == dashboard.Recovering)
 		}
 	}
-	pull, now := "GET "+m.access().Pull, "GET "+m.objects.Folder()+objects.NowName
+	pull, now := "GET "+cdnPath(m.broadcast.Key), "GET "+m.objects.Folder()+objects.NowName
 	news := objects.Names{}.Name(objects.Object{Kind: objects.News, Seq: cdn.NewsAt(m.keeper.Status().Time).Seq})
 	return map[string][]question{
 		"POST " + dashboard.ReportPath: {{"POST " + dashboard.ReportPath, "", is(http.StatusBadRequest)}},

@@ -71,7 +71,7 @@ func TestEveryMemberServesObjectsUntilItIsCutOff(t *testing.T) {
 	last := g.members[0]
 	path := func() string {
 		acks := e.acked()
-		return last.access().Pull + last.manifestPath(acks[len(acks)-1].Seq, nil)
+		return cdnPath(last.broadcast.Key) + last.manifestPath(acks[len(acks)-1].Seq, nil)
 	}
 	for _, m := range g.members {
 		await(t, "each member serves it", func() bool { code, _ := get(http.DefaultClient, m.public.url+path()); return code == http.StatusOK })

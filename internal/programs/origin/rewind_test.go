@@ -82,7 +82,7 @@ func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
 	s := start(t, cfg, false)
 	c, layers := must(ingest.NewClient(s.admin.url, must(s.folder.token(ingestTokenFile)))), [][]byte{make([]byte, 1000), []byte(strings.Repeat("top", 4000))}
 	must(c.Put(t.Context(), ingest.Segment{Feed: "test", Ready: time.Now(), Layers: layers}, ""))
-	past := s.public.url + s.access().Pull + s.objects.PastFolder()
+	past := s.public.url + cdnPath(s.broadcast.Key) + s.objects.PastFolder()
 	await(t, "it is within reach", func() bool {
 		_, body := get(http.DefaultClient, past+objects.ReachName)
 		return objects.DecodeReach([]byte(body)).Last == 1
