@@ -57,6 +57,8 @@ type Config struct {
 	// New is the caller's word that disks with no segments mean a name that has never
 	// been used. Without it, they are taken for lost ones.
 	New bool
+	// OffAir has such a broadcast wait for the operator, as the one before it did between matches.
+	OffAir bool
 
 	// Self is the address by which the other members know this one. An origin that is alone may change it, or have none.
 	Self string

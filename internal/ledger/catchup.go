@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/programme"
 )
 
 // Raft trusts its disks, but a member cannot tell that its own is an old image. So after every start,
@@ -138,7 +139,8 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 		return
 	}
 	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
-	m.book.restart(state{Lineage: m.boot, Members: m.seeds, Novices: m.seeds, Doubt: !isNew}, 1, 1)
+	waits := programme.Programme{Held: slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].OffAir })}
+	m.book.restart(state{Lineage: m.boot, Members: m.seeds, Novices: m.seeds, Doubt: !isNew, Programme: waits}, 1, 1)
 	m.book.Term, m.dirty, m.suspect = max(m.book.Term, 1), true, false
 	m.catchUp(now)
 }

@@ -56,7 +56,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	l := &Ledger{cfg: cfg, opened: now, paces: map[string]pace{}, called: now, damage: c.damage, signer: signer{cfg: cfg, host: host}}
 	m := &l.member
 	*m = member{
-		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, host: host, rng: rng, book: &c.Book, peers: peers{},
+		self: cfg.Self, seeds: slices.Compact(slices.Sorted(slices.Values(cfg.Members))), isNew: cfg.New, offAir: cfg.New && cfg.OffAir, host: host, rng: rng, book: &c.Book, peers: peers{},
 		clock: clock{offset: cfg.Wall, fresh: rng.Uint32(), readings: map[string]reading{}}, applied: l.applied,
 		business: func() ([]Feed, []uint64) { return l.feeds, l.held() }, parted: c.Farewell,
 		wants: timingOf(cfg.Format), segmentBytes: int(WithLadder(cfg.Format).Rate(stream.MaxLayers) * cfg.Format.Segment.Seconds()),

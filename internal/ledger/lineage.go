@@ -32,7 +32,7 @@ func keepToLineage(answers map[string]*beacon, known []string) {
 		} else if a.Running {
 			delete(answers, address)
 		} else {
-			answers[address] = &beacon{New: a.New, Suspect: true}
+			answers[address] = &beacon{New: a.New, OffAir: a.OffAir, Suspect: true}
 		}
 	}
 }

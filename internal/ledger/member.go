@@ -10,13 +10,13 @@ import (
 
 // member keeps one copy of the log the same as the others', and on its disk. It knows nothing of what the entries mean.
 type member struct {
-	self  string
-	seeds []string // in order
-	isNew bool
-	host  Host
-	rng   *rand.Rand
-	book  *book
-	clock clock
+	self          string
+	seeds         []string // in order
+	isNew, offAir bool
+	host          Host
+	rng           *rand.Rand
+	book          *book
+	clock         clock
 
 	wants        timing
 	segmentBytes int // about
@@ -102,7 +102,7 @@ func (m *member) receive(now mesh.Time, from string, kind byte, data []byte) boo
 
 func (m *member) beacon(now mesh.Time) beacon {
 	b := beacon{
-		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew, Suspect: m.suspect, Novices: m.book.now.Novices,
+		Boot: m.boot, Token: m.token, Running: m.raft != nil && m.parting.Number == 0, Leads: m.leads(), New: m.isNew, OffAir: m.offAir, Suspect: m.suspect, Novices: m.book.now.Novices,
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
 		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number, Stopped: m.stopped,
 	}

@@ -34,6 +34,7 @@ type beacon struct {
 	Running bool `json:",omitzero"` // it has caught up
 	Leads   bool `json:",omitzero"`
 	New     bool `json:",omitzero"`
+	OffAir  bool `json:",omitzero"`
 	Suspect bool `json:",omitzero"` // as in [member]
 	Term    uint64
 	Log     position

@@ -106,7 +106,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 		return &entry{Learned: &resumed}, errWait
 	case s.unclaimed():
 		return &entry{Claim: true}, errWait
-	case s.Programme.Held:
+	case s.Programme.Held && s.Doubt:
 		return nil, ErrHeld
 	}
 	if s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {

@@ -48,7 +48,9 @@ func (s *state) within(seq uint32) Within {
 
 // misgiving returns what the operator must be told of a log that may have lost entries, or nil.
 func (s *state) misgiving() error {
-	if s.Programme.Held && s.Programme.Count == 0 {
+	if !s.Doubt {
+		return nil
+	} else if s.Programme.Held && s.Programme.Count == 0 {
 		return errUnvouched
 	} else if live, _ := s.Programme.Live(); s.Programme.Held {
 		return answered{

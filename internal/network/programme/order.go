@@ -89,7 +89,7 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	} else if p.Count == 0 && p.Held && o == (Order{Action: Start}) {
 		return Programme{}, nil
 	}
-	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held}
+	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held && (p.Count > 0 || air.Last > 0)}
 	// Whatever went out before there was a programme becomes its first match. If that is still being fed, only an End stops it.
 	if p.Count == 0 && air.Last > 0 {
 		next.add(Match{State: Live, Start: air.Began, First: 1})

@@ -29,6 +29,7 @@ const (
 	usedFile        = "used"       // every broadcast that the folder has had
 	beginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
 	commandedFile   = "commanded"  // what commands have done to the trackers and relays, for the next broadcast
+	plannedFile     = "planned"    // is there if the last broadcast had a programme, so that the next begins off air
 	unlistedFile    = "unlisted"   // is there if the link was once given only to those who had it, and does what that setting does
 	broadcastsDir   = "broadcasts" // a folder for each name, with its ledger
 )
@@ -154,7 +155,7 @@ func (f folder) name(cfg Config) (string, error) {
 
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
-	b = ledger.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Self: cfg.Member, Members: cfg.Members}
+	b = ledger.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, OffAir: f.has(plannedFile), Self: cfg.Member, Members: cfg.Members}
 	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
 	if !begin {
 		if b.Name, err = f.name(cfg); err != nil {
@@ -188,6 +189,16 @@ func (f folder) adopt(b ledger.Config) error {
 	}
 	_ = f.Remove(beginFile + birthSuffix) // a folder of release 0.3 has none
 	return f.Remove(beginFile)
+}
+
+// notePlanned keeps the plannedFile true.
+func (f folder) notePlanned(st ledger.Status) error {
+	if st.Programme.Count > 0 && !f.has(plannedFile) {
+		return f.note(plannedFile, "The next broadcast begins off air.")
+	} else if st.Programme.Count == 0 && st.Fed != 0 && st.Problem == nil && f.has(plannedFile) {
+		return f.Remove(plannedFile)
+	}
+	return nil
 }
 
 // usedLine names a broadcast in the usedFile. The tag stands for the key too.

@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/dashboard"
 )
 
 // released gives an origin the operator's word to go on, if it is waiting for that.
@@ -49,4 +50,16 @@ func TestAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
 	if must(f.choose(cfg, false)).New == f.Backdated(beginFile) {
 		t.Errorf("on %s, a copy begins", runtime.GOOS)
 	}
+}
+
+func TestTheNextBroadcastOfAChannelWithAProgrammeBeginsOffAir(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))
+	await(t, "the folder says so", func() bool { return s.folder.has(plannedFile) })
+	s.stop()
+	s = start(t, cfg, true)
+	await(t, "it is off air", func() bool { return s.condition().status == dashboard.OffAir })
+	handInRun(t, s.released(t), "a", 0, 1)
+	await(t, "the channel has no programme", func() bool { return !s.folder.has(plannedFile) })
 }

@@ -31,7 +31,7 @@ func (t *tender) run() {
 	began, failed := time.Now(), ""
 	for ticks := time.Tick(tendEvery); ; {
 		st := s.keeper.Status()
-		err := t.updateFolder(st)
+		err := cmp.Or(t.updateFolder(st), s.folder.notePlanned(st))
 		if st.Serving {
 			if overruled, listErr := s.roster.settle(); errors.Is(listErr, ledger.ErrInvalid) { // anything else passes
 				err = listErr
