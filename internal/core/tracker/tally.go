@@ -14,6 +14,8 @@ import (
 const (
 	// tallyEvery is short beside the slack in freshFor.
 	tallyEvery = 250 * time.Millisecond
+	// A lone tracker hears from the origin every second, and after originSilence takes it to be away.
+	originSilence = 1500 * time.Millisecond
 	// mostPending is the whole panel at once, which only a flood reaches.
 	mostPending = panelSize
 )
@@ -23,6 +25,7 @@ type tally struct {
 	send    func(frame []byte) // nil if there is nobody to tell
 	pending indexMap[mesh.Addr, wire.Return]
 	next    mesh.Time
+	until   mesh.Time // when a lone tracker stops counting on the origin
 }
 
 func (t *tally) add(r wire.Return) {

@@ -164,6 +164,7 @@ type Introduction struct {
 	ComeBack time.Duration // when to say Hello again, in whole seconds
 	OnPanel  bool          // that is soon, because the census counts this viewer
 	Busy     bool          // the tracker has a surge of arrivals, so nobody is to visit one who need not
+	Unheard  bool          // it cannot pass reports on, so the viewer is to keep its own
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Ward     int           // that the viewer's source is in
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
@@ -172,6 +173,9 @@ type Introduction struct {
 
 // Wards is how many parts the sources are put in, by a keyed hash, so that a capped CDN can be shared among them.
 const Wards = 64
+
+// unheardBit is the top one of the field that has ComeBack.
+const unheardBit = 1 << 15
 
 // longestSpread is the most that an Introduction can carry, and far more than any viewer would play by.
 const longestSpread = time.Minute
@@ -186,7 +190,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
-	b = append(be.AppendUint16(b, uint16(m.ComeBack/time.Second)), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor))
+	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor))
 	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
@@ -194,7 +198,8 @@ func (m *Introduction) Append(b []byte) []byte {
 func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
-	m.ComeBack = time.Duration(r.u16()) * time.Second
+	wait := r.u16()
+	m.ComeBack, m.Unheard = time.Duration(wait&^unheardBit)*time.Second, wait&unheardBit != 0
 	flags := r.u8()
 	m.OnPanel, m.Busy, m.Ward, m.Floor = flags&1 != 0, flags&2 != 0, int(flags>>2), r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
