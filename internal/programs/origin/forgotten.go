@@ -4,12 +4,16 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 )
+
+// relearnFor is how long a disk that is in doubt waits for any server to answer.
+const relearnFor = 15 * time.Second
 
 // forgotten is a list of servers that an origin signed, and that its disk does not have.
 type forgotten struct {
@@ -24,8 +28,11 @@ func (r *roster) relearn(ctx context.Context, b ledger.Config, log *slog.Logger)
 	if b.New || max(len(b.Members), len(st.Members)) > 1 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, askTimeFor)
+	ctx, cancel := context.WithTimeout(ctx, relearnFor)
 	defer cancel()
+	if st.Problem == nil {
+		time.AfterFunc(askTimeFor, cancel)
+	}
 	named, _ := r.current()
 	named.Servers = slices.Concat(named.Servers, r.settings.Servers, r.carried.Added.Servers)
 	addresses, readings := named.Addresses(servers.Tracker, servers.Relay), make(chan *cdn.Reading)
@@ -35,6 +42,7 @@ func (r *roster) relearn(ctx context.Context, b ledger.Config, log *slog.Logger)
 	var latest stream.Bulletin
 	for range addresses {
 		if reading := <-readings; reading != nil {
+			time.AfterFunc(askTimeFor, cancel)
 			for _, b := range reading.News.Bulletins {
 				if b.Topic == stream.Servers && b.Version > latest.Version && id.Posted(b) {
 					latest = b

@@ -103,9 +103,8 @@ func TestARetiredRelaysSecretsOpenNothing(t *testing.T) {
 		}
 	}
 	had := listed.gain(t, o)
-	if o.changeRelays(t, "", staying.URL); !o.opens(had.Pull, had.Secret) {
-		t.Error("adding a relay has ended everybody's passes")
-	}
+	o.changeRelays(t, "", staying.URL)
+	await(t, "they outlast a relay being added", func() bool { return o.opens(had.Pull, had.Secret) })
 	o.changeRelays(t, listed.URL, "")
 	wantShutOut(listed, had)
 
