@@ -129,6 +129,7 @@ type Dashboard struct {
 	refresh  func(*Snapshot)
 	history  []point
 	facts    facts
+	breaks   breaks
 	offAir   time.Time // when the broadcast last was
 	logged   map[topic]logged
 	encoders encoders
@@ -260,7 +261,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	if !d.facts.onAir() {
 		d.offAir = now
 	}
-	d.facts.OnAirFor = now.Sub(d.offAir)
+	d.facts.OnAirFor, d.facts.FeedBroke = now.Sub(d.offAir), d.breaks.recent(now, d.facts)
 
 	d.save(&p, hls)
 	d.history = append(d.history[max(len(d.history)+1-points, 0):], p)

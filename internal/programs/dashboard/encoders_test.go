@@ -13,6 +13,8 @@ func TestTheRestartOfTheOnlyEncoderIsNoTakeOver(t *testing.T) {
 		o.pass(22)
 		o.Status = OnAir // the new encoder's first request has yet to be answered
 		o.pass(1)
+		o.want(t, Warn, FeedStalling)
+		o.pass(30, o.feeding("b", "10.0.0.1"))
 		o.want(t, Good)
 	})
 }

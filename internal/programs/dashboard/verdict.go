@@ -104,12 +104,13 @@ type Verdict struct {
 
 // facts is all that a verdict depends on.
 type facts struct {
-	Status   Status // of this origin
-	Problem  string
-	Seq      uint32
-	Delay    time.Duration
-	OnAirFor time.Duration // since the broadcast last was not
-	Overdue  programme.Match
+	Status    Status // of this origin
+	Problem   string
+	Seq       uint32
+	Delay     time.Duration
+	OnAirFor  time.Duration // since the broadcast last was not
+	FeedBroke bool          // within feedWindow, in a match that was on air
+	Overdue   programme.Match
 
 	NoMajority   bool
 	Members      []Member // all of them, or none if there is no group
@@ -130,11 +131,29 @@ func (f facts) onAir() bool {
 	return f.Status == OnAir || f.Status.unwell() && slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
 }
 
+// breaks remembers when a match last lacked its feed.
+type breaks struct {
+	inMatch bool
+	last    time.Time
+}
+
+// recent takes the latest facts, and reports whether that was within feedWindow.
+func (b *breaks) recent(now time.Time, f facts) bool {
+	if b.inMatch = f.onAir() || b.inMatch && f.Status != OffAir; b.inMatch && !f.onAir() && !f.Status.unwell() {
+		b.last = now
+	}
+	return b.inMatch && now.Sub(b.last) < feedWindow
+}
+
 // judge decides what the operator is told.
 func judge(f facts) Verdict {
 	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeSettings(f.Members), judgeTrackers(f), judgeRelays(f), judgeDropping(f), judgeArchive(f))
 	if f.onAir() { // otherwise these would only be the same news again
 		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
+	}
+	if len(found) == 0 && f.FeedBroke { // which an encoder that has been restarted cannot report
+		found = append(found, finding(FeedStalling, Warn, "Feed interrupted", "The feed stopped within the last %.0f s, so viewers lose their picture for a while.", feedWindow.Seconds()).
+			so("See the encoder's log, if you did not restart it."))
 	}
 	if len(found) == 0 {
 		return Verdict{Good, "On air", []Finding{}}

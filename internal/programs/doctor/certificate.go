@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/textfile"
 	"layermesh/internal/programs/origin"
 )
 
@@ -42,7 +43,12 @@ func checkServed(ctx context.Context, u *url.URL, roots *x509.CertPool) Finding 
 
 // checkSaved judges the certificate that an origin would serve, or else whether it could order one.
 func checkSaved(ctx context.Context, cfg origin.Config, roots *x509.CertPool, client *http.Client) Finding {
-	load := func() (tls.Certificate, error) { return tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey) }
+	load := func() (tls.Certificate, error) {
+		chain, chainErr := os.ReadFile(cfg.TLSCert)
+		key, keyErr := os.ReadFile(cfg.TLSKey)
+		pair, err := tls.X509KeyPair(textfile.Decode(chain), textfile.Decode(key))
+		return pair, cmp.Or(chainErr, keyErr, err)
+	}
 	switch {
 	case cfg.Host != "":
 		load = cfg.ACME().Saved

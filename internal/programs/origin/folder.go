@@ -147,6 +147,8 @@ func (f folder) name(cfg Config) (string, error) {
 	name, err := textfile.Value(path)
 	if cfg.Name != "" && !answersTo(name, cfg.Name) || !f.has(currentFile) {
 		return cfg.Name, nil
+	} else if errors.Is(err, os.ErrPermission) {
+		return "", fmt.Errorf("%w; run this as its owner, or with sudo", err)
 	} else if err != nil || !namePattern.MatchString(name) {
 		return "", fmt.Errorf("%s is damaged; give the broadcast's name with --name", path)
 	}

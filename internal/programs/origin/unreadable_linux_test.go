@@ -1,0 +1,25 @@
+package origin
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAFolderThatMayNotBeReadIsNotCalledDamaged(t *testing.T) {
+	f, result := folder{path: t.TempDir()}, make(chan error)
+	os.WriteFile(filepath.Join(f.path, currentFile), []byte("final\n"), 0)
+	go func() {
+		runtime.LockOSThread() // and so the thread ends with this
+		unix.Setfsuid(65534)   // since root may read anything
+		_, err := f.name(Config{})
+		result <- err
+	}()
+	if err := <-result; !errors.Is(err, os.ErrPermission) {
+		t.Errorf("got %v", err)
+	}
+}
