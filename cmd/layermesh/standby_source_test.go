@@ -27,7 +27,7 @@ func TestALivePlaylistsSegmentsSayWhereInItTheyAre(t *testing.T) {
 	list := filepath.Join(t.TempDir(), "a.m3u8")
 	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i testsrc2=s=128x72:d=30 -c:v libx264 -g 25 -sc_threshold 0 -hls_time 10 -hls_flags omit_endlist"), list)...)
 	os.Chtimes(list, time.Time{}, time.Now().Add(time.Hour)) // so that its packager never seems dead
-	const first = 133_200 // as ffmpeg begins such a stream
+	const first = 133_200                                    // as ffmpeg begins such a stream
 	for _, passthrough := range []bool{true, false} {
 		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer stop()
