@@ -125,6 +125,7 @@ type Handover struct {
 	Extras      []byte        // as in [stream.Heading]
 	Ladder      []int         // the rates that the layers were made for, if the encoder says
 	Length      time.Duration // of the segment, if it says
+	Noise       bool          `json:",omitzero"` // it is the origin's own, and shows nothing
 	Long        bool          // as in [stream.Run]
 	Age         time.Duration // how long ago the segment was ready
 	Source      Source        `json:",omitzero"`

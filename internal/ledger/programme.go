@@ -100,7 +100,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	switch ready := l.member.clock.time(r.ready); {
 	case s.Programme.OnAir() && ready >= s.Started && (underway || ready-p.making >= s.Started):
 		return nil, nil
-	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched)):
+	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Programme.Count == 0):
 		resumed := s.Programme
 		resumed.Held = false
 		return &entry{Learned: &resumed}, errWait

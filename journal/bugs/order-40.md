@@ -8,6 +8,8 @@
 
 At first any strange manifest held it, so a replay of an old one could stop a feed that sends no receipts. One that is older than what the log has aired itself now does not.
 
+An origin's own synthetic noise is not held, since it shows nothing. On a slow clock, its numbers can be reused.
+
 **Cost.** After a restore with a new encoder and nobody watching, the operator must give one command.
 
 **Test:** `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, `TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator`.

@@ -47,7 +47,7 @@ func Synthesize(ctx context.Context, l Ledger) {
 		if age > f.Delay/2 || errors.Is(err, ledger.ErrOverdue) {
 			age = 0
 		}
-		if _, err = l.Submit(ledger.Handover{Feed: "synthetic", Index: fmt.Sprint(seq), Age: age, Layers: Synthetic(f, seq)}); err == nil {
+		if _, err = l.Submit(ledger.Handover{Feed: "synthetic", Noise: true, Index: fmt.Sprint(seq), Age: age, Layers: Synthetic(f, seq)}); err == nil {
 			wait = 0
 		}
 	}

@@ -78,7 +78,7 @@ func (t *tender) updateFolder(st ledger.Status) error {
 	if err := t.adopt(st); err != nil {
 		return err
 	}
-	list, _ := s.roster.current()
+	list, version := s.roster.current()
 	if s.isAlone(st) {
 		list = s.roster.wanted(st)
 	} else if s.roster.complete(list, st) {
@@ -86,7 +86,7 @@ func (t *tender) updateFolder(st ledger.Status) error {
 	} else if t.incomplete = cmp.Or(t.incomplete, time.Now()); time.Since(t.incomplete) < listedWithin {
 		return nil
 	}
-	if encoded := string(list.Encode()); encoded != t.linked && s.ctx.Err() == nil { // a ledger that has stopped has no list
+	if encoded := fmt.Sprint(version, list.Encode()); encoded != t.linked && s.ctx.Err() == nil { // a ledger that has stopped has no list
 		link, err := s.roster.link(list)
 		if err != nil {
 			return nil // this member has yet to list itself
