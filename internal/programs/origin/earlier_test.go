@@ -1,9 +1,15 @@
 package origin
 
 import (
+	"crypto/ed25519"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 )
@@ -28,5 +34,35 @@ func TestAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
 	}
 	if sum := must(Summarise(t.Context(), cfg, "spring", "", 1)); sum.Title != "spring" || sum.Live {
 		t.Errorf("the earlier match is %q, and is live: %v", sum.Title, sum.Live)
+	}
+}
+
+// doubtsOf returns those of the summary of an archive that has a catalogue, a first segment, and one from after a lost disk.
+func doubtsOf(t *testing.T, c archive.Catalogue) []string {
+	cfg := testConfig(t)
+	key := must(CreateKey(filepath.Join(cfg.Data, "origin.key")))
+	a, label := archive.New(archive.Config{Root: cfg.archiveRoot(), Limit: 1e9}), archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"})
+	c.Format = cfg.Format()
+	must(0, a.Learn(archive.Inventory{label: {Catalogue: c}}))
+	for _, h := range []stream.Heading{{Seq: 1}, {Seq: 100, Breaks: 100}} {
+		h.Format, h.Due = c.Format, time.Hour+time.Duration(h.Seq)*c.Format.Segment
+		h.Run = stream.Run{Count: 1, Due: h.Due}
+		must(0, a.Put(label, must(h.Sign(key, "final", [][]byte{{1}, {2}}))))
+	}
+	return must(Summarise(t.Context(), cfg, "final", "", 0)).Doubts
+}
+
+func TestASummaryIsDoubtedIfTheListOfMatchesIsLost(t *testing.T) {
+	if doubts := doubtsOf(t, archive.Catalogue{}); len(doubts) != 1 {
+		t.Errorf("its doubts are %q", doubts)
+	}
+}
+
+func TestASummaryIsDoubtedThoughOnlyTheManifestsShowARestore(t *testing.T) {
+	if known.Bug(t, "summary-42", `no doubt`) {
+		return
+	}
+	if len(doubtsOf(t, archive.Catalogue{At: time.Hour, Last: stream.Mark{Seq: 1}, Unplanned: true})) == 0 {
+		t.Error("it has no doubt")
 	}
 }

@@ -184,6 +184,9 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 	if err == nil {
 		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)
 	}
+	if catalogue.At == 0 {
+		sum.Doubts = append(sum.Doubts, "The figures may be too low: the list of this broadcast's matches has been lost, so only the first is counted.")
+	}
 	if !catalogue.Shared && len(cfg.Members) < 2 {
 		return sum, err
 	} else if err != nil {
