@@ -47,7 +47,7 @@ func (f *File) Write(b []byte) (int, error) {
 }
 
 // turn closes a file on disk, and goes on in a new one beside it. After match.mp4 comes match-2.mp4, or the next number that is free.
-func (f *File) turn() error {
+func turn(f *File) error {
 	for ext := filepath.Ext(f.path); ; {
 		f.part++
 		next, err := os.OpenFile(fmt.Sprintf("%s-%d%s", strings.TrimSuffix(f.path, ext), f.part, ext), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_APPEND, 0o666)

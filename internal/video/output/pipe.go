@@ -208,7 +208,7 @@ func (p *Pipe) Turn(sound media.SoundFormat) bool {
 		return false
 	}
 	file := p.w.(*File)
-	if info, err := os.Lstat(file.Name()); err != nil || !info.Mode().IsRegular() || file.turn() != nil {
+	if info, err := os.Lstat(file.Name()); err != nil || !info.Mode().IsRegular() || turn(file) != nil {
 		return false
 	}
 	if p.begun = false; p.Turned != nil {
