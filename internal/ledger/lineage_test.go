@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -101,4 +102,21 @@ func TestARetiredMemberDoesNotStopAnOriginThatHasLostItsDisk(t *testing.T) {
 	w.nodes[1].start()
 	w.run(3 * sec)
 	w.wantKept(t, true)
+}
+
+// A program that took it for a single origin would wait for it to catch up, before it listened to anyone.
+func TestAnOriginThatStopsWhileItGrowsNamesTheMemberThatItWaitsFor(t *testing.T) {
+	w := onAir(1, 1)
+	n := w.nodes[0]
+	added := w.addNode([]string{"member0", "member1"})
+	added.start()
+	w.run(2500 * ms)
+	n.call(func(now mesh.Time) { n.ledger.Amend(now, ledger.Amendment{Add: added.cfg.Self}, func(error) {}) })
+	w.run(7 * ms)
+	n.job = nil
+	if n.comeBack(n.disk, sec); len(n.status().Members) != 2 {
+		t.Errorf("its members are %+v", n.status().Members)
+	}
+	w.run(3 * sec)
+	w.wantKept(t, false)
 }

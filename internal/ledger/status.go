@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -79,7 +80,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	if len(members) == 0 {
 		members = m.seeds
 	} else if m.raft == nil && m.alone() && !m.catching.saving && !m.catching.outside {
-		members = m.listed()
+		members = slices.Compact(slices.Sorted(slices.Values(append(m.listed(), m.book.tip().Members...)))) // all whom it waits for
 	}
 	for _, address := range members {
 		one := Member{Address: address, InTouch: true, Running: m.raft != nil, Unfit: m.unfit(now, address), Leads: led && address == leader}
