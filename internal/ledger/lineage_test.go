@@ -88,9 +88,12 @@ func shrunk(t *testing.T) *world {
 
 func TestTheLastMemberToBeRetiredDoesNotRestartAsTheOrigin(t *testing.T) {
 	w := shrunk(t)
-	w.nodes[2].start()
+	n := w.nodes[2]
+	n.cfg.Members = nil
+	w.isolate(n, true)
+	n.start()
 	w.run(3 * sec)
-	wantProblem(t, w.nodes[2], ledger.ErrOutside)
+	wantProblem(t, n, ledger.ErrOutside)
 }
 
 func TestARetiredMemberDoesNotStopAnOriginThatHasLostItsDisk(t *testing.T) {

@@ -35,7 +35,7 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 		c.testify(now, s, Testimony{Until: now - s.told.Age, Viewers: 1, ID: s.id(s.told.Number), Repeated: true})
 		s.told.Age, s.toldAt = 0, now-s.told.Age // so that it does not hold up the next
 	}
-	if e.Number == 0 || e.Number == s.told.Number || s.told.Number != 0 && now < s.toldAt+testifyEvery {
+	if e.Number == 0 || s.told.Number != 0 && (int8(e.Number-s.told.Number) <= 0 || now < s.toldAt+testifyEvery) { // an earlier one was held up, so its age is wrong
 		return repeated
 	}
 	if s.told.Number != 0 {

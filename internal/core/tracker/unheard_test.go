@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,5 +24,18 @@ func TestALoneTrackerSaysWhenItCannotPassReportsOn(t *testing.T) {
 		if err := got.Decode(mesh.Frame{Head: lone.head}); err != nil || got.Unheard != (silence > time.Second) || got.ComeBack > time.Hour {
 			t.Errorf("after %v, it answered %+v, %v", silence, got, err)
 		}
+	}
+}
+
+func TestAReportThatWasHeldUpDoesNotCutTheNextShort(t *testing.T) {
+	member := New(time.Hour, Config{Upload: mesh.Mbps}, unplugged{}, rand.New(rand.NewPCG(1, 1)))
+	var spans []time.Duration
+	member.Listen(func(heard Testimony) { spans = append(spans, heard.Span) })
+	for _, r := range [][2]byte{{7, 1}, {14, 2}, {20, 1}, {21, 3}} { // the second, and the number
+		hello := wire.Hello{Stream: member.tag, State: mesh.Playing, Experience: wire.Experience{Number: r[1], Span: time.Duration(r[1]) * time.Second}}
+		member.Receive(time.Hour+time.Duration(r[0])*time.Second, mesh.FirstViewer, mesh.Frame{Head: hello.Append(nil)})
+	}
+	if !slices.Equal(spans, []time.Duration{time.Second, 2 * time.Second, 3 * time.Second}) {
+		t.Errorf("it heard %v", spans)
 	}
 }

@@ -326,7 +326,7 @@ func TestAMemberThatIsBackInTouchIsReadyAtOnce(t *testing.T) {
 	simulated(t, func(t *testing.T) {
 		other := &fickle{Source: record(t, config(t.TempDir(), "final", 100), told(30), Span{1, 30})}
 		k := run(t, config(t.TempDir(), "final", 100), other.Source, other)
-		time.Sleep(time.Minute)
+		time.Sleep(time.Second)
 		for cut := 3 * time.Second; cut < 6*time.Second; cut += 700 * time.Millisecond {
 			other.silent.Store(true)
 			time.Sleep(cut)

@@ -14,6 +14,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
 )
 
@@ -72,4 +73,12 @@ func TestASegmentWhoseSenderHasHungUpBeginsNoMatch(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+func TestAMemberThatTheEncoderHasLeftDoubtsItsNextRequestToo(t *testing.T) {
+	l := &stub{ledger.Status{Format: slowly, Fed: time.Hour, Time: time.Hour + 10*time.Minute}, nil}
+	h := &Handler{Ledger: l, heard: node.Now() - time.Hour, owed: true}
+	if !h.heldUp(node.Now()) {
+		t.Error("it is believed")
+	}
 }

@@ -156,6 +156,7 @@ func (h *Handler) heldUp(arrived mesh.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	heard := max(h.heard, node.Now()-(st.Time-st.Fed))
+	h.owed = h.owed && heard == h.heard // or else another member has taken the repeat
 	// The encoder may come back by way of a member that hangs. To take that for another silence would refuse it for ever.
 	if st.Fed != 0 && !h.owed && arrived > heard+st.Format.Segment+ledger.Patience(st.Format) {
 		h.fresh = arrived + staleFor
