@@ -2,6 +2,6 @@
 
 **Found by** an independent test of relays. **Cause.** Replays drew on the televisions' ration as equals, and what that ration gives is taken off the places.
 
-**Mend.** They have only the top of its burst, and are left out when places are counted. See [the design](../live-viewers-come-first.md). **Cost.** At a busy relay, replays wait.
+**Mend.** They have only the top of its burst, and are left out when places are counted. That first mend still let them take live viewers' upper layers, so they are also held to what those leave. See [the design](../live-viewers-come-first.md). **Cost.** At a busy relay, replays wait.
 
-**Test.** `TestReplaysLeaveATelevisionItsBaseAndLiveViewersTheirPlaces`.
+**Test.** `TestReplaysLeaveATelevisionItsBaseAndLiveViewersTheirPlaces`, `TestReplaysTakeNoLayerFromLiveViewers`.

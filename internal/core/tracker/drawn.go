@@ -17,6 +17,8 @@ type Drawn struct {
 	// These add up to Base. The live part is by ward.
 	Replayed float64
 	Live     [wire.Wards]float64
+	// OneBase is the bytes a second of one viewer's base, by which to tell how many have taken something.
+	OneBase float64
 }
 
 // All adds the two.
@@ -25,7 +27,7 @@ func (d Drawn) All() float64 { return d.Base + d.Upper }
 // RateSince returns how fast a total has grown from an earlier one. A census that has begun again gives nothing.
 func (d Drawn) RateSince(earlier Drawn, elapsed time.Duration) Drawn {
 	rate := func(now, before float64) float64 { return max(now-before, 0) / elapsed.Seconds() }
-	r := Drawn{Base: rate(d.Base, earlier.Base), Upper: rate(d.Upper, earlier.Upper), Replayed: rate(d.Replayed, earlier.Replayed)}
+	r := Drawn{Base: rate(d.Base, earlier.Base), Upper: rate(d.Upper, earlier.Upper), Replayed: rate(d.Replayed, earlier.Replayed), OneBase: d.OneBase}
 	for ward := range r.Live {
 		r.Live[ward] = rate(d.Live[ward], earlier.Live[ward])
 	}
@@ -43,6 +45,7 @@ func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed
 	}
 	live, replayed := grown(before.Base, after.Base, f.Rate(1)), grown(before.Replayed, after.Replayed, f.Rate(1))
 	d.Base, d.Live[ward], d.Replayed = d.Base+live+replayed, d.Live[ward]+live, d.Replayed+replayed
+	d.OneBase = f.Rate(1)
 	d.Upper += grown(before.Upper, after.Upper, f.Rate(stream.MaxLayers)-f.Rate(1))
 }
 

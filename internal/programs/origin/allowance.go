@@ -21,6 +21,8 @@ const (
 	leastOpen = 0.001
 	// A ward is crowded if it wants over crowdedPart of all that is wanted, which is eight times an even share. Those keep as much of the cap.
 	crowdedPart = 1.0 / 8
+	// It must also take over leastCrowd bases. The lots of fewer viewers are too coarse to steer apart from the rest.
+	leastCrowd = 8
 )
 
 // governor keeps what the audience takes from the CDN within the operator's cap, on average. It gives up
@@ -69,16 +71,19 @@ func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time
 // One machine can pose as any number of viewers, so the wards that claim much of the whole give way first.
 func (g *governor) shareBase(was servers.Allowance, taken tracker.Drawn) (next servers.Allowance, all float64) {
 	for ward, rate := range taken.Live {
-		all += wanted(rate, was.ShutIn(ward))
+		if was.Crowded>>ward&1 != 0 { // one that is all shut out takes nothing, and must be let back by degrees
+			taken.Live[ward] = max(rate, taken.OneBase/2)
+		}
+		all += wanted(taken.Live[ward], was.ShutIn(ward))
 	}
 	if all <= g.cap {
 		return next, all
 	}
 	var crowded float64
 	for ward, rate := range taken.Live {
-		// One viewer who stands for many that are shut out makes no crowd. And a crowd that is all shut out takes nothing.
+		// One viewer who stands for many that are shut out makes no crowd.
 		wants := wanted(rate, was.ShutIn(ward))
-		if rate > crowdedPart*all || was.Crowded>>ward&1 != 0 && (rate == 0 || wants > crowdedPart*all) {
+		if rate > max(crowdedPart*all, leastCrowd*taken.OneBase) || was.Crowded>>ward&1 != 0 && wants > crowdedPart*all {
 			next.Crowded, crowded = next.Crowded|1<<ward, crowded+wants
 		}
 	}

@@ -92,15 +92,23 @@ func TestACapIsKeptByAFewViewersWhoEachHaveAWard(t *testing.T) {
 	for _, viewers := range []int{6, 12, 20, 60} {
 		g, a := &governor{cap: 4}, servers.Allowance{}
 		for step := range 10 {
-			var taken tracker.Drawn
+			taken := tracker.Drawn{OneBase: 1}
 			for v := range viewers {
 				if lot := (float64(v) + 0.5) / float64(viewers); lot >= a.ShutIn(v) {
 					taken.Live[v], taken.Base = 1, taken.Base+1
 				}
 			}
-			if a = g.next(a, taken, steerEvery, viewers, 0); step > 0 && (taken.Base > 4 || taken.Base < 3) {
+			if a = g.next(a, taken, steerEvery, viewers, 0); a.Crowded != 0 || step > 0 && (taken.Base > 4 || taken.Base < 3) {
 				t.Fatalf("%d viewers took %v bases at step %d", viewers, taken.Base, step)
 			}
 		}
+	}
+}
+
+func TestACrowdThatIsAllShutOutIsNotLetBackAtOnce(t *testing.T) {
+	g, taken := &governor{cap: 5}, tracker.Drawn{OneBase: 1, Base: 4}
+	copy(taken.Live[1:], []float64{1, 1, 1, 1})
+	if shut := g.next(servers.Allowance{Crowded: 1, CrowdedShut: 0.95}, taken, steerEvery, 24, 0).ShutIn(0); shut < 0.8 || shut >= 0.95 {
+		t.Errorf("%.2f of it is shut out, after 0.95", shut)
 	}
 }

@@ -33,7 +33,7 @@ type demand struct {
 	layers   int     // that the relay fetches: only the base, while the mesh is short of that
 	children int     // who have places
 	hls      float64 // bytes a second, for televisions and caches
-	replays  float64 // likewise, but they give way to anyone who wants a place
+	replays  float64 // likewise, but they give way to all that is live
 }
 
 // plan is a division of the upload.
@@ -42,10 +42,11 @@ type plan struct {
 	most      int     // who may keep theirs: none is put out for a television
 	layers    int     // for each of them
 	hls, mesh float64 // the most for each, in bytes a second
+	replays   float64 // likewise
 }
 
 // divide gives every child its base, then HLS what it takes, then the children as many more
-// layers as all of them can have. The mesh has the rest.
+// layers as all of them can have. Replays and then the mesh have the rest.
 func divide(upload float64, cores int, d demand) plan {
 	port, places := mostShare*upload, min(cores*placesPerCore, mostPlaces)
 	// The mesh has the cores that the port leaves.
@@ -57,11 +58,12 @@ func divide(upload float64, cores int, d demand) plan {
 	}
 	cost := func(layers int) float64 { return headroom * d.format.Rate(layers) }
 	fit := func(upload float64) int { return min(int(upload/cost(1)), places) }
-	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*(d.hls+d.replays) }
+	taken := func(layers int) float64 { return float64(d.children)*cost(layers) + headroom*d.hls }
 	p := plan{places: fit(port - min(d.hls, mostHLS*port)), most: fit(port), layers: 1, hls: max(port-float64(d.children)*cost(1), leastHLS*port)}
 	for p.layers < d.layers && taken(p.layers+1) <= port {
 		p.layers++
 	}
-	p.mesh = meshBeside(min(taken(p.layers), port))
+	p.replays = max(port-taken(p.layers), 0)
+	p.mesh = meshBeside(min(taken(p.layers)+headroom*d.replays, port))
 	return p
 }

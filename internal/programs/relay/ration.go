@@ -31,6 +31,7 @@ type ration struct {
 	base          float64 // bytes a second
 	owed, asked   fair.Tally
 	replayed      fair.Tally
+	surplus, half float64 // bytes, as left and reserve are, of what the live viewers leave
 }
 
 // refill allows a rate for the span that has just passed. Rates are in bytes a second.
@@ -66,14 +67,22 @@ func (r *ration) take(now mesh.Time, source mesh.Source, bytes int) bool {
 func (r *ration) spare(now mesh.Time, source mesh.Source, layer, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.left <= 1.5*r.reserve {
-		if r.left <= 1.25*r.reserve || layer > 1 || r.replayed.Debt(now, source) > rationBurst {
+	if r.left <= 1.5*r.reserve || r.surplus <= r.half {
+		if r.surplus <= 0 || r.left <= 1.25*r.reserve || layer > 1 || r.replayed.Debt(now, source) > rationBurst {
 			return false
 		}
 		r.replayed.Add(now, source, timeFor(bytes, r.base), mostOwed)
 	}
-	r.left, r.spared = r.left-float64(bytes), r.spared+float64(bytes)
+	r.left, r.surplus, r.spared = r.left-float64(bytes), r.surplus-float64(bytes), r.spared+float64(bytes)
 	return true
+}
+
+// leave is like refill, for replays.
+func (r *ration) leave(rate float64, span time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	burst := rate * rationBurst.Seconds()
+	r.surplus, r.half = min(r.surplus+rate*span.Seconds(), burst), burst/2
 }
 
 // allowReplay implements [objectserver.Past.Allow].

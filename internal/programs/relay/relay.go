@@ -229,6 +229,7 @@ func (r *Relay) replan(ctx context.Context) {
 		p := r.places.review(now, d, baseLen)
 		if len(d.format.Ladder) > 0 {
 			r.ration.refill(p.hls, headroom*d.format.Rate(1), reviewEvery)
+			r.ration.leave(p.replays, reviewEvery)
 		}
 		if math.Abs(p.mesh-given) > planSlack*p.mesh && now >= changed+planEvery {
 			given, changed = p.mesh, now
