@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 
 // firstShutOut runs a census and a governor over 20 live viewers, who take the base from a CDN with a cap of 40 bases, and some others.
 // Those have sources of their own, or all the same one. Every five seconds, report gives the total that one of them says it has taken.
-// The result is the share of live viewers, outside any crowded ward, that is first shut out, or 0 if none is in two minutes.
+// The result is the share of live viewers, in any ward but that one source's, that is first shut out, or 0 if none is in two minutes.
 func firstShutOut(t *testing.T, others int, oneSource bool, report func(other int, more uint64) wire.Drawn) float64 {
 	const live, every = 20, 5 * time.Second
 	scene, show := script.NewScene(t), script.Final()
@@ -48,11 +49,14 @@ func firstShutOut(t *testing.T, others int, oneSource bool, report func(other in
 		}
 		c := census.Census(scene.Now)
 		allowance = g.next(allowance, c.Drawn.RateSince(before, steerEvery), steerEvery, c.Audience, 0)
-		if before = c.Drawn; allowance.Shut > 0 {
-			break
+		before = c.Drawn
+		for ward, live := range c.Drawn.Live {
+			if theirs := oneSource && others > 0 && live == slices.Max(c.Drawn.Live[:]); !theirs && allowance.ShutIn(ward) > 0 {
+				return allowance.ShutIn(ward)
+			}
 		}
 	}
-	return allowance.Shut
+	return 0
 }
 
 func TestMadeUpViewersShutNobodyOutOfTheCDN(t *testing.T) {
