@@ -58,7 +58,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		return Receipt{}, nil, errOutdated
 	}
 	l.billed, l.watched = later(l.billed, h.Billed), max(l.watched, h.Watched)
-	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(l.member.clock.time(now), h)); e != nil {
+	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(h)); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt) {

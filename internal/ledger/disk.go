@@ -47,6 +47,7 @@ func unseal(data []byte, v any) (intact bool, err error) {
 type head struct {
 	Version int
 	Stream  string // the broadcast's tag
+	Self    string `json:",omitzero"` // the address of the member that saved it
 	Saves   uint64
 	Birth   string // the marker's
 

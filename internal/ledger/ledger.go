@@ -69,13 +69,13 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	}
 	name := streamName(cfg)
 	m.job = func() func(store.FS) error {
-		h := head{Stream: name, Book: *m.book, Farewell: m.parting}
+		h := head{Stream: name, Self: cfg.Self, Book: *m.book, Farewell: m.parting}
 		if m.clock.sure() {
 			h.Clock, h.Boot, h.Offset = m.clock.of, cfg.Boot, m.clock.offset
 		}
 		return c.job(h)
 	}
-	m.dirty = resume(m.book, cfg, c.original)
+	m.dirty = resume(m.book, cfg, cmp.Or(c.Self, cfg.Self), c.original)
 	m.suspect = !c.original && !m.alone()
 	m.clock.of = m.book.now.Format.Clock
 	if cfg.Boot != "" && c.Boot == cfg.Boot && (c.Clock == m.clock.of || m.alone()) && now+c.Offset < m.book.now.At+ClockMemory {
@@ -99,9 +99,9 @@ func sameSettings(s state, want stream.Format) error {
 
 // resume prepares the book of an origin that is alone, or is to be, since no other member can
 // tell it what it has missed. It reports whether the book must be saved before it is used.
-func resume(b *book, cfg Config, original bool) bool {
+func resume(b *book, cfg Config, owner string, original bool) bool {
 	s := b.tip()
-	retired := slices.Contains(s.Former, cfg.Self) && !slices.Contains(s.Members, cfg.Self)
+	retired := slices.Contains(s.Former, cfg.Self) && !slices.Contains(s.Members, owner) && !slices.Contains(s.Members, cfg.Self)
 	lone := len(b.now.Members) == 1 && len(s.Members) == 1 && !retired
 	switch {
 	case b.BaseIndex == 0 && cfg.Alone:

@@ -123,3 +123,12 @@ func TestAnOriginThatStopsWhileItGrowsNamesTheMemberThatItWaitsFor(t *testing.T)
 	w.run(3 * sec)
 	w.wantKept(t, false)
 }
+
+func TestTheOnlyOriginCanTakeARetiredMembersAddress(t *testing.T) {
+	w := shrunk(t)
+	n := w.nodes[0]
+	n.cfg.Self, n.cfg.Members = w.nodes[2].cfg.Self, nil
+	n.comeBack(n.disk, 0)
+	w.run(sec)
+	w.wantKept(t, false)
+}

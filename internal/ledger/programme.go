@@ -23,6 +23,9 @@ var errBeforeStart = fmt.Errorf("%w: it is from before the match was started", E
 // QuietSegments is how long a feed may be silent and still count as on air.
 const QuietSegments = 3
 
+// lastCall is how much longer the first match waits to be scheduled, since that takes a silent channel off air, and the feed may only be held up.
+const lastCall = 4 * time.Second
+
 // Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
 const (
 	idsAtOnce = 1000
@@ -44,6 +47,9 @@ type obeyed struct {
 // obey returns the entry for an order.
 // A disk that is in doubt obeys too: only a new segment ends the doubt, and between matches only an order lets one in.
 func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
+	if air := s.air(t); s.Programme.Count == 0 && s.Programme.OnAir() && order.Action == programme.Schedule && air.Quiet && air.Until > t && !s.air(t-lastCall).Quiet {
+		return nil, errWait
+	}
 	o := &obeyed{Order: order, At: t}
 	if s.Renumber && s.Last.Seq > 0 {
 		o.Used = s.lastID(o.At - idEvery)
@@ -98,7 +104,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	s, h := &l.member.book.now, r.Handover
 	underway := feedName(h.Feed) == s.Turn.Feed && s.Turn.Taken >= s.Started
 	switch ready := l.member.clock.time(r.ready); {
-	case s.Programme.OnAir() && ready >= s.Started && (underway || ready-p.making >= s.Started):
+	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-p.making >= s.Started):
 		return nil, nil
 	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Programme.Count == 0):
 		resumed := s.Programme

@@ -95,7 +95,7 @@ func (s *state) learnBill(shown *Bulletin) *entry {
 }
 
 // learnMatch returns the entry that takes in what an encoder shows of the programme, or nil.
-func (s *state) learnMatch(t mesh.Time, h *Handover) *entry {
+func (s *state) learnMatch(h *Handover) *entry {
 	r := h.Receipt
 	own, known := s.Programme.Find(r.Match)
 	if !s.Doubt || s.Ordered || r.Seq == 0 || r.Seq < s.Last.Seq && !known && s.Programme.Count > 0 {
@@ -106,10 +106,10 @@ func (s *state) learnMatch(t mesh.Time, h *Handover) *entry {
 	shown := programme.Programme{Count: r.Match}
 	if own.State == programme.Ended {
 		m.State, m.Last, m.End = own.State, r.Seq, r.Due+f.Segment
-	} else if h.Air == OffAir { // it is known only to have ended by now
-		m.State, m.Last, m.End, shown.Count = programme.Ended, s.Last.Seq, max(t.Truncate(time.Millisecond), s.Last.Due+f.Segment), max(r.Match, 1)
+	} else if h.Air == OffAir {
+		m.State, m.Last, m.End, shown.Count = programme.Ended, s.Last.Seq, s.Last.Due+f.Segment, max(r.Match, 1)
 	}
-	if r.Match != 0 {
+	if m.Guessed = m.State == programme.Ended; r.Match != 0 {
 		shown.Matches = []programme.Match{m}
 	}
 	if next := s.Programme.Learn(shown, s.air(s.At)); next.Count != s.Programme.Count || !slices.Equal(next.Matches, s.Programme.Matches) {
@@ -128,10 +128,11 @@ func learned(p programme.Programme, after Bulletin) *entry {
 func (s *state) goesOn(h *Handover, ready mesh.Time) bool {
 	r, f := h.Receipt, s.Format
 	slack := f.Segment / 2
-	if h.Air == OnAir { // another encoder may count among those that it skipped the ones that were refused
+	if h.Air == OnAir || s.Programme.Count == 0 { // in a programme, another encoder may count among those that it skipped the ones that were refused
 		slack = Patience(f) + time.Duration(h.Skipped)*f.Segment
-	} else if h.Keeps && s.Programme.Count == 0 { // it has given back all that a viewer could show
-		slack = f.Delay
+	}
+	if h.Keeps && s.Programme.Count == 0 { // it has given back all that a viewer could show
+		slack = max(slack, f.Delay)
 	}
 	live, _ := s.Programme.Live()
 	return h.Air != OffAir && (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && ready+f.Delay <= r.Due+f.Segment+slack

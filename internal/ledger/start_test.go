@@ -127,3 +127,35 @@ func TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator(t 
 		}
 	}
 }
+
+func TestSchedulingInAHiccupLeavesAChannelOnAir(t *testing.T) {
+	w := onAir(1, 1)
+	w.encoders[0].stalled = w.now + 4500*ms
+	w.run(4 * sec)
+	w.nodes[0].obey(t, w.fixture("final"))
+	w.wantKept(t, false)
+}
+
+func TestARestoreDoesNotStretchAMatch(t *testing.T) {
+	w, n := inMatch(t)
+	backup := n.disk.Copy()
+	n.obey(t, w.order(programme.End, ""))
+	want, _ := n.status().Programme.Latest()
+	n.comeBack(backup, time.Minute)
+	w.run(3 * sec)
+	if got, _ := n.status().Programme.Latest(); got.End != want.End {
+		t.Errorf("it was %+v, and is %+v", want, got)
+	}
+}
+
+func TestAnEncoderThatOnlyCountsWhatItSkippedBringsBackAChannelWithNoProgramme(t *testing.T) {
+	w, n := quietOrigin()
+	last, _ := n.submit(segment(0))
+	n.comeBack(&store.Mem{}, 17*sec)
+	w.run(3 * sec)
+	next := segment(20)
+	next.Receipt, next.Skipped = last, 19
+	if n.submit(next); !n.status().Programme.OnAir() {
+		t.Error("it is held")
+	}
+}

@@ -4,7 +4,7 @@
 
 **Cause.** A folder that had no record of a name took it for unused.
 
-**Fix.** A folder keeps a chosen name only if it has had every broadcast of the key, and its list of them is no copy. Any other adds a dot and eight random letters. A new key has a file beside it, which the first folder to use the key deletes.
+**Fix.** A folder keeps a chosen name only if it has had every broadcast of the key, and its list of them is no copy. Any other adds `._` and eight random letters. A plain dot was tried first, and made `league.20270109` answer to `league`. A new key has a file beside it, which the first folder to use the key deletes.
 
 Letters on every name would be simpler, but would change the link for everyone who chooses one.
 

@@ -10,6 +10,6 @@ At first any strange manifest held it, so a replay of an old one could stop a fe
 
 An origin's own synthetic noise is not held, since it shows nothing. On a slow clock, its numbers can be reused.
 
-**Cost.** After a restore with a new encoder and nobody watching, the operator must give one command.
+**Cost.** An encoder that does not send `Layermesh-Air` is believed about what it has skipped, so one that counts refused segments there can still air a rehearsal. After a restore with a new encoder or a break in the feed, and nobody watching, the operator must give one command.
 
 **Test:** `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, `TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator`.

@@ -4,6 +4,6 @@
 
 **Cause.** A blank log ended the match at the first receipt that it was shown, and the archive prefers the earlier of two ends.
 
-**Fix.** A later receipt of the match extends it. An end that is guessed has the time of the guess, so the archive keeps the true one.
+**Fix.** A later receipt of the match extends it. An end that is guessed is marked, so the archive keeps the true one. To give it the time of the guess was tried, and made a summary invent an outage.
 
 **Test:** `TestAFormerEncodersReceiptDoesNotCutAMatchShort`.

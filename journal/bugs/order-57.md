@@ -4,6 +4,8 @@
 
 **Cause.** That release kept no record of them.
 
-**Fix.** They are found from how its list differs from its settings.
+**Fix.** A single origin finds them from how its list differs from its settings.
+
+**Left.** In a group, that took another member's setting for a command, and was undone. So give those commands again after the upgrade.
 
 **Test:** `TestTheCommandsOfRelease03AreRemembered`.

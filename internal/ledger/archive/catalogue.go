@@ -85,11 +85,11 @@ func (c Catalogue) lists(m programme.Match) bool {
 // mergeMatch gives a match its latest title, and its first end. A restored ledger may end it again, and can then only guess where.
 func mergeMatch(a, b programme.Match) programme.Match {
 	title := cmp.Or(b.Title, a.Title)
-	if b.End < a.End || b.End == a.End && b.Last > a.Last {
+	if b.End < a.End || b.End == a.End && a.Guessed {
 		a, b = b, a
 	}
-	if a.State == programme.Live {
-		a.State, a.End, a.Last = b.State, b.End, max(a.Last, b.Last)
+	if a.State == programme.Live || a.Guessed && b.State == programme.Ended && b.Last > a.Last {
+		a.State, a.End, a.Last, a.Guessed = b.State, b.End, max(a.Last, b.Last), b.Guessed
 	}
 	a.Title, a.First = title, min(a.First, b.First)
 	return a

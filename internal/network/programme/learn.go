@@ -29,6 +29,7 @@ func (p Programme) Learn(shown Programme, air Air) Programme {
 			next.Matches[i] = m
 		default:
 			own.Title, own.Planned, own.First = cmp.Or(m.Title, own.Title), cmp.Or(m.Planned, own.Planned), cmp.Or(own.First, m.First)
+			own.Guessed = own.Guessed && m.Guessed
 			own.Last, own.End = max(own.Last, m.Last), max(own.End, m.End) // a witness may have seen only a part of it
 			next.Matches[i] = own
 		}

@@ -39,6 +39,8 @@ type Match struct {
 	// First is the number of its first segment, or 0 while it has had none.
 	// Last is that of its last segment, or 0 until it has ended with any.
 	First, Last uint32
+	// Guessed says that End and Last are by an encoder's receipt, and so may be too early. Viewers are not told.
+	Guessed bool `json:",omitzero"`
 }
 
 // Begins returns when the match started, or else when it is to.

@@ -139,7 +139,7 @@ func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, noon, 1, 9}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2, false}.Encode())
+	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, noon, 1, 9, false}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2, false}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p, err := Decode(body)
 		if err != nil {

@@ -157,7 +157,7 @@ func (f folder) name(cfg Config) (string, error) {
 
 // choose decides which broadcast this is, and whether it is certainly new.
 func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
-	b = ledger.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, OffAir: f.has(plannedFile), Self: cfg.Member, Members: cfg.Members}
+	b = ledger.Config{Name: cfg.Name, Format: cfg.Format(), New: begin, Self: cfg.Member, Members: cfg.Members}
 	b.Keep = int(time.Duration(cfg.HistoryS) * time.Second / b.Format.Segment)
 	if !begin {
 		if b.Name, err = f.name(cfg); err != nil {
@@ -180,7 +180,9 @@ func (f folder) choose(cfg Config, begin bool) (b ledger.Config, err error) {
 		}
 		b.New = true // and likewise with a new key
 	}
-	b.Key, err = ReadKey(f.keyPath(cfg))
+	if b.Key, err = ReadKey(f.keyPath(cfg)); err == nil {
+		b.OffAir = f.hadProgramme(b.Key)
+	}
 	return b, err
 }
 

@@ -24,13 +24,13 @@ const (
 	unusedSuffix = ".unused"
 
 	drawnLen = 8
-	// longestStem leaves a name room for those, and a dot.
-	longestStem = 55
+	// longestStem leaves a name room for those, and the mark before them.
+	longestStem = 54
 )
 
 func drawLetters() string { return strings.ToLower(rand.Text()[:drawnLen]) }
 
-func stem(name string) string { return fmt.Sprintf("%.*s.", longestStem, name) }
+func stem(name string) string { return fmt.Sprintf("%.*s._", longestStem, name) }
 
 // answersTo reports whether a broadcast's name is the one that the operator gave, or was drawn from it.
 func answersTo(name, given string) bool {
@@ -124,6 +124,17 @@ func (f folder) saveUsed(lines []string, key ed25519.PrivateKey) error {
 		return err
 	}
 	return f.note(usedFile+birthSuffix, f.usedBirth(key))
+}
+
+// hadProgramme reports whether the folder's last broadcast did. Release 0.3 kept no plannedFile.
+func (f folder) hadProgramme(key ed25519.PrivateKey) bool {
+	lines, _ := f.usedLines() // one that cannot be read has none
+	if len(lines) == 0 || f.has(usedFile+birthSuffix) {
+		return f.has(plannedFile)
+	}
+	_, name, _ := strings.Cut(lines[len(lines)-1], " ")
+	last, _ := ledger.PeekHistory(store.Peek(filepath.Join(f.path, broadcastsDir, name)), ledger.Config{Key: key, Name: name}.Identity(), nil) // likewise
+	return last.Programme.Count > 0 || f.has(plannedFile)
 }
 
 // begin saves the operator's word that a group's broadcast is new.

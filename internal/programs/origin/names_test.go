@@ -58,8 +58,21 @@ func TestTheNextBroadcastOfAChannelWithAProgrammeBeginsOffAir(t *testing.T) {
 	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))
 	await(t, "the folder says so", func() bool { return s.folder.has(plannedFile) })
 	s.stop()
+	if !s.folder.hadProgramme(s.broadcast.Key) {
+		t.Error("its own note does not count")
+	}
+	for _, name := range []string{plannedFile, usedFile + birthSuffix} { // as release 0.3 left it
+		must(0, os.Remove(filepath.Join(cfg.Data, name)))
+	}
 	s = start(t, cfg, true)
 	await(t, "it is off air", func() bool { return s.condition().status == dashboard.OffAir })
+	must(0, s.folder.note(plannedFile, ""))
 	handInRun(t, s.released(t), "a", 0, 1)
 	await(t, "the channel has no programme", func() bool { return !s.folder.has(plannedFile) })
+}
+
+func TestAnOperatorsOwnSuffixIsNotTakenForDrawnLetters(t *testing.T) {
+	if answersTo("league.20270109", "league") || !answersTo(stem("league")+drawLetters(), "league") {
+		t.Error("they are confused")
+	}
 }

@@ -178,7 +178,7 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
-	if b.Version != 0 && b.Memo == nil && r.listed != nil {
+	if b.Version != 0 && b.Memo == nil && r.listed != nil && len(st.Members) == 1 { // in a group, the difference may be another member's settings
 		d.recallCommands(*r.listed)
 	}
 	if b.Version == 0 || d.memo.Carried != nil && r.carried.Version > d.memo.Carried.Version {
