@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
@@ -45,11 +46,20 @@ func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
 	}
 }
 
-func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
+func TestTheCommandsOfRelease03AreRemembered(t *testing.T) { wantCommandsRecalled(t, 1) }
+
+func TestAGroupRemembersTheCommandsOfRelease03(t *testing.T) {
+	if known.Bug(t, "order-57", "it remembers") {
+		return
+	}
+	wantCommandsRecalled(t, 3)
+}
+
+func wantCommandsRecalled(t *testing.T, members int) {
 	retired, added := servers.Server{Role: servers.Relay, Address: aRelay}, servers.Server{Role: servers.Relay, Address: aRelay + "/new"}
 	r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: with(servers.List{}, retired)}
 	r.own, r.listed = r.member(""), &r.settings
-	d := r.revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(with(servers.List{}, added))).Encode()}, ledger.Status{Members: make([]ledger.Member, 1)})
+	d := r.revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(with(servers.List{}, added))).Encode()}, ledger.Status{Members: make([]ledger.Member, members)})
 	if got := d.memo.Commanded; !has(got, retired) || !has(got, added) {
 		t.Errorf("it remembers %+v", got)
 	}
