@@ -4,4 +4,5 @@
 
 **Cause.** Such an answer may have been cut short on the way, so it never counted as the host's own file.
 
-**Fix.** It counts once it has come twice at one size. **Test.** `TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo`, which is back in its form of 47688dc1.
+**Fix.** It counts once it has come four times at one size. Twice was too few: an independent test had a proxy cut it twice at one place.
+**Test.** `TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo`, which has its case of 47688dc1 back.

@@ -24,7 +24,7 @@ func Create(path string) (*File, error) {
 		return nil, err
 	}
 	f := &File{File: writeOnly(file), path: path, part: 1}
-	if err := f.checkEmpty(); err != nil {
+	if err := checkEmpty(f.File); err != nil {
 		f.Close()
 		return nil, err
 	}
@@ -38,7 +38,7 @@ func (f *File) Write(b []byte) (int, error) {
 		if !claim(f.File) {
 			return 0, fmt.Errorf("%s is being written by another program, and is left to it", f.Name())
 		}
-		if err := f.checkEmpty(); err != nil {
+		if err := checkEmpty(f.File); err != nil {
 			return 0, err
 		}
 		f.begun = true
@@ -61,7 +61,7 @@ func turn(f *File) error {
 	}
 }
 
-func (f *File) checkEmpty() error {
+func checkEmpty(f *os.File) error {
 	info, err := f.Stat()
 	if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
 		return fmt.Errorf("%s already exists, and is left as it is", f.Name())

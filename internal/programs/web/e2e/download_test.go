@@ -189,10 +189,18 @@ func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
 func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
 	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
-	b := openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
-		w.Write(module[:len(module)/4])
-	})
-	b.until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
+	short := module[:len(module)/4]
+	for _, hasLength := range []bool{true, false} {
+		t.Run(fmt.Sprint("length=", hasLength), func(t *testing.T) {
+			t.Parallel()
+			openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
+				if hasLength {
+					w.Header().Set("Content-Length", fmt.Sprint(len(short)))
+				}
+				w.Write(short)
+			}).until(`window.player?.state == "failed" && player.error.message.includes("damaged")`)
+		})
+	}
 }
 
 // The first request freezes. From then on the line breaks each time that it has carried a third of the file.
@@ -226,6 +234,6 @@ func TestADownloadThatIsCutShortOrIsAPortalsPageIsAskedForAgain(t *testing.T) {
 	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
 	var asked atomic.Int32
 	openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
-		w.Write([][]byte{module[:len(module)/4], []byte("<html>Sign in</html>"), module}[min(asked.Add(1), 3)-1])
+		w.Write([][]byte{module[:len(module)/4], module[:len(module)/4], []byte("<html>Sign in</html>"), module}[min(asked.Add(1), 4)-1])
 	}).until("window.player?.stats")
 }

@@ -44,7 +44,7 @@ const SLOW = 8000, FROZEN = 20000;
 
 /** @type {RequestCache | undefined} How the browser is to use its own, in which a damaged copy would stay, and a frozen one hold up the next. */
 let cache;
-let damaged = NaN; // the size of the last download that was
+let damaged = NaN, alike = 0; // the size of the last download that was, and how many in a row have had that size
 
 // A failure that may pass is a TypeError, as the network's own are.
 async function fetchModule() {
@@ -97,9 +97,10 @@ async function compile(nearing) {
   } catch (error) {
     if (broken) throw new TypeError(broken.message);
     file.stop();
-    // Once may be a mishap on the way. Twice, at the same size, is the host's own file.
-    const size = file.portal ? NaN : Number(file.length ?? (received || NaN)), Kind = size === damaged ? Error : TypeError;
-    [cache, damaged] = ["reload", size];
+    // Once may be a mishap on the way. Twice at one size is the host's own file, or four times if a proxy may have cut it short unseen.
+    const size = file.portal ? NaN : Number(file.length ?? (received || NaN));
+    [cache, damaged, alike] = ["reload", size, size === damaged ? alike + 1 : 1];
+    const Kind = alike >= (file.length ? 2 : 4) ? Error : TypeError;
     throw new Kind(`the player is damaged, or may not be run here (${error})`);
   }
 }
