@@ -80,6 +80,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |
 | [clock-sync](clock-sync.md) | A viewer keeps bounds on the time, and never guesses. |
 | [one-clock](one-clock.md) | A viewer goes by the time that most sources agree on, and never guesses. |
+| [limits-of-the-origin](limits-of-the-origin.md) | Why the origin's limits are limits. |
 
 ## Crowds, and too little upload
 
@@ -109,6 +110,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [shares-by-source](shares-by-source.md) | The origin's children, downloads of the player and the admin port are shared by source too. |
 | [tickets](tickets.md) | A JWT over the viewer's key, checked in the handshake by the origin's time. |
 | [public-port](public-port.md) | One gate shares the port among sources, by the kernel's count. |
+| [access-has-a-holder-and-an-end](access-has-a-holder-and-an-end.md) | Access has a holder and an end. |
 
 ## Video
 
@@ -120,6 +122,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [what-the-bytes-mean](what-the-bytes-mean.md) | No reader goes by where a packet was cut, or by which copy of a playlist came last. |
 | [timed-data](timed-data.md) | SCTE-35, ID3 and date ranges travel as boxes in the base layer. |
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
+| [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
 
 ## CDNs, relays and HLS
 
@@ -133,6 +136,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
 | [hls-players](hls-players.md) | A relay holds an early reload by Chromium's own player. hls.js needs a setting to return to a variant that has failed. |
 | [unknown-is-not-none](unknown-is-not-none.md) | "I cannot tell" is a value of its own, from the object server to the screen. |
+| [live-viewers-come-first](live-viewers-come-first.md) | Live viewers and the encoder come first. |
 
 ## The page
 

@@ -46,6 +46,8 @@ The design decisions are in [the journal](../README.md).
 | [feed-5](feed-5.md) | Segments of another length were accepted. |
 | [feed-6](feed-6.md) | An encoder that stopped while early left the origin failing. |
 | [feed-7](feed-7.md) | A held-up request or a stall left the broadcast behind live. |
+| [lim-14](lim-14.md) | A restore onto a slow clock reused numbers. |
+| [new-9](new-9.md) | `--new` on a blank machine began a used name. |
 
 ## Files and the feed
 
@@ -138,6 +140,18 @@ The design decisions are in [the journal](../README.md).
 | [feed-227](feed-227.md) | A film goes on in silence if its sound's decoder hangs (open). |
 | [feed-228](feed-228.md) | Part of a film is lost when an ffmpeg that encodes hangs (open). |
 | [feed-229](feed-229.md) | Up to 30 s of a film that is begun again are skipped if the restart is seen late (open). |
+| [feed-230](feed-230.md) | A live feed stayed silent if its sound's decoder hung. |
+| [feed-231](feed-231.md) | Live DASH dropped out without a timeline, and repeated WebM after a break. |
+| [feed-232](feed-232.md) | A change of codec was not followed in FLV from a file, a pipe or the web. |
+| [feed-233](feed-233.md) | A short outage of its server cost a live playlist segments that were still there. |
+| [feed-235](feed-235.md) | A change of codec is not followed in a file that is opened with `-ss` (open). |
+| [feed-236](feed-236.md) | Passthrough refuses a ladder whose only sound is HE-AAC (open). |
+| [feed-237](feed-237.md) | An encoder that started on a playlist left from a sound check aired its last segments. |
+| [feed-238](feed-238.md) | The last second before a playlist stopped was kept, and opened the next match. |
+| [feed-239](feed-239.md) | After an outage of a live playlist, the broadcast stayed that far behind for good. |
+| [feed-240](feed-240.md) | The dashboard was green while viewers waited out a restart of the encoder. |
+| [feed-241](feed-241.md) | `doctor` passed three broken set-ups, and failed one that works. |
+| [feed-242](feed-242.md) | Without sudo, a sound data folder was called damaged. |
 
 ## Time, skips and states
 
@@ -227,6 +241,10 @@ The design decisions are in [the journal](../README.md).
 | [screen-314](screen-314.md) | The page's figures left out the CDN, and took a relay for viewers. |
 | [screen-315](screen-315.md) | Restarting the only encoder was reported as a standby's take-over. |
 | [screen-208](screen-208.md) | A page that had rested never played the next broadcast. |
+| [screen-320](screen-320.md) | An old link sent a television's token to a retired relay. |
+| [screen-321](screen-321.md) | A replay showed nothing if the decoder refused an upper layer. |
+| [screen-322](screen-322.md) | A page asked for ever for a short file that had no length. |
+| [screen-323](screen-323.md) | A cache's wrong 404 costs a replay a segment while the relay is down. |
 
 ## Relays, HLS and the operator's answers
 
@@ -309,6 +327,8 @@ The design decisions are in [the journal](../README.md).
 | [relay-215](relay-215.md) | A CDN that added 2 s cost its viewers half their segments. |
 | [relay-216](relay-216.md) | A relay that cannot fetch a match's missed end never ends its playlist. |
 | [relay-217](relay-217.md) | A relay that starts during a break does not list it. |
+| [relay-220](relay-220.md) | A relay that lost the origin served the rehearsal. |
+| [relay-221](relay-221.md) | A relay that is not listed cannot find an origin that has no tracker. |
 
 ## Strangers on the network
 
@@ -328,6 +348,26 @@ The design decisions are in [the journal](../README.md).
 | [K45](K45-proxy.md) | A proxy on the origin's machine opened the dashboard to everyone. |
 | [K46](K46.md) | One television's token admitted any number of players. |
 | [sec-85](sec-85.md) | A good ticket was refused for the type of a claim that nobody reads. |
+| [lim-29](lim-29.md) | Sharing went on after a move to mobile data. |
+| [lim-34](lim-34.md) | Viewers who shared an address lost their places at a full relay (partly open). |
+| [new-14](new-14.md) | An older segment's address outlasted its ticket. |
+| [new-15](new-15.md) | Other users could fetch the encoder's input (open but on Linux). |
+| [new-16](new-16.md) | A retired member keeps the key and the tokens (open). |
+| [new-24](new-24.md) | Replays shut live viewers out of a capped CDN. |
+| [new-25](new-25.md) | Made-up viewers lowered a capped CDN's allowance (partly open). |
+| [new-26](new-26.md) | A flood of the admin port kept a new encoder out. |
+| [sec-200](sec-200.md) | Passes for older video opened the start of the next match. |
+| [sec-201](sec-201.md) | A retired relay kept the secrets of paid video. |
+| [sec-202](sec-202.md) | A restore brought back a retired relay (partly open). |
+| [sec-203](sec-203.md) | One machine's missing setting gave paid video away. |
+| [sec-204](sec-204.md) | A redirect told viewers the CDN's secret path. |
+| [sec-205](sec-205.md) | A relay's /healthz gave an unlisted broadcast away. |
+| [sec-206](sec-206.md) | Replays starved a television, and took live viewers' places. |
+| [sec-207](sec-207.md) | Resent video was charged to the page. |
+| [sec-208](sec-208.md) | A rolling restart blacked out the guide's nginx. |
+| [sec-209](sec-209.md) | Import refused the secrets of a folder with a long history. |
+| [sec-210](sec-210.md) | A page rewound with a ticket that had expired. |
+| [sec-211](sec-211.md) | A member with no archive denied video that the others had. |
 
 ## Hostile neighbours
 
@@ -449,6 +489,14 @@ The design decisions are in [the journal](../README.md).
 | [summary-9](summary-9.md) | A minute is short if no one member heard all of it (open). |
 | [summary-10](summary-10.md) | After going back to 0.3 and upgrading again, earlier summaries said that nobody had watched. |
 | [summary-11](summary-11.md) | After a restore, a summary had half of the viewing and did not say so. |
+| [archive-50](archive-50.md) | An export said "no holes" across a pause shorter than a segment. |
+| [archive-51](archive-51.md) | An export said "no holes" though the feed was down at a match's start or end. |
+| [summary-20](summary-20.md) | A member could be retired with minutes that no other had. |
+| [summary-21](summary-21.md) | A standalone tracker swallowed an outage's reports. |
+| [summary-22](summary-22.md) | Cutting off one member made every member's summary short. |
+| [summary-40](summary-40.md) | An earlier broadcast was summed up as the current one, or as live. |
+| [summary-41](summary-41.md) | A broadcast whose list of matches was lost was summed up by its first, with no word. |
+| [summary-42](summary-42.md) | A match that 0.3 restored from a backup has a short summary with no doubt. |
 
 ## Orders and the group
 
@@ -513,6 +561,22 @@ The design decisions are in [the journal](../README.md).
 | [order-42](order-42.md) | A take-over between erratic encoders repeats over a segment, or leaves one out. |
 | [order-43](order-43.md) | Two passthrough encoders with one source address but different clocks lose or repeat video. |
 | [order-44](order-44.md) | A group's next broadcast lacks the servers that commands added. |
+| [group-40](group-40.md) | A group that 0.3 prepared never began. |
+| [group-41](group-41.md) | A member looked unwell for 2 s after it was reconnected. |
+| [group-42](group-42.md) | The last member to be retired restarted as the origin. |
+| [group-43](group-43.md) | A retired machine stopped a single origin that had lost its disk. |
+| [group-44](group-44.md) | An origin that stopped during its first `group add member` never started again. |
+| [order-50](order-50.md) | The segment that was being made at `match start` went out. |
+| [order-51](order-51.md) | A start just after a reboot aired the encoder's backlog. |
+| [order-52](order-52.md) | The break between two matches was numbered as skipped video. |
+| [order-53](order-53.md) | A rehearsal's segment came out of a broken line, and began a match. |
+| [order-54](order-54.md) | A rehearsal that had stopped became a live match. |
+| [order-55](order-55.md) | A former encoder's receipt cut a recorded match short. |
+| [order-56](order-56.md) | An image from before the first segment signed number 1 again. |
+| [order-57](order-57.md) | The next broadcast forgot commands that were given to 0.3. |
+| [order-58](order-58.md) | The next broadcast of a channel with a programme aired by itself. |
+| [order-59](order-59.md) | A member that had once doubted a request believed the next, however much later. |
+| [order-80](order-80.md) | An upgrade that also began another broadcast gave out a secret link. |
 
 ## Tests that failed by chance
 
@@ -522,6 +586,7 @@ The design decisions are in [the journal](../README.md).
 | [test-21](test-21.md) | Tests and the group's demo gave a port back before they used it. |
 | [test-22](test-22.md) | The origin's tests blamed the group for skips that a stalled process had caused. |
 | [test-23](test-23.md) | A test of two relays with one key failed by chance. |
+| [test-24](test-24.md) | The origin's tests failed when the race detector slowed all of them at once. |
 
 ## Connections
 
@@ -530,3 +595,5 @@ The design decisions are in [the journal](../README.md).
 | [wire-1](wire-1.md) | A server that could be reached only at its second address fed nobody. |
 | [wire-2](wire-2.md) | One stalled interface starved the viewers on another. |
 | [wire-3](wire-3.md) | At a delay of 4 s, a router's new address can cost a viewer segments. |
+| [wire-10](wire-10.md) | One neighbour's flood cost the others packets. |
+| [wire-12](wire-12.md) | `watch` passed its download limit in its first 10 s. |

@@ -13,7 +13,15 @@ Four more tests then read the fixes, and tried to break them: the archive and su
 The one of the ledger found no gap, reuse, stale answer, or lost or doubled order in 131 random faults. What they did break is among the bugs too.
 A fifth tried the mesh's fixes, which had come too late for the fourth.
 
-Their second readings left these changed tests less strict than at 47688dc1:
+Three more ran the programs of 5579cc4d, for about an hour each.
+
+| part | held | broke | not tried |
+| --- | --- | --- | --- |
+| The ledger, by ten records of every request | One, three and five members, with power cuts on loop devices. An encoder of 0.2, the members' proof of the key, differing settings, rival origins, and segments that outlive a disk. | 12 ways, the worst a retired member that restarted as the origin | Relays, rewind, tickets, and changes of ladder |
+| Clients and access | The CDN's cap, corrupt caches, hidden tabs, renewals, the quick start, `--rewind-mb`, full trackers, and the admin token. | 19 ways, twelve of them leaks | A CDN over TLS, probes, posing as a node, and the tables of limits |
+| The operator's tools | The README's commands, certificates from ACME, the Compose file's commands, the lab, and files as people save them. | 12 ways, the worst a secret link that an upgrade gave out | The package's units under systemd, a proxy, and large audiences' summaries |
+
+The second readings of the first fixes left these changed tests less strict than at 47688dc1:
 
 | test | how |
 | --- | --- |
