@@ -4,8 +4,8 @@
 
 **Cause.** Who may watch was each machine's setting, and no part of the broadcast.
 
-**Mend.** Members that disagree about tickets refuse each other's connections. An origin whose saved link needs tickets does not start without an issuer. `group export` carries `unlisted`.
+**Mend.** A member that needs tickets refuses the connections of one that does not. An origin whose saved link needs tickets does not start without an issuer. `group export` carries `unlisted`.
 
-**Cost.** To turn tickets on or off, a group must be stopped as a whole. A single origin on a blank disk has only its settings to go by.
+**Cost.** To turn tickets off, a group must be stopped as a whole. At first that held for turning them on too, which an independent test found. So a member that has just turned them on refuses nobody until its next restart. A single origin on a blank disk has only its settings to go by.
 
 **Tests.** `TestAMemberWithoutTheIssuerIsGivenNoPaidVideo`, `TestAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer`, `TestSecretsCarryALongHistoryAndKeepTheLinkUnlisted`.

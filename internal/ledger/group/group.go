@@ -43,6 +43,8 @@ type Config struct {
 	Key  ed25519.PrivateKey // the broadcaster's
 	Name string             // the broadcast's
 	Self string             // the host and port by which the others know this member
+	// Alias, if not empty, is another name that the others may give.
+	Alias string
 	// Receive is given each message, which it may keep. Calls for one lane from one member never overlap.
 	Receive func(from string, lane int, message []byte)
 	// Handler, if set, answers what other members ask through [Link.Client].
@@ -74,6 +76,9 @@ type route struct {
 // New takes over a TCP listener, and answers other members on it until [Link.Close].
 func New(cfg Config, listener net.Listener) (*Link, error) {
 	id, err := newIdentity(cfg.Key, cfg.Name, cfg.Self)
+	if cfg.Alias != "" {
+		id.alias = cfg.Alias
+	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot make this member's certificate: %w", err)
 	}

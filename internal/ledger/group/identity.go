@@ -25,7 +25,7 @@ var ErrOtherKey = errors.New("it does not have this broadcaster's key")
 // are never looked at, since the members must be able to reach each other in order to agree on the time.
 type identity struct {
 	public      ed25519.PublicKey
-	name        string
+	name, alias string
 	certificate tls.Certificate
 	token       string // by which it gets past a flood of the others' ports
 }
@@ -39,7 +39,7 @@ func newIdentity(key ed25519.PrivateKey, name, self string) (identity, error) {
 	private := ed25519.NewKeyFromSeed(seed)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: self, Organization: []string{name}}}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	return identity{private.Public().(ed25519.PublicKey), name, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, string(seed)}, err
+	return identity{private.Public().(ed25519.PublicKey), name, name, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}, string(seed)}, err
 }
 
 // member returns the address of the member at the other end. TLS makes it prove that it holds its certificate's key.
@@ -48,7 +48,7 @@ func (id identity) member(c tls.ConnectionState) (string, error) {
 		return "", ErrOtherKey
 	}
 	subject := c.PeerCertificates[0].Subject
-	if name := strings.Join(subject.Organization, ""); name != id.name {
+	if name := strings.Join(subject.Organization, ""); name != id.name && name != id.alias {
 		return "", fmt.Errorf("it is running the broadcast %q, and this member %q", name, id.name)
 	}
 	return subject.CommonName, nil

@@ -153,7 +153,7 @@ func (s *Server) joinGroup(opened <-chan struct{}, line func(deliver func())) er
 	s.onClose(func() { l.Close() })
 	s.membersMux = http.NewServeMux()
 	s.group, err = group.New(group.Config{
-		Key: s.broadcast.Key, Name: s.cfg.terms(s.broadcast.Name), Self: s.cfg.Member, Handler: s.membersMux, Log: s.log,
+		Key: s.broadcast.Key, Name: s.cfg.terms(s.broadcast.Name), Alias: s.cfg.otherTerms(s.broadcast.Identity()), Self: s.cfg.Member, Handler: s.membersMux, Log: s.log,
 		Receive: func(from string, lane int, message []byte) {
 			if <-opened; s.keeper != nil && lane != censusLane {
 				line(func() { s.keeper.Receive(from, message) })

@@ -98,3 +98,14 @@ func TestAnEncoderKnocksInItsHello(t *testing.T) {
 		return err != nil && knocked.Load()
 	})
 }
+
+func TestTicketsAreTurnedOnOneMemberAtATime(t *testing.T) {
+	g := newTeam(t, 3)
+	for _, i := range []int{0, 1, 2, 0} {
+		<-g.members[i].Linked()
+		g.crash(i)
+		g.cfgs[i].TicketIssuer = anIssuer
+		g.start(i)
+		await(t, "it serves again", g.members[i].serving.Load)
+	}
+}

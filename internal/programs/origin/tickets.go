@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -30,10 +31,23 @@ func (c Config) requireTickets(link *streamlink.Link) (err error) {
 	return nil
 }
 
+const withTickets = ", with ticket_issuer"
+
 // terms returns the name by which members know each other's broadcast. One that would serve anyone is given none of a paid one's video.
 func (c Config) terms(name string) string {
 	if c.TicketIssuer != "" {
-		return name + ", with ticket_issuer"
+		return name + withTickets
 	}
 	return name
+}
+
+// otherTerms returns any other name that this member accepts. One that last served the broadcast to anyone
+// accepts both, so that tickets can be turned on one member at a time.
+func (c Config) otherTerms(id stream.Identity) string {
+	if c.TicketIssuer == "" {
+		return id.Name + withTickets
+	} else if given, err := ReadLink(c.Data); err == nil && given.Issuer == nil && given.Stream.Tag() == id.Tag() {
+		return id.Name
+	}
+	return ""
 }
