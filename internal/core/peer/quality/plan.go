@@ -31,7 +31,7 @@ const (
 	// A segment that is past lostCause when the stream comes back may be left: everyone fetching it at once would
 	// finish neither it nor those behind it. That age rises with the cover, and at salvageCover nothing is left.
 	lostCause    = 0.65
-	salvageCover = 6
+	salvageCover = 2
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
