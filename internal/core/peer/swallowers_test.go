@@ -86,6 +86,21 @@ func TestFalseNeedsFromAHundredNetworksCannotTakeThePicture(t *testing.T) {
 	}
 }
 
+// There the first copies of each block go to the same children in every segment.
+func TestFalseNeedsCannotTakeThePictureAtAShortDelay(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{2 * time.Second, 4 * time.Second} {
+		show := script.Final()
+		show.Format.Delay = delay
+		w := buildTown(t, show, []int{400, 500, 700}, 12*mesh.Mbps, 0)
+		w.settle(12, 3.2)
+		(&gang{town: w}).swallowersLike(36, swallower{aim: 1, silent: mesh.X('s')})
+		if got := w.watch(time.Minute); got < 1.99 {
+			t.Errorf("at a delay of %v the audience had %.1f%% of its pictures", delay, 100*got)
+		}
+	}
+}
+
 func TestLiarsCannotKeepAnOutagesBacklogFromTheAudience(t *testing.T) {
 	t.Parallel()
 	w := newTown(t, []int{400, 500, 700}, 12*mesh.Mbps)

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
 )
 
 func TestARicherMeshAffordsMoreParentsAndAQueuedViewerFew(t *testing.T) {
@@ -198,5 +199,20 @@ func TestALargeSurplusOfParentsIsSoonShed(t *testing.T) {
 	v.Parents.Want(7)
 	if v.run(2 * time.Second); v.Parents.Len() != 7 {
 		t.Errorf("it still has %d", v.Parents.Len())
+	}
+}
+
+func TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish(t *testing.T) {
+	for _, back := range []bool{false, true} {
+		v := newViewer(t, fast, 5)
+		v.parent(mesh.Origin, usual).Deliver()
+		v.Closed(v.Now, mesh.Origin)
+		if v.run(tick); back {
+			show := script.Final()
+			v.Server.Open(show.Segment(show.First + 100).Manifest)
+		}
+		if v.run(3 * tick); (v.dials(mesh.Origin) == 1) != back {
+			t.Errorf("back=%t, and it dialled %d times", back, v.dials(mesh.Origin))
+		}
 	}
 }
