@@ -94,8 +94,8 @@ func TestFalseNeedsCannotTakeThePictureAtAShortDelay(t *testing.T) {
 		show.Format.Delay = delay
 		w := buildTown(t, show, []int{400, 500, 700}, 12*mesh.Mbps, 0)
 		w.settle(12, 3.2)
-		(&gang{town: w}).swallowersLike(36, swallower{aim: 1, silent: mesh.X('s')})
-		if got := w.watch(time.Minute); got < 1.99 {
+		(&gang{town: w}).swallowersLike(36, swallower{aim: 1, silent: true})
+		if got := w.watch(time.Minute); got < 0.99 {
 			t.Errorf("at a delay of %v the audience had %.1f%% of its pictures", delay, 100*got)
 		}
 	}
