@@ -56,14 +56,6 @@ func (c *Clock) LastChance(due mesh.Time) mesh.Time {
 	return due - most - timerSlack
 }
 
-// SkipTime returns until when a missing base is waited for. That is its last chance, unless the player needs it sooner.
-func (c *Clock) SkipTime(due mesh.Time) mesh.Time {
-	if c.lead > 0 || c.ahead > 0 {
-		return c.PlayTime(due)
-	}
-	return max(c.PlayTime(due), c.LastChance(due))
-}
-
 // InTime reports whether a segment whose [Clock.PlayTime] has come can still be played.
 func (c *Clock) InTime(now, due mesh.Time) bool {
 	return !c.Vague(now) && (c.Latest(now) <= due || now <= c.PlayTime(due)+timerSlack && c.Latest(now) <= due+lateRisk+timerSlack)

@@ -18,7 +18,7 @@ const (
 	pacedPeriod = 30 * time.Millisecond
 	roomyBurst  = 300 * time.Millisecond
 	// A viewer counts on surePart of its download to finish a base. One that counted on it all would just miss each in turn.
-	surePart = 0.85
+	surePart = 0.55
 	// A frame may wait in its parent's uplink behind so many bytes.
 	uplinkQueue = 4 * stream.PacketLen
 	// A narrow download holds up narrowShare of all frames by over lateFrame. Each has lateWeight of the say in that.

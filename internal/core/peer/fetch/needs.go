@@ -37,7 +37,7 @@ func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 		if age < unseenAge {
 			break
 		}
-		if f.hopeless(slot, f.Clock.SkipTime(slot.Due)-now) {
+		if f.hopeless(slot, f.Clock.PlayTime(slot.Due)-now) {
 			continue // it would not take the offer
 		}
 		var needed stream.Set

@@ -190,18 +190,3 @@ func TestOnlyAFirstPictureIsHandedOverNearlyASegmentEarly(t *testing.T) {
 		t.Errorf("as long before the second was due, it had reported %q", v.reported)
 	}
 }
-
-func TestAMissingBaseIsAwaitedForAsLongAsItCouldBePlayed(t *testing.T) {
-	for early, want := range map[time.Duration]string{100 * time.Millisecond: "331", 0: "330"} {
-		v := arrive(roomy)
-		v.receive("330")
-		last := v.buffer.Newest()
-		v.wait(last.Due - early - v.now)
-		if slot := v.buffer.Slot(last.Seq); slot != nil {
-			slot.Have = last.Upto(1)
-		}
-		if v.poll(); v.reported != want {
-			t.Errorf("with a base that came %v before it was due, it reported %q", early, v.reported)
-		}
-	}
-}

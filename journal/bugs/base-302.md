@@ -1,0 +1,9 @@
+# base-302: a small origin never caught up after an outage
+
+**Found by** tracing simulated failures.
+
+**How it showed, and why.** Visitors kept half of the upload, and the rest held little more than one base and the children's upkeep. In seed 93000027 each base left 2 s late for the rest of the run, and the viewers who missed it kept the tracker busy.
+
+**Fix.** While a base that should have spread has yet to leave once, visitors have a fifth of the upload. [The measurements](../a-base-with-little-time.md) have its gain and cost.
+
+**Test.** `TestVisitorsGiveWayWhileABaseHasYetToLeave`.

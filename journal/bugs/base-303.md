@@ -1,0 +1,9 @@
+# base-303: a slow child gave up each handshake with an origin that was back
+
+**Found by** tracing simulated failures.
+
+**How it showed, and why.** A former child gives each try about four round trips. In seed 93000326 a busy uplink of 170 kbit/s seems to have needed longer, since it tried again and again beside an idle origin.
+
+**Fix.** A try has three times as long if a new segment has come meanwhile. [The measurements](../a-base-with-little-time.md) have its gain and cost.
+
+**Test.** `TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish`.
