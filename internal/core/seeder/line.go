@@ -38,7 +38,7 @@ const (
 	// It gains lineRise each riseEvery while any child finds it clear, or there is no child or nothing to send.
 	lineRise  = 1.1
 	riseEvery = time.Second
-	// A flood's cut is a guess. So it gains leap each leapEvery while most children find the line clear. If they then find
+	// A flood's cut is a guess. So it gains leap each leapEvery while it is in use and most children find the line clear. If they then find
 	// it full, the last leap is taken back, and there are no more until it has passed that figure by a leap.
 	leap      = 1.5
 	leapEvery = 400 * time.Millisecond
@@ -67,6 +67,7 @@ type line struct {
 	jammed  mesh.Time // when the first slice was sent that has been held up since, or 0
 	heard   mesh.Time // when any child last was
 	failing mesh.Time // when it was first cut since a child last found it clear, or 0
+	tried   bool      // most of the upload is being used, so prompt receipts say that the line carries it
 	leapt   bool      // the last change was a leap
 	full    float64   // the upload at which it was last found full, or 0 after a flood
 	relayed bool      // some child is vouched for
@@ -118,7 +119,7 @@ func (l *line) rise(now, clear mesh.Time, idle bool) {
 	case l.leapt && late >= max(leastHeld, prompt):
 		l.full = l.upload
 		l.setUpload(now, l.upload/leap)
-	case clear > l.changed && prompt > heldMajority*late && !repairing && l.upload > leap*l.full && since >= leapEvery:
+	case l.tried && clear > l.changed && prompt > heldMajority*late && !repairing && l.upload > leap*l.full && since >= leapEvery:
 		l.setUpload(now, leap*l.upload)
 		l.leapt = true
 	case (clear > l.changed && !repairing || idle) && since >= riseEvery:
@@ -226,6 +227,7 @@ func (l *line) hear(now mesh.Time) verdict {
 // followLine parts with the children that a line which has been cut cannot keep. After a flood that is nearly all,
 // since only hanging up ends the resends. So those who have lied to get this far lose their places by it.
 func (s *Seeder) followLine(now mesh.Time) {
+	s.line.tried = s.use >= slackUse
 	cut, flooded := s.line.review(now, s.nextTick, len(s.seeds) == 0 || len(s.server.Children()) == 0)
 	s.endRepairs(now)
 	if !cut {
@@ -243,11 +245,17 @@ func (s *Seeder) followLine(now mesh.Time) {
 // and then bring only stale blocks, so a new connection is quicker.
 func (s *Seeder) endRepairs(now mesh.Time) {
 	for _, c := range slices.Backward(s.server.Children()) {
-		if t := c.Testimony; s.line.upload < s.cfg.Upload && t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait {
+		if s.line.upload < s.cfg.Upload && inRepair(now, c) {
 			s.server.Forget(c.Addr)
 			s.up.Hangup(c.Addr) // with no Dismiss, so that it comes straight back
 		}
 	}
+}
+
+// inRepair reports whether a child's receipts have stopped, as they do while its slices wait to be sent again.
+func inRepair(now mesh.Time, c *serving.Child) bool {
+	t := c.Testimony
+	return t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait
 }
 
 // affordable returns the most children that the origin may have.

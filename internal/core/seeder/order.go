@@ -89,7 +89,7 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	if rank /= baseFavour; unspread {
 		// The mesh doubles the copies every few round trips, so a base that an outage held back needs more from the origin.
 		part := float64(sd.due-sd.first(now)) / float64(sd.Format.Delay)
-		rank *= part * part * part
+		rank *= part * part
 	}
 	if b.claimer != nil && sd.overdue(now) {
 		rank = min(rank, b.claimer.Claimed)

@@ -29,13 +29,13 @@ func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
 // leastSpare is the part of the upload that strangers may use while seeding is behind.
 const leastSpare = 0.2
 
-// behind reports whether a base that is wanted has yet to leave once, though the next has been made and there are children enough to take it.
+// behind reports whether a base that children need has yet to leave once, though the next has been made and there are children enough to take it.
 // A small origin's reserve is little more than the base and its children's upkeep, so it would never catch up.
 func (s *Seeder) behind(now mesh.Time) bool {
 	for i := 0; i < len(s.seeds)-1 && s.seeds[i].ripe && len(s.server.Children()) >= fewestAffordable; i++ {
 		sd := &s.seeds[i]
 		for piece := range sd.blocks(1).All() {
-			if b := &sd.block[piece]; sd.Copies(piece) == 0 && (b.offers > 0 || b.needy > 0) {
+			if sd.Copies(piece) == 0 && sd.block[piece].needy > 0 {
 				return true
 			}
 		}
