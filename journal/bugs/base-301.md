@@ -1,9 +1,13 @@
-# base-301: upper blocks held up a late base
+# base-301: an origin flooded its fallen line a second time
 
-**Found by** tracing simulated failures.
+**Found by** tracing a seeded test that another change had flipped. [base-20](base-20.md) had recorded it, at 17 seeds of 100, as not traced.
 
-**How it showed, and why.** The origin went on sending upper layers to a child whose slices were stuck, so its base waited behind them. In seed 81000137, one of three viewers missed 40 segments at a cover of 35. Viewers also asked for upper blocks in the middle of a backlog.
+**How it showed.** The line fell from 60 to 15 Mbps under 24 viewers who share nothing. Some skipped one to three segments, several seconds after the origin had slowed down.
 
-**Fix.** A child that needs a late base, or owes a receipt, is offered no upper block. A viewer that is catching up asks for none. [The measurements](../a-base-with-little-time.md) have its gain and cost.
+**Cause.** After the cut the origin sent only the base, and receipts were prompt. So its figure leapt by half every 0.4 s, to three times the line, although it was sending no more. It then offered the upper layers.
 
-**Test.** `TestAChildThatNeedsALateBaseIsOfferedNoUpperBlock`, `TestNoUpperBlockIsAskedForDuringABacklog`.
+**Fix.** The figure leaps only while 70% of it is in use. Some viewer now skips on 1 seed of 30.
+
+**Cost.** An origin with little to send regains a tenth a second, so the page's share returns more slowly.
+
+**Test.** `TestALineDoesNotLeapFromAFigureThatItIsNotUsing`.

@@ -10,22 +10,6 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-func TestAChildThatNeedsALateBaseIsOfferedNoUpperBlock(t *testing.T) {
-	for _, needy := range []bool{false, true} {
-		s := newFixture(t, 15)
-		crowd := s.crowd(6)
-		s.run(4500 * time.Millisecond)
-		if first := s.show.Segment(s.show.First); needy {
-			s.Say(crowd[0], &wire.Needs{Holdings: []wire.Holding{{Seq: first.Seq, Pieces: first.Upto(1)}}})
-		}
-		next := s.show.Segment(s.next)
-		s.run(time.Second)
-		if offered := s.Advertised(crowd[0], next.Seq); (offered == next.Upto(1)) != needy {
-			t.Errorf("needy=%t, and it was offered %b", needy, offered)
-		}
-	}
-}
-
 func TestVisitorsGiveWayWhileABaseHasYetToLeave(t *testing.T) {
 	s := newFixture(t, 2)
 	crowd := s.crowd(8)

@@ -245,17 +245,11 @@ func (s *Seeder) followLine(now mesh.Time) {
 // and then bring only stale blocks, so a new connection is quicker.
 func (s *Seeder) endRepairs(now mesh.Time) {
 	for _, c := range slices.Backward(s.server.Children()) {
-		if s.line.upload < s.cfg.Upload && inRepair(now, c) {
+		if t := c.Testimony; s.line.upload < s.cfg.Upload && t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait {
 			s.server.Forget(c.Addr)
 			s.up.Hangup(c.Addr) // with no Dismiss, so that it comes straight back
 		}
 	}
-}
-
-// inRepair reports whether a child's receipts have stopped, as they do while its slices wait to be sent again.
-func inRepair(now mesh.Time, c *serving.Child) bool {
-	t := c.Testimony
-	return t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait
 }
 
 // affordable returns the most children that the origin may have.
