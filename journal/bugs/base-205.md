@@ -6,4 +6,4 @@
 
 **Cause.** Children take 0.5 to 1.5 s to reconnect, and the first segments of the backlog then have too little time to spread. In a tight mesh viewers give those up on purpose (`lostCause`), to save the rest.
 
-**Open.** No fix was tried, and it has not been shown to be a limit. `TestSimulatedOutageOfUnderThreeSecondsAtAShortDelayCostsNoBase` is expected to fail.
+**Open.** [Several fixes were tried](../a-base-with-little-time.md), and it has not been shown to be a limit. `TestSimulatedOutageOfUnderThreeSecondsAtAShortDelayCostsNoBase` and `TestSimulatedRestartOfTheOriginCostsATightMeshNoBacklog` are expected to fail.

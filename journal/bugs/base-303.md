@@ -4,6 +4,6 @@
 
 **How it showed, and why.** A former child gives each try about four round trips. In seed 93000326 a busy uplink of 170 kbit/s seems to have needed longer, since it tried again and again beside an idle origin.
 
-**Fix.** A try has three times as long if a new segment has come meanwhile. [The measurements](../a-base-with-little-time.md) have its gain and cost.
+**Fix.** A try has three times as long if a new segment has come meanwhile. So has one at a dead member of a group.
 
 **Test.** `TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish`.

@@ -184,3 +184,15 @@ func TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing(t *testing.T)
 		t.Error("it kept to all of its upload, though 19 children of 20 were held up")
 	}
 }
+
+// Its few children find the line clear however high the figure is.
+func TestALineDoesNotLeapFromAFigureThatItIsNotUsing(t *testing.T) {
+	s := newFixture(t, 60)
+	s.crowd(3)
+	s.testify(5*time.Second, all(0))
+	s.testify(10*time.Second, all(stuck))
+	s.testify(8*time.Second, all(0))
+	if part := s.Stats().Upload / s.upload; part < 0.05 || part > 0.7 {
+		t.Errorf("they take a twentieth of its upload, and it keeps to %.2f", part)
+	}
+}
