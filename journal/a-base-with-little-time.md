@@ -1,6 +1,6 @@
 # A base with little time
 
-**Decided.** Five small changes were kept: [base-300](bugs/base-300.md) to [base-303](bugs/base-303.md), and a viewer that is catching up asks for no upper block.
+**Decided.** Four small changes were kept: [base-300](bugs/base-300.md) to [base-302](bugs/base-302.md), and a viewer that is catching up asks for no upper block.
 They do not close [base-205](bugs/base-205.md), [base-203](bugs/base-203.md) or [K15](bugs/K15.md). No order of blocks that was tried moved the explorer's count by much.
 
 **Why not.** The guess was that a late base spreads too slowly. Traces showed two other things.

@@ -4,6 +4,6 @@
 
 **How it showed, and why.** A former child gives each try about four round trips. In seed 93000326 a busy uplink of 170 kbit/s seems to have needed longer, since it tried again and again beside an idle origin.
 
-**Fix.** A try has three times as long if a new segment has come meanwhile. So has one at a dead member of a group.
+**Open.** A try was given three times as long if a new segment had come meanwhile. One viewer in `TestAWayDownOfTwoSecondsDoesNotCostTheBase` then skipped 40 segments of 120. That was not traced, and the change was taken out.
 
-**Test.** `TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish`.
+**Test.** `TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish` is expected to fail.

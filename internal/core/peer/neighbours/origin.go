@@ -6,7 +6,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
-	"layermesh/internal/core/stream"
 )
 
 const (
@@ -15,8 +14,6 @@ const (
 	originRetry    = 100 * time.Millisecond
 	originSlack    = 150 * time.Millisecond
 	originPatience = 2
-	// If a new segment comes meanwhile, the origin is back and the handshake is only slow. It then has slowHandshake times as long.
-	slowHandshake = 3
 	// originSilence is a heartbeat, and the time for one that is held up.
 	originSilence = serving.Heartbeat + 200*time.Millisecond
 	// restartWait is how long the origin is expected back at any moment.
@@ -34,7 +31,6 @@ type originLink struct {
 	via      mesh.Addr // if it was a parent and was lost, the tracker last tried
 	lastSeen mesh.Time
 	nextTry  mesh.Time
-	newest *stream.Manifest // when the latest try began
 
 	claimVia  mesh.Addr // the tracker through which a relay last claimed its place
 	claimWait time.Duration
@@ -80,14 +76,11 @@ func (o *originLink) retry(now mesh.Time) {
 		return
 	}
 	patience := o.dialer.takes/2 + originSlack + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
-	if o.Server.Newest() != o.newest {
-		patience *= slowHandshake
-	}
 	if d, ok := o.dialer.find(mesh.Origin); ok && now-d.at > patience {
 		o.dialer.abandon(mesh.Origin)
 	}
 	if _, dialling := o.dialer.find(mesh.Origin); !dialling && o.NextTracker != nil {
-		o.via, o.newest = o.NextTracker(now, o.via), o.Server.Newest()
+		o.via = o.NextTracker(now, o.via)
 	}
 	o.dial(now, o.via)
 	o.nextTry = now + originRetry

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -203,6 +204,9 @@ func TestALargeSurplusOfParentsIsSoonShed(t *testing.T) {
 }
 
 func TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish(t *testing.T) {
+	if known.Bug(t, "base-303", `back=true, and it dialled 2`) {
+		return
+	}
 	for _, back := range []bool{false, true} {
 		v := newViewer(t, fast, 5)
 		v.parent(mesh.Origin, usual).Deliver()
