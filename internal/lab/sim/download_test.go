@@ -47,9 +47,8 @@ func TestSimulatedHowOftenWideDownloadsThatLoseMuchMissTheBase(t *testing.T) {
 }
 
 func TestSimulatedNarrowDownloadsBehindShortBuffersGetTheBase(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "base-60", someShort) {
-		withDownloads(t, func(s *scenario.Scenario, _ *scenario.Class) { s.Network.DownloadBufferMs = 60 }, nobodyShort)
-	}
+	t.Parallel()
+	withDownloads(t, func(s *scenario.Scenario, _ *scenario.Class) { s.Network.DownloadBufferMs = 60 }, nobodyShort)
 }
 
 // Without a pace, these audiences had about a third of the base.

@@ -14,7 +14,9 @@ import (
 
 const (
 	// Slices within together of each other were handed over at once.
+	// Those that a repair held up pass the link one by one, so it is enough that they come in under heldGap of their time at the pace.
 	together = time.Millisecond
+	heldGap  = 0.75
 	// A buffer that overflows holds up some of the frames that it does not lose, by slightQueue at least.
 	slightQueue = 10 * time.Millisecond
 	// A path may lose chanceLoss of its packets however little it carries. The buffer has overflowed once spillProof more are lost.
@@ -22,6 +24,10 @@ const (
 	chanceLoss  = 0.08
 	spillProof  = 2.5
 	firstLosses = 1.5
+	// That is for a link which carries up to narrowUse times the base. More packets make more clusters by chance, and have
+	// more to spare for repairs, so both figures grow with what comes through, and chanceLoss up to mostChance.
+	narrowUse  = 1.3
+	mostChance = 0.2
 	// The pace is then cut to spillCut of what it was, and to peakUse times what came through, but not below leastPace times the base.
 	spillCut  = 0.8
 	peakUse   = 1.2
@@ -36,6 +42,8 @@ const (
 	paceGrowth = 0.005
 	firstAge   = 40 * time.Second
 	amplePace  = 4
+	// A viewer that is short of the base asks for all that it can. Its pace then grows only to triedUse times what comes.
+	triedUse = 1.5
 )
 
 // spill keeps the pace at which blocks can come without overflowing the link's buffer.
@@ -49,11 +57,13 @@ type spill struct {
 
 	losses float64   // packets, beyond those that chance explains
 	last   mesh.Time // when a slice came
+	held   bool      // that one had waited for a repair
+	width  float64   // see narrowUse
 	burst  float64   // bytes that waited for no repair, fading over burstSpan
 	shown  float64   // the highest rate of those, fading
 }
 
-func newSpill() spill { return spill{pace: boundless, losses: firstLosses} }
+func newSpill() spill { return spill{pace: boundless, losses: firstLosses, width: 1} }
 
 // frame takes one as [queue.frame] does, and reports whether the buffer has overflowed since the last cut.
 func (s *spill) frame(now mesh.Time, bytes int, late, explained time.Duration, crowded bool) bool {
@@ -65,6 +75,8 @@ func (s *spill) frame(now mesh.Time, bytes int, late, explained time.Duration, c
 		s.waiting = min(late, s.waiting+queued) // a queue grows by degrees, and this may have been lost itself
 		return false
 	}
+	alone = alone && (!s.held || (now-s.last).Seconds() >= heldGap*float64(bytes)/s.pace)
+	s.held = repaired
 	if s.burst *= math.Exp(-float64(now-s.last) / float64(burstSpan)); !repaired {
 		s.shown = max(s.shown, s.burst/(burstSpan+shaperBurst).Seconds())
 		s.burst += float64(bytes)
@@ -78,8 +90,8 @@ func (s *spill) frame(now mesh.Time, bytes int, late, explained time.Duration, c
 	default:
 		s.losses++
 	}
-	s.losses = min(max(s.losses-chanceLoss*float64(bytes)/stream.PacketLen, 0), 2*spillProof)
-	return s.losses > spillProof && now-s.queuedAt < epochs*epoch
+	s.losses = min(max(s.losses-min(s.width*chanceLoss, mostChance)*float64(bytes)/stream.PacketLen, 0), 2*s.width*spillProof)
+	return s.losses > s.width*spillProof && now-s.queuedAt < epochs*epoch
 }
 
 // lower cuts the pace, given the rate that came through. That takes effect at some time.
@@ -92,6 +104,11 @@ func (s *spill) lower(at mesh.Time, through float64, f stream.Format) {
 	}
 	s.pace = max(min(spillCut*s.pace, max(peakUse*through, s.shown)), leastPace*f.Rate(1))
 	s.losses, s.cut = 0, at
+}
+
+// carried notes the rate that has lately come through.
+func (s *spill) carried(through float64, f stream.Format) {
+	s.width = max(through/max(narrowUse*f.Rate(1), 1), 1)
 }
 
 // grow lets an epoch pass.
