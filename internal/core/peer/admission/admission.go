@@ -5,8 +5,9 @@
 // Meanwhile its parents count it when they divide their upload, so the cover comes to include it, and everyone
 // who came with it. If that is still enough, it takes a place. If not, it is queued, and tries again later.
 //
-// So a stale or false cover costs those who are watching little, and the threshold needs almost no margin.
-// journal/places.md has the reasons for the numbers.
+// The cover is only what uplinks promise. What the mesh delivers shows in its lateness: the age of the blocks that viewers
+// with a place ask for. A late mesh opens no places, and one that is later still takes them back, in a fixed order.
+// So a stale or false cover costs those who are watching nothing. journal/places.md and journal/lateness-and-places.md have the reasons for the numbers.
 package admission
 
 import (
@@ -19,8 +20,10 @@ import (
 
 // Rates are in base layers, and times are in delays.
 const (
-	// There are places while the cover is at least openCover.
+	// There are places while the cover is at least openCover, and as much more as the lateness exceeds timely:
+	// a deep or hurried mesh cannot use all of its upload.
 	openCover = 1.035
+	timely    = 0.45
 	// A viewer that can send paysItsWay brings as much as it costs, and has a place at any cover.
 	paysItsWay = 1.12
 	// So has one that keeps ampleHand of the base on standby. No full mesh could give it that, whatever parents say.
@@ -39,11 +42,19 @@ const (
 	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
 	quitRate = 10
 
-	// In an overfull mesh, a viewer gives up its place when it has less in hand than yieldRate times
-	// the shortfall, times a factor from 0 to 1. Half of that is chance, and half fades over seniority.
-	yieldRate = 3
+	// The pressure on a place is what its viewer lacks, times shedRate, times the lateness beyond tooLate. A mesh that is
+	// catching up needs no more room, so relief of the cover beyond evenCover is taken off that lateness.
+	tooLate   = 0.6
+	shedRate  = 10
+	evenCover = 0.97
+	relief    = 2.0 / 3
+	// A viewer withstands a pressure of its lot and leastRank more, once it has watched for well over seniority.
+	// It withstands any while it has safeHand in hand, whatever its parents say.
+	leastRank = 0.1
 	seniority = 4
-	// But a crowd on standby takes a while to leave, so one that has long been watching waits out forbearance of a shortfall.
+	safeHand  = 0.4
+	// A skip in a full mesh also costs a place. But a crowd on standby takes a while to leave, so one
+	// that has long been watching waits out forbearance of a shortfall.
 	forbearance = 0.7
 	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
 	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
@@ -54,6 +65,8 @@ const (
 	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
 	// wait, up to mostDoublings, unless it has lost a place.
 	// That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
+	// A crowd that took the cover under crowdedCover would do so again if it came back all at once, so the step grows by the difference.
+	crowdedCover  = 0.95
 	mostDoublings = 3
 	hopeStep      = 0.05
 	leastHope     = 0.1
@@ -81,6 +94,7 @@ type Reading struct {
 	Backlog  bool    // it is fetching what an outage held back
 	Lonely   bool    // it has too few parents to go by
 	Choked   bool    // even its requests are queueing in its own uplink
+	Lateness float64 // the age of the blocks that its parents are asked for, by those with a place
 	InHand   float64 // the part of the delay until the first base that it lacks is due
 	Dark     int     // segments wanted and skipped, in a row
 }
@@ -94,11 +108,13 @@ type Gate struct {
 	since mesh.Time
 	waits int     // how often it has been queued
 	wait  float64 // what is left of the present one
+	crowd float64 // see crowdedCover
 
 	readAt        mesh.Time
 	openAt        mesh.Time // when the cover was last enough
 	readings      int
 	cover, inHand float64 // smoothed
+	lateness      float64 // likewise
 	brings        float64
 	shown         float64 // the most that it has been measured to bring, after leastTrial
 	watching      bool
@@ -146,7 +162,8 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	g.cover += weight * (r.Cover - g.cover)
 	g.inHand += weight * (r.InHand - g.inHand)
-	lack := paysItsWay - g.brings
+	g.lateness += weight * (r.Lateness - g.lateness)
+	lack, needed := paysItsWay-g.brings, min(openCover+max(g.lateness-timely, 0), paysItsWay)
 	expected, shortfall := g.cover, openCover-max(g.cover, r.Cover)
 	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
 		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
@@ -154,10 +171,11 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if r.Cover < TightCover && !r.Lonely {
 		shortfall += g.cover - expected
 	}
-	if g.full = expected < openCover && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= openCover {
+	shortfall = max(shortfall, needed-max(g.cover, r.Cover))
+	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= needed {
 		g.openAt = now
 	}
-	g.wait -= max((g.cover-openCover)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
+	g.wait -= max((g.cover-needed)/(hopeStep+g.crowd), leastHope) * float64(span) / float64(r.Delay)
 
 	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
@@ -169,10 +187,18 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
 			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
 		}
-		g.waits++
+		g.waits, g.crowd = g.waits+1, max(crowdedCover-r.Cover, g.crowd/2)
 	}
 	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
 	return moved
+}
+
+// pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.
+func (g *Gate) pressure(r Reading) float64 {
+	if !g.full || !r.Watching || r.Lonely || r.Backlog || g.inHand >= safeHand {
+		return 0
+	}
+	return (paysItsWay - g.brings) * shedRate * (g.lateness - tooLate - relief*max(r.Cover-evenCover, 0))
 }
 
 // next holds every change of state. Tried is the time since [Gate.Since].
@@ -183,14 +209,16 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 	}
 	juniority := math.Exp(-tried / seniority)
 	lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
-	yields := lasting && (skips > 0 || r.InHand < yieldRate*shortfall*(g.lot+juniority)/2)
 	switch g.state {
 	case Queued:
 		if tried > leastTrial && (g.wait < 0 || lack <= 0) {
 			return Standby
 		}
 	case Placed:
-		if g.behind || g.full && (!r.Watching || yields || min(lack, paysItsWay-g.shown) > heavyLack && tried < heavyTrial) {
+		if g.pressure(r) > (1-juniority)*(1-juniority)*(leastRank+g.lot) {
+			return Queued // and not on standby, where it would take back all that it gave
+		}
+		if g.behind || g.full && (!r.Watching || lasting && skips > 0 || min(lack, paysItsWay-g.shown) > heavyLack && tried < heavyTrial) {
 			return Standby
 		}
 	case Standby:

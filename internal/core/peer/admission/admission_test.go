@@ -116,13 +116,56 @@ func TestInAnOverfullMeshTheNewestGiveWayFirst(t *testing.T) {
 	after := func(watched time.Duration) float64 {
 		return share(light, func(v *viewer) bool {
 			v.watch(watched)
-			v.InHand = 0.21
+			v.InHand, v.Lateness = 0.21, 0.618
 			v.read(10*time.Second, full)
 			return v.State() != Placed
 		})
 	}
 	if junior, senior := after(13*time.Second), after(2*time.Minute); junior < 0.3 || senior > 0.1 {
 		t.Errorf("%.0f%% of the new gave way, and %.0f%% of the old", 100*junior, 100*senior)
+	}
+}
+
+func TestACrowdOnStandbyTakesNoPlaceFromThoseWhoAreServedInTime(t *testing.T) {
+	always(t, 0.8, func(v *viewer) bool {
+		v.watch(20 * time.Second)
+		v.InHand, v.Lateness = 0.3, 0.55
+		return v.read(time.Minute, 0.5) == 0 && v.State() == Placed
+	})
+}
+
+func TestALateMeshOpensNoPlaceAtACoverThatWouldOtherwiseDo(t *testing.T) {
+	for lateness, placed := range map[float64]bool{0.4: true, 0.55: false} {
+		always(t, 0.7, func(v *viewer) bool {
+			v.Lateness = lateness
+			v.read(5*time.Second, 1.06)
+			return (v.State() == Placed) == placed
+		})
+	}
+}
+
+func TestASteadyShortageTakesTheSameFewPlacesHoweverLongItLasts(t *testing.T) {
+	after := func(d time.Duration) float64 {
+		return share(0.8, func(v *viewer) bool {
+			v.watch(5 * time.Minute)
+			v.InHand, v.Lateness = 0.3, 0.67
+			return v.read(d, 0.95) > 0
+		})
+	}
+	if soon, late := after(10*time.Second), after(time.Minute); soon < 0.05 || late > soon+0.01 || late > 0.2 {
+		t.Errorf("%.0f%% had given way after 10 s, and %.0f%% after a minute", 100*soon, 100*late)
+	}
+}
+
+func TestALargeCrowdComesBackAFewAtATime(t *testing.T) {
+	back := share(0, func(v *viewer) bool {
+		for v.State() != Queued {
+			v.read(time.Second/2, 0.5)
+		}
+		return v.read(8*time.Second, 1.3) > 0
+	})
+	if back > 0.1 {
+		t.Errorf("%.0f%% came back at once", 100*back)
 	}
 }
 

@@ -44,8 +44,8 @@ func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Po
 	case p.Aim == 0 && f.Server.Watching() < queuedChildren:
 		quota = 0
 	}
-	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && oldest && f.Parents.Serving(now) == 0 {
-		quota = 1 // one of its parents must show that it is in the mesh
+	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && (oldest || p.Aim > 0 && p.Room < 1) && f.Parents.Serving(now) == 0 {
+		quota = 1 // one of its parents must show that it is in the mesh, or it would not believe that there is no room
 	}
 	if (base & coming).Len() >= quota {
 		return 0
