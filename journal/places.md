@@ -3,6 +3,8 @@
 **Decided.** A parent serves the base to viewers who have a place before any who ask on standby. A newcomer is on standby until the cover has had time to include it, and then takes a place if the
 cover is at least 1.035. This replaces [admission by the cover alone](admission-control.md) and [deference](flash-crowds.md). All figures are simulated, one run each.
 
+[Lateness and places](lateness-and-places.md) has since replaced the rule for giving up a place.
+
 **Problem.** The cover was the only thing that protected those who were watching, and it is seconds old. So its thresholds needed a margin of a tenth, and three more rules against crowds.
 `rtc-tighter` has a cover of about 1.05 in video, and so queued 7% of its audience with 9% of its upload idle.
 

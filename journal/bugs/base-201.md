@@ -10,4 +10,8 @@
 
 **Open** (base-60). A viewer whose parents are all slow may blame their uplinks, and stay dark for a minute: eleven simulated viewers on thin links have 0.84 to 1.00 of the base on eight seeds, where they had 0.34. Downloads under 350 kbit/s behind a short buffer still miss much, and others can miss a few segments in their first 20 s.
 
+**Later.** A trace showed the pace growing to five times the link while the viewer was dark, and a limit lapsing while blocks waited for repairs. Neither happens now.
+On six seeds of `thin-links`, the base on time rose from 0.94 to 0.98. The two were not measured apart on the same seeds. `TestSimulatedNarrowDownloadsBehindShortBuffersGetTheBase` now passes.
+Having a narrow newcomer leave all that was due in its first 8 s was tried. It delayed a first picture from 3 s to 8.6 s, and missed more of the base in two audiences of six.
+
 **Tests.** `TestSimulatedNarrowDownloadsDoNotStarveEachOther` and `TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp`.

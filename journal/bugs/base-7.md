@@ -52,6 +52,9 @@ And `TestSimulatedHowOftenAViewerIsToldThatARichMeshHasNoRoom` then fails: on se
 
 **Also tried.** Hanging up on the parents that were children too, and a lead of 70 or 80 for the base, each changed less than chance does.
 
+**Tried later.** Believing a choke although receipts over 1 s late still came, with no bound on the cut after a slice was 0.7 s late. Four uplinks that fell from 20 Mbit/s to 100 kbit/s skipped 22 segments either way, and two explorer trials skipped 10 to 17% fewer, so it was not kept.
+In the traces the viewer knew within 4 s, and had dismissed its children. What was already in its modem took 7 to 13 s to leave.
+
 **Tests.** `TestSimulatedHowOftenAShortStallOfTheUplinkCostsTheBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,
 `TestAConnectionDoesNotLingerToSendBlocksThatNobodyWants`, `TestARepairDoesNotWaitForABufferThatHasEmptied`; and for the earlier mends, `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`,
 `TestASilentChildStopsCountingBeforeItIsForgotten` and `TestAChokedViewerAsksOnlyForTheBase`.
