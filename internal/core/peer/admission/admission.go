@@ -65,8 +65,6 @@ const (
 	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
 	// wait, up to mostDoublings, unless it has lost a place.
 	// That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
-	// A crowd that took the cover under crowdedCover would do so again if it came back all at once, so the step grows by the difference.
-	crowdedCover  = 0.95
 	mostDoublings = 3
 	hopeStep      = 0.05
 	leastHope     = 0.1
@@ -108,7 +106,6 @@ type Gate struct {
 	since mesh.Time
 	waits int     // how often it has been queued
 	wait  float64 // what is left of the present one
-	crowd float64 // see crowdedCover
 
 	readAt        mesh.Time
 	openAt        mesh.Time // when the cover was last enough
@@ -175,7 +172,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= needed {
 		g.openAt = now
 	}
-	g.wait -= max((g.cover-needed)/(hopeStep+g.crowd), leastHope) * float64(span) / float64(r.Delay)
+	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
 
 	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
@@ -187,7 +184,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
 			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
 		}
-		g.waits, g.crowd = g.waits+1, max(crowdedCover-r.Cover, g.crowd/2)
+		g.waits++
 	}
 	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
 	return moved

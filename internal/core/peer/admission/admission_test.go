@@ -157,18 +157,6 @@ func TestASteadyShortageTakesTheSameFewPlacesHoweverLongItLasts(t *testing.T) {
 	}
 }
 
-func TestALargeCrowdComesBackAFewAtATime(t *testing.T) {
-	back := share(0, func(v *viewer) bool {
-		for v.State() != Queued {
-			v.read(time.Second/2, 0.5)
-		}
-		return v.read(8*time.Second, 1.3) > 0
-	})
-	if back > 0.1 {
-		t.Errorf("%.0f%% came back at once", 100*back)
-	}
-}
-
 func TestThoseWhoLackMostJoinTheQueueFirstAndLeaveItLast(t *testing.T) {
 	joins := func(v *viewer) bool { return v.read(5*time.Second, full) > 0 }
 	if poor, nearly := share(light, joins), share(1, joins); poor < 2*nearly {
