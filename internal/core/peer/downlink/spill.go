@@ -106,9 +106,12 @@ func (s *spill) lower(at mesh.Time, through float64, f stream.Format) {
 	s.losses, s.cut = 0, at
 }
 
-// carried notes the rate that has lately come through.
-func (s *spill) carried(through float64, f stream.Format) {
-	s.width = max(through/max(narrowUse*f.Rate(1), 1), 1)
+// carried notes the rate that has lately come through. A sole source gets no allowance for that:
+// its own line may be what overflows, and each repair holds up all that the viewer has asked for.
+func (s *spill) carried(through float64, sole bool, f stream.Format) {
+	if s.width = 1; !sole {
+		s.width = max(through/max(narrowUse*f.Rate(1), 1), 1)
+	}
 }
 
 // grow lets an epoch pass.
