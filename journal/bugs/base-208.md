@@ -14,3 +14,6 @@ The first guess was that the first cause explained that seed too. Its fix alone 
 Downloads of 1 to 4.4 Mbit/s behind 60 ms of buffer, which really overflow, scored 0.96 before the first fix and 0.97 after.
 
 **Tests.** `TestSimulatedRandomLossCostsAWideDownloadNoLayers`, `TestSimulatedSlicesBehindOneRepairAreNotTakenForMoreLosses`.
+
+**Left open**, as base-86: a lone viewer that loses 5% plays a third to a half of the stream, as it did with release 0.3 (`TestSimulatedRandomLossCostsALoneViewerNoLayers`).
+A sole source keeps the strict count of losses. Without that, a fall of the origin's line cost a segment on 3 seeds of 8, against 1 with the strict count for all. That is too few runs to be sure of.
