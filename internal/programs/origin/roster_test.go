@@ -46,7 +46,9 @@ func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
 	}
 }
 
-func TestTheCommandsOfRelease03AreRemembered(t *testing.T) { wantCommandsRecalled(t, 1) }
+func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
+	wantCommandsRecalled(t, 1)
+}
 
 func TestAGroupRemembersTheCommandsOfRelease03(t *testing.T) {
 	if known.Bug(t, "order-57", "it remembers") {
