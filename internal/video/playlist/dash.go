@@ -3,6 +3,7 @@ package playlist
 // Live DASH (ISO/IEC 23009-1) is read as a list of variants and a list for each track, so that one follower keeps the place in either.
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/xml"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/net/html/charset"
 )
 
 // The fragment of a manifest's address says how it is to be read. That of a sound track is followed by its number.
@@ -80,7 +83,8 @@ func (e element) best() element {
 
 func parseDASH(text []byte, address *url.URL, from provenance) (l list, err error) {
 	var manifest element
-	if xml.Unmarshal(text, &manifest) != nil || len(manifest.Period) == 0 {
+	decoder := xml.NewDecoder(bytes.NewReader(text))
+	if decoder.CharsetReader = charset.NewReaderLabel; decoder.Decode(&manifest) != nil || len(manifest.Period) == 0 {
 		return l, errors.New("it is not a DASH manifest")
 	} else if address.Fragment == dashVariants {
 		v := Variant{Address: withFragment(address, dashPictures)}
@@ -146,14 +150,18 @@ func (l *list) number(before list) {
 	if len(l.entries) == 0 {
 		return
 	}
-	numbers, at := map[time.Duration]int64{}, time.Duration(0)
-	for i, e := range before.entries {
-		numbers[e.at], at = before.first+int64(i), e.at+e.length
-	}
-	for i, e := range slices.Backward(l.entries) {
-		if n, found := numbers[e.at]; found {
-			l.first = n - int64(i)
-			return
+	var at time.Duration
+	// A list can slide with no word of its times, and an address can have a new token.
+	for _, key := range []func(entry) any{func(e entry) any { return e.data }, func(e entry) any { return e.at }} {
+		numbers := map[any]int64{}
+		for i, e := range before.entries {
+			numbers[key(e)], at = before.first+int64(i), e.at+e.length
+		}
+		for i, e := range slices.Backward(l.entries) {
+			if n, found := numbers[key(e)]; found {
+				l.first = n - int64(i)
+				return
+			}
 		}
 	}
 	l.first = before.end() + int64(math.Round((l.entries[0].at-at).Seconds()/max(l.length().Seconds()/float64(len(l.entries)), 0.001)))

@@ -23,7 +23,12 @@ func timelineOf(name, series string) string {
 func TestEachSegmentOfDASHComesOnceAndInOrder(t *testing.T) {
 	timed := func(kind, series string) string { return manifestOf(kind, periodOf(0, timelineOf("$Time$", series))) }
 	match, advert := periodOf(0, timelineOf("m$Number$", `<S d="10" r="1"/>`)), periodOf(2, timelineOf("a$Number$", `<S d="20" r="1"/>`))
+	sliding := func(kind, a, b string) string {
+		return manifestOf(kind, periodOf(0, `<SegmentList duration="1"><SegmentURL media="`+a+`"/><SegmentURL media="`+b+`"/></SegmentList>`))
+	}
 	for want, lists := range map[string][]string{
+		"s1 s2 s3 s4":          {sliding("dynamic", "s1", "s2"), sliding("dynamic", "s2", "s3"), sliding("static", "s3", "s4")},
+		"e1 e2":                {`<?xml version="1.0" encoding="ISO-8859-1"?><!--` + "\xe9-->" + sliding("static", "e1", "e2")},
 		"50 60 70 85 95":       {timed("dynamic", `<S t="50" d="10" r="1"/>`), timed("dynamic", `<S t="60" d="10"/><S d="15"/>`), timed("dynamic", `<S t="40" d="10" r="1"/>`), timed("static", `<S t="85" d="10" r="1"/>`)},
 		"0 10 | 90 100":        {timed("dynamic", `<S d="10" r="1"/>`), timed("dynamic", `<S t="90" d="10"/>`), timed("static", `<S t="90" d="10" r="1"/>`)},
 		"m1 m2 | a1 a2":        {manifestOf("dynamic", match), manifestOf("dynamic", match, advert), manifestOf("static", advert)},

@@ -54,6 +54,7 @@ type Follower struct {
 	had     history
 	joined  int64     // the number at which this list was taken up
 	grew    time.Time // when it last had something new
+	skipped time.Time // and when the follower last skipped to its end
 	left    label     // the last segment of a packager that had stopped before the list was first read
 	doubt   doubt
 }

@@ -18,6 +18,8 @@ const (
 	mostStill = 15 * time.Second
 	// mostBacklog is how far behind a stall may leave a live feed.
 	mostBacklog = 10 * time.Second
+	// A list that stalls again within skipEvery comes in bursts, as from a cache. Its backlog is what carries the feed to the next.
+	skipEvery = 2 * time.Minute
 )
 
 // label is what a list says of a segment. It leaves out all of the address but its name, since the rest may have a token that is new each time.
@@ -111,11 +113,12 @@ func (f *Follower) Resume(ctx context.Context, skip bool) (_ Segment, skipped bo
 	}
 	s, err := f.Next(ctx)
 	ahead := f.list.end() - f.next
-	if err != nil || !s.Live || f.next > f.list.join() || !skip && (ahead < 2*fromEnd || time.Duration(ahead)*s.Length < mostBacklog) {
+	if err != nil || !s.Live || f.next > f.list.join() || !skip && (ahead < 2*fromEnd || time.Duration(ahead)*s.Length < mostBacklog || time.Since(f.skipped) < skipEvery) {
 		return s, false, err
 	}
 	f.warn(fmt.Errorf("%d segments are left out, to catch up with the source", f.list.join()-s.Number))
 	f.move(f.list, f.list.join())
+	f.skipped = time.Now()
 	s, err = f.Next(ctx)
 	return s, true, err
 }

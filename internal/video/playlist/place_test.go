@@ -128,3 +128,12 @@ func TestAnUndatedListThatHasStoppedIsNotTakenForLive(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestAListThatComesInBurstsIsSkippedOnlyOnce(t *testing.T) {
+	f := follow(t, nil, listOf(0, 1, ""), listOf(0, 20, ""), listOf(0, 40, ""))
+	for _, want := range []int64{0, 17, 18} {
+		if s, _, err := f.Resume(t.Context(), false); err != nil || s.Number != want {
+			t.Fatalf("got segment %d (%v), want %d", s.Number, err, want)
+		}
+	}
+}

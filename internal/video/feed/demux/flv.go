@@ -1,6 +1,7 @@
 package demux
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -22,6 +23,9 @@ const (
 	headerPacket, codedPacket, undelayedPacket = 0, 1, 3
 	avc, aac, commandFrame                     = 7, 10, 5
 )
+
+// After damage, only a tag of up to longestSought bytes is looked for.
+const fileHeadLen, tagHeadLen, longestSought = 9, 4 + 11, 256 << 10
 
 // FLV puts the packets that are in a run of tags.
 type FLV struct {
@@ -45,12 +49,12 @@ func wrapTag(tag byte, at time.Duration, body []byte) []byte {
 func IsFLV(head []byte) bool { return bytes.HasPrefix(head, []byte("FLV\x01")) }
 
 // readFLV puts a file's tags until it fails. Each follows the length of the one before.
-func readFLV(r io.Reader, to Sink) error {
-	const fileHeadLen, tagHeadLen = 9, 4 + 11
-	f, head := FLV{To: to}, make([]byte, tagHeadLen)
+func readFLV(from io.Reader, to Sink) error {
+	f, head, r := FLV{To: to}, make([]byte, tagHeadLen), bufio.NewReaderSize(from, longestSought)
 	defer f.clocks.release(to)
 	_, err := io.ReadFull(r, head[:fileHeadLen])
 	for err == nil {
+		seekTag(r)
 		if _, err = io.ReadFull(r, head); err != nil {
 			break
 		}
@@ -60,6 +64,26 @@ func readFLV(r io.Reader, to Sink) error {
 		}
 	}
 	return err
+}
+
+// seekTag passes over any damage, to a tag that is followed by its own length.
+func seekTag(r *bufio.Reader) {
+	for damaged := false; ; damaged = true {
+		head, err := r.Peek(tagHeadLen)
+		if err != nil {
+			return
+		}
+		if length := int(unsigned(head[5:8])) + tagHeadLen - 4; slices.Contains([]byte{soundTag, pictureTag, metadataTag}, head[4]) && unsigned(head[12:]) == 0 {
+			if !damaged {
+				return
+			} else if length+8 <= longestSought {
+				if tag, err := r.Peek(length + 8); err == nil && unsigned(tag[length+4:]) == uint64(length) {
+					return
+				}
+			}
+		}
+		r.Discard(1)
+	}
 }
 
 // Add takes the next tag.
