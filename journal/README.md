@@ -96,6 +96,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
+| [a-base-with-little-time](a-base-with-little-time.md) | A base with little time. |
+| [lateness-and-places](lateness-and-places.md) | Lateness and places. |
 
 ## Liars and floods
 

@@ -106,7 +106,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	switch ready := l.member.clock.time(r.ready); {
 	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-p.making >= s.Started):
 		return nil, nil
-	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Programme.Count == 0):
+	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Doubt && s.Programme.Count == 0):
 		resumed := s.Programme
 		resumed.Held = false
 		return &entry{Learned: &resumed}, errWait

@@ -152,6 +152,7 @@ The design decisions are in [the journal](../README.md).
 | [feed-240](feed-240.md) | The dashboard was green while viewers waited out a restart of the encoder. |
 | [feed-241](feed-241.md) | `doctor` passed three broken set-ups, and failed one that works. |
 | [feed-242](feed-242.md) | Without sudo, a sound data folder was called damaged. |
+| [feed-243](feed-243.md) | The mends to the feed broke four ordinary sources. |
 
 ## Time, skips and states
 
@@ -368,6 +369,7 @@ The design decisions are in [the journal](../README.md).
 | [sec-209](sec-209.md) | Import refused the secrets of a folder with a long history. |
 | [sec-210](sec-210.md) | A page rewound with a ticket that had expired. |
 | [sec-211](sec-211.md) | A member with no archive denied video that the others had. |
+| [sec-212](sec-212.md) | A few viewers at a capped CDN are let in and out (open). |
 
 ## Hostile neighbours
 
@@ -447,6 +449,12 @@ The design decisions are in [the journal](../README.md).
 | [base-206](base-206.md) | Liars at a small origin kept an audience from it, or took its upper layers. |
 | [base-207](base-207.md) | Viewers who share nothing dialled each other without end. |
 | [base-208](base-208.md) | Random loss costs a wide download more layers than it did (open). |
+| [base-113](base-113.md) | An overfull mesh slowly fell behind, and then put out hundreds at once. |
+| [base-300](base-300.md) | Viewers gave up a backlog that they had room to fetch. |
+| [base-301](base-301.md) | An origin flooded its fallen line a second time. |
+| [base-302](base-302.md) | A small origin never caught up after an outage. |
+| [base-303](base-303.md) | A slow child gave up each handshake with an origin that was back. |
+| [base-400](base-400.md) | Watchers gave up their places to a crowd that could never have had them. |
 
 ## The archive and summaries
 
@@ -577,6 +585,8 @@ The design decisions are in [the journal](../README.md).
 | [order-58](order-58.md) | The next broadcast of a channel with a programme aired by itself. |
 | [order-59](order-59.md) | A member that had once doubted a request believed the next, however much later. |
 | [order-80](order-80.md) | An upgrade that also began another broadcast gave out a secret link. |
+| [order-81](order-81.md) | A trial with synthetic noise put a new broadcast on air for good. |
+| [order-82](order-82.md) | A standalone tracker never gave the list of servers back. |
 
 ## Tests that failed by chance
 

@@ -12,3 +12,8 @@ Four runs like that on four cores gave failures of four other tests. The CI's ow
 The test that failed is unchanged. Tests that hand in segments by hand now repeat a request once if the origin answers "send it again", as an encoder must.
 
 **Check.** 617 real-time tests each ran once while their processes were stopped for 0.3 s about every 3 s. None failed.
+
+Stops of 1.2 s failed 27 of 620, nearly all of them tests that allow a viewer no skip. So a host that stalls for that long can still fail a run.
+
+**The browser's tests** now run 16 at a time, where they ran 32. Three failed once when 14 shared seven busy cores. Two were tests of the picture's timing, and one of those had 158 stalls.
+In the third a click did not mute. It was not traced: the buttons may have moved, so the click is now aimed again after the pointer has arrived.

@@ -30,3 +30,14 @@ The second readings of the first fixes left these changed tests less strict than
 | A playlist's missed end | The relay is given the missing segments. The other case is [relay-216](../bugs/relay-216.md). |
 | The origin's counts of skips | [A stall of the whole process](../bugs/test-22.md) excuses one. |
 | The audit's groups | A member that lost its disk has 60 s more to copy the archive. Those on small disks have no archive, because of [archive-22](../bugs/archive-22.md). |
+
+Three tests read and tried the second fixes: access and the edge, the ledger, and the feed. They found 20 faults, 16 of them regressions. They judged these changed tests less strict:
+
+| test | how |
+| --- | --- |
+| About eleven tests of restores, and the ledger's model | The operator or a viewer vouches first, since [a restored channel now waits](../bugs/order-40.md). |
+| A restore onto a slow clock | The clock is put right while the origin waits. |
+| A member with no room | Two others hold what it lacks, where one did. |
+| A player that pauses within a chunk | It gets the rest of [a chunk that it has begun](../bugs/watch-3.md). |
+| The origin's tests that hand in segments | They repeat a request once [when asked to](../bugs/test-24.md). |
+| Three tests of the origin's objects | They cover the CDN's address, and not the relays' new one. |

@@ -76,3 +76,16 @@ func TestAnOperatorsOwnSuffixIsNotTakenForDrawnLetters(t *testing.T) {
 		t.Error("they are confused")
 	}
 }
+
+func TestATrialWithNoiseLeavesANewBroadcastOffAir(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))
+	await(t, "the folder says so", func() bool { return s.folder.has(plannedFile) })
+	s.stop()
+	cfg.Synthetic = true
+	s = start(t, cfg, true)
+	if time.Sleep(time.Second); s.keeper.Status().Programme.OnAir() {
+		t.Error("it is on air, for whatever feeds it next")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objects"
@@ -63,7 +64,12 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
 		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf}, r.board, node.Rand())
-		r.machine.Posted = r.site.Follow
+		r.machine.Posted = func(now mesh.Time, b stream.Bulletin) {
+			r.site.Follow(now, b)
+			if b.Topic == stream.Servers { // for an origin that has lost its disk
+				readings.Post(b)
+			}
+		}
 		r.board.OriginPing = func(now mesh.Time, p transport.Ping) {
 			if p.Since != 0 {
 				if now-r.heard >= originSilence || p.Clock != r.machine.ClockName() {

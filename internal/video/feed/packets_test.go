@@ -43,7 +43,7 @@ func TestTinyPicturesAreAllKeptHoweverTheyAreCutIntoPackets(t *testing.T) {
 	path := mediatest.Cued(t, "ts")
 	film, _ := os.ReadFile(path)
 	want := allFrames(t, config(path))
-	for seed := range uint64(20) {
+	for seed := range uint64(200) {
 		wantFrames(t, mediatest.Repacket(film, rand.New(rand.NewPCG(seed, 0)), false), want)
 	}
 }

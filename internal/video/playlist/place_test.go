@@ -137,3 +137,15 @@ func TestAListThatComesInBurstsIsSkippedOnlyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstBurstOfACachedListIsKept(t *testing.T) {
+	if known.Bug(t, "feed-243", `skips to segment 17`) {
+		return
+	}
+	f := follow(t, nil, listOf(0, 1, ""), listOf(0, 20, ""))
+	for want := range int64(2) {
+		if s, _, err := f.Resume(t.Context(), false); err != nil || s.Number != want {
+			t.Fatalf("it skips to segment %d (%v)", s.Number, err)
+		}
+	}
+}

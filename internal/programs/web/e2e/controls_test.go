@@ -19,7 +19,9 @@ const strayKeys = kb.ArrowUp + "s" + kb.Home + kb.PageUp + kb.ArrowLeft + " "
 func (b tab) click(id string) {
 	b.Helper()
 	x, y := b.middle(id)
-	b.do(chromedp.MouseEvent("mouseMoved", x, y), chromedp.MouseClickXY(x, y))
+	b.do(chromedp.MouseEvent("mouseMoved", x, y))
+	x, y = b.middle(id) // the buttons may have moved as they woke
+	b.do(chromedp.MouseClickXY(x, y))
 }
 
 // press gives one of the player's nodes the focus, and presses keys.

@@ -79,7 +79,7 @@ func run(m *testing.M) error {
 	}
 	// A test spends most of its time waiting for segments, so a small machine can run two on each core. The command line may say otherwise.
 	cores := runtime.GOMAXPROCS(0)
-	must(0, flag.Set("test.parallel", fmt.Sprint(max(cores, min(2*cores, 16)))))
+	must(0, flag.Set("test.parallel", fmt.Sprint(min(2*cores, 16))))
 	m.Run()
 	return nil
 }
