@@ -455,6 +455,7 @@ The design decisions are in [the journal](../README.md).
 | [base-302](base-302.md) | A small origin never caught up after an outage. |
 | [base-303](base-303.md) | A slow child gave up each handshake with an origin that was back. |
 | [base-400](base-400.md) | Watchers gave up their places to a crowd that could never have had them. |
+| [base-401](base-401.md) | A small, tight audience loses pictures soon after it arrives. |
 
 ## The archive and summaries
 

@@ -31,7 +31,7 @@ The second readings of the first fixes left these changed tests less strict than
 | The origin's counts of skips | [A stall of the whole process](../bugs/test-22.md) excuses one. |
 | The audit's groups | A member that lost its disk has 60 s more to copy the archive. Those on small disks have no archive, because of [archive-22](../bugs/archive-22.md). |
 
-Three tests read and tried the second fixes: access and the edge, the ledger, and the feed. They found 20 faults, 16 of them regressions. They judged these changed tests less strict:
+Three tests read and tried the second fixes: access and the edge, the ledger, and the feed and mesh. They found 21 faults, 17 of them regressions. They judged these changed tests less strict:
 
 | test | how |
 | --- | --- |

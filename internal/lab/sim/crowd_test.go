@@ -22,3 +22,7 @@ func TestSimulatedCrowdOfTwiceTheAudiencePutsFewWatchersOut(t *testing.T) {
 func TestSimulatedCrowdOfTwiceTheAudiencePutsNoWatcherOut(t *testing.T) {
 	stillFails(t, "base-6", `falls short: evicted`, "crowd-of-takers", 6, "evicted<=0")
 }
+
+func TestSimulatedFewWhoArriveTogetherAtATightMeshKeepTheirPictures(t *testing.T) {
+	stillFails(t, "base-401", `falls short: evicted`, "unmeasured-few", 10, "evicted<=0")
+}
