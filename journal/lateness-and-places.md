@@ -43,3 +43,8 @@ The last two rows are from shortly before the final version.
 A late mesh queues more: 23% of the time in `crowd-costs-watchers` on three seeds, where one seed had 16%.
 A queue is not free. Sixty queued viewers take about 0.08 of the cover of 30 watchers, probably in manifests and adverts, which is why `crowd-of-takers` still puts a few out.
 In an opening rush that overfills the mesh, about as many as before get a picture and then lose it. Both are [base-6](bugs/base-6.md).
+
+## At 10,000
+
+With [the mends for a late base](a-base-with-little-time.md), `rtc-cup-final` stayed at 0.843, `hostile` at 0.845, and `rtc-tight` went from 0.688 to 0.691, with 1.0 switches a minute where it had 0.8.
+Nobody was put out or under 99%. Those runs still had the longer wait for the origin of [base-303](bugs/base-303.md), which was then taken out. A hundred real viewers went from 0.896 to 0.893.

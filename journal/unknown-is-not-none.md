@@ -27,5 +27,5 @@ If every listed server is dead, a replay waits at a hole in the tab's own video,
 ## Every route of a relay
 
 `TestEveryRouteOfAStaleRelayGivesTheCurrentAnswerOrRefuses` takes the relay's routes from its table, and asks each as a cache would, 12 s into a match whose start the relay missed in one of six ways.
-It found nothing new. With the doubts of the reach, the playlists and the health taken out, six of its nine questions fail.
+It found [relay-222](bugs/relay-222.md). With the doubts of the reach, the playlists and the health taken out, six of its nine questions fail.
 A live object's 404 means only "not here", so the test asks only that it be cached for a second at most. Its frozen relay has a stopped loop, not a stopped process.

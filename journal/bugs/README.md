@@ -330,6 +330,7 @@ The design decisions are in [the journal](../README.md).
 | [relay-217](relay-217.md) | A relay that starts during a break does not list it. |
 | [relay-220](relay-220.md) | A relay that lost the origin served the rehearsal. |
 | [relay-221](relay-221.md) | A relay that is not listed cannot find an origin that has no tracker. |
+| [relay-222](relay-222.md) | A relay that woke from a freeze could end the next match. |
 
 ## Strangers on the network
 

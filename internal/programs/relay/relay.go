@@ -217,7 +217,9 @@ func (r *Relay) replan(ctx context.Context) {
 		stats, baseLen := r.viewer.Stats(), 0
 		r.viewer.Do(func(now mesh.Time) {
 			if r.source.clock.Known() {
-				r.hls.SetTime(r.source.clock.Earliest(now), r.source.well(now) || stats.Reason == status.Paused)
+				origin := r.source.clock.Earliest(now)
+				paused := stats.Reason == status.Paused && origin < r.source.until // the reason may be from before a freeze
+				r.hls.SetTime(origin, r.source.well(now) || paused)
 			}
 			d.format, baseLen = r.source.format(), r.source.latestBase(now)
 		})

@@ -68,7 +68,7 @@ func (e endings) around(seq uint32) (after uint32, ended programme.Match) {
 
 // lapsed reports whether the playlists end a match that another may have followed, unseen. They would end that one too. The caller holds the lock.
 func (s *Server) lapsed() bool {
-	return s.over && (s.behind() || s.now() > max(s.endedAt, s.touched)+leastListed*s.format.Segment)
+	return s.closed && (s.behind() || s.now() > max(s.endedAt, s.touched)+leastListed*s.format.Segment)
 }
 
 // excuse says why a playlist is not ready.
