@@ -17,3 +17,6 @@ Downloads of 1 to 4.4 Mbit/s behind 60 ms of buffer, which really overflow, scor
 
 **Left open**, as base-86: a lone viewer that loses 5% plays a third to a half of the stream, as it did with release 0.3 (`TestSimulatedRandomLossCostsALoneViewerNoLayers`).
 A sole source keeps the strict count of losses. Without that, a fall of the origin's line cost a segment on 3 seeds of 8, against 1 with the strict count for all. That is too few runs to be sure of.
+
+**A viewer that a CDN also feeds has no sole source.** The strict count was at first applied to it too, and one viewer in `TestThePromisesHoldThroughACacheThatIsStaleSlowAndLying` fell under 99%.
+That was found by bisection on the test's one seed, and the miss itself was not traced.
