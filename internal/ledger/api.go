@@ -117,7 +117,7 @@ type Receipt struct {
 	Within
 }
 
-// Handover is a segment as an encoder gives it. An encoder hands over one at a time, and repeats it until
+// Handover is a segment as an encoder gives it. An encoder hands them over in order, and repeats each until
 // it gets a receipt or is told to drop it. One with no Feed has no segment, and only shows a receipt.
 type Handover struct {
 	Feed, Index string        // the encoder's run, and the segment's count in it
@@ -129,6 +129,7 @@ type Handover struct {
 	Long        bool          // as in [stream.Run]
 	Age         time.Duration // how long ago the segment was ready
 	Source      Source        `json:",omitzero"`
+	Ahead       bool          `json:",omitzero"` // it is sent before the one before it has an answer; see ahead.go
 	Skipped     int           // segments just before this one that the encoder has dropped
 
 	Receipt  Receipt   // the last that the encoder has of this broadcast

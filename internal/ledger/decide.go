@@ -67,7 +67,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		return Receipt{}, nil, nil
 	}
 	// A repeat is judged by its own ladder, and not by the present one.
-	i := slices.IndexFunc(s.Recent, func(old record) bool { return old.ID == r.record.ID })
+	i := s.placeOf(r.record.ID)
 	f := s.format(l.member.clock.time(now), l.cfg.Format)
 	if i >= 0 {
 		f.Ladder = s.Recent[i].receipt(s.Format).Format.Ladder
@@ -115,7 +115,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	default:
 		next, p := l.hearFeed(now, f, r)
 		if e, err = l.admit(now, r, p); err == nil {
-			e, err = l.place(now, f, r, next, p)
+			e, err = l.place(now, s, f, r, next, p)
 		}
 	}
 	return Receipt{}, e, err
@@ -174,10 +174,10 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	return next, p
 }
 
-// place makes the entry of a new segment.
-func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p pace) (*entry, error) {
+// place makes the entry of a new segment, which is to follow a state.
+func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, next turn, p pace) (*entry, error) {
 	m, h := &l.member, r.Handover
-	s, t := &m.book.now, m.clock.time(now)
+	t := m.clock.time(now)
 
 	natural, own := next.Handed+f.Delay, next.Feed == s.Turn.Feed
 	var at slot
@@ -202,7 +202,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p 
 			skipped = 0
 		}
 		at, err = s.follow(f, t, natural, int(skipped))
-		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.until-LongestHold-l.turnSeen)
+		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.came-l.turnSeen)
 	case s.covers(f, next, p.hasty):
 		err = ErrCovered
 	case now < l.turnEnds(f, natural, p):
@@ -224,6 +224,7 @@ func (l *Ledger) place(now mesh.Time, f stream.Format, r *request, next turn, p 
 	}
 	f.Began, f.Clock = began(f, at.Mark), m.clock.name()
 	made := r.record
+	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h.Long)
 	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq)}, errWait
 }

@@ -26,6 +26,7 @@ type encoder struct {
 	made, skipped int
 	queue, kept   []made
 	attempt       int // answers to any other are ignored
+	stride        int // how many to send ahead of the next
 	busy          bool
 	receipt       ledger.Receipt
 	ahead         time.Duration // of the broadcast's clock over the world's, if it has a receipt
@@ -149,11 +150,15 @@ func (e *encoder) send(keeps bool) {
 	}
 	h := e.handover(e.queue[0])
 	h.Keeps = keeps && len(e.kept) > 0
+	began := w.now
+	e.sendAhead()
 	e.ask(h, func(r ledger.Receipt, err error) {
 		e.offAir = err != nil && (e.offAir || err.Error() == ledger.ErrOffAir.Error())
 		switch {
 		case err == nil:
-			e.queue[0].receipt = r
+			if e.queue[0].receipt = r; !e.plain {
+				e.stride = r.Ahead(w.now+e.ahead, 1, w.now-began)
+			}
 			e.receipt, e.skipped, e.kept, e.queue = r, 0, append(e.kept, e.queue[0]), e.queue[1:]
 			e.send(true)
 		case errors.Is(err, ledger.ErrOverdue), errors.Is(err, ledger.ErrCovered), errors.Is(err, ledger.ErrOffAir):
@@ -173,6 +178,28 @@ func (e *encoder) send(keeps bool) {
 			w.after(100*ms, func() { e.send(true) })
 		}
 	})
+}
+
+// sendAhead sends some of a backlog, in any order. It learns their receipts when it repeats them.
+func (e *encoder) sendAhead() {
+	w := e.w
+	n := w.nodes[e.target%len(w.nodes)]
+	for i, m := range e.queue[1:min(1+e.stride, len(e.queue))] {
+		h, process := e.handover(m), n.ledger
+		h.Ahead = true
+		w.carry(link{e.name, n.cfg.Self, ledger.Lane(1 + i)}, func() {
+			if n.ledger == process {
+				n.call(func(now mesh.Time) {
+					process.Submit(now, h, func(r ledger.Receipt, err error) {
+						if err == nil {
+							w.audit.acknowledge(h, r)
+						}
+					})
+				})
+			}
+		})
+	}
+	e.stride = 0
 }
 
 func (e *encoder) restore(kept []made) {

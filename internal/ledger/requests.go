@@ -15,7 +15,7 @@ import (
 const (
 	// LongestHold is how long a request may go unanswered. An encoder waits longer.
 	LongestHold = 3 * time.Second
-	// mostRequests bounds memory. An encoder has one open, and the most that it can have is one with each member.
+	// mostRequests bounds memory. It is enough for two encoders that each have a backlog.
 	mostRequests = 32
 )
 
@@ -24,7 +24,7 @@ type request struct {
 	forwarded
 	record  record    // of a handover, with no place yet
 	ready   mesh.Time // when its segment was, by the steady count
-	until   mesh.Time
+	came    mesh.Time
 	local   bool      // it was made here, and not forwarded
 	sentIn  uint64    // the term in whose leader's hands it is
 	traced  mesh.Time // when it was sent to that leader, or was last said to be there
@@ -75,7 +75,7 @@ func (l *Ledger) open(now mesh.Time, r *request) {
 		r.record = describe(SegmentID(h.Feed, h.Index), h.Layers, h.Extras)
 		r.Sizes = r.record.Sizes
 	}
-	r.until = now + LongestHold
+	r.came = now
 	l.requests = append(l.requests, r)
 }
 
@@ -119,7 +119,8 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		}
 		proposed = m.propose(e, layers...)
 	}
-	canDecide := func() bool { return m.idle() && !proposed && !l.rival && now >= l.wary }
+	canPropose := func() bool { return m.leads() && !proposed && !l.rival && now >= l.wary }
+	canDecide := func() bool { return canPropose() && m.idle() }
 	if canDecide() {
 		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), m.book.now.learnBill(l.billed)); e != nil {
 			propose(e)
@@ -142,6 +143,11 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		case err != errWait:
 		case l.stuck(now, r):
 			err = errSlowLine
+		case canPropose() && m.book.now.isAhead(r) && m.book.onlySegmentsPending():
+			var e *entry
+			if e, err = l.extend(now, r); e != nil {
+				propose(e, r.Handover.Layers...)
+			}
 		case canDecide():
 			var e *entry
 			if got, e, err = l.decide(now, r); e != nil && e.Segment != nil {
@@ -152,7 +158,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		case !m.leads():
 			l.forward(now, r)
 		}
-		if err == errWait && now >= r.until {
+		if err == errWait && now >= r.came+LongestHold {
 			err = cmp.Or(l.problem(now), ErrBusy)
 		}
 		if err != errWait {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -32,9 +33,11 @@ func (g *signer) publish(now mesh.Time, b *book) {
 		_, held := s.find(seq)
 		return !held
 	})
-	for _, r := range s.live() {
-		// The newest may never have been announced, and its number must be seen to be used.
-		if video, held := b.videos[r.file()]; held && g.manifests[r.Seq] == nil && (r.Due > now || r.Mark == s.Last && !s.Doubt) {
+	live := s.live()
+	for i, r := range live {
+		// The newest may never have been announced, nor those that were committed with it, and their numbers must be seen to be used.
+		newest := live[len(live)-1].Mark == s.Last && !slices.ContainsFunc(live[i+1:], func(later record) bool { return !later.Ahead })
+		if video, held := b.videos[r.file()]; held && g.manifests[r.Seq] == nil && (r.Due > now || newest && !s.Doubt) {
 			g.announce(s.Format, r, video)
 		}
 	}

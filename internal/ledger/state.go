@@ -71,6 +71,7 @@ type record struct {
 	Run     stream.Run
 	After   *Receipt `json:",omitzero"` // if set, the places between that and this have no video
 	Extras  []byte   `json:",omitzero"`
+	Ahead   bool     `json:",omitzero"` // it may have been committed together with the one before
 }
 
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.

@@ -30,12 +30,18 @@ Any announcement counted as on air, and `doctor` timed one sync.
 **Later.** The table is from when a save waited for four syncs in a row. [It now waits for two](num-24.md), as at f5c650e, and with syncs of 300 or 450 ms every segment is played.
 [A disk that stalls often](num-23.md) needed a second reason to drop.
 
-**Open.** The outage's own segments still go first, so the dark lasts for the outage times *c*, and then a delay. `TestASlowOriginIsLiveAgainWithinADelayOfItsReturn` is expected to fail.
+**Then.** The ledger lets an encoder [drop what is overdue](../the-ledger.md#overdue-segments). That left up to a delay of segments, each of which took a group 45 to 65 ms. With short segments, the live one waited 1.3 s.
 
-No mend can keep the promises. Say that the origin is away for 30 s, and the feed is 2.7 Mbps on a line of 4. By [O12](../../docs/promises.md) those 30 segments are handed over, and by B2 a viewer plays in order, so their numbers are below any live one's.
-A live one could be sent first, with 30 numbers kept free below it. But if the encoder then died with its disk, those would be a gap, which B4 forbids with the origin's disk whole. So all 81 Mbit must be on that disk before a live one is announced, and that takes 20 s, against a delay of 8.
-This uses nothing about the disk, so saving many segments with one sync cannot close the bug. It would shorten the dark only on a disk that `doctor` already fails. To do it safely needs many in flight, and [the rule for signing](../one-rule-for-signing.md) rests on there being only one in doubt.
-To hand overdue segments over empty would get round the line, but only by dropping the video that O12 is there to keep.
+**Fix.** An encoder that is behind sends up to 15 segments ahead of their turn. The leader logs each straight after the one before, without waiting for a commit. A receipt still means synced.
+Such a request can only continue a run, so no other rule had to learn of it. A batch is sized to take 250 ms at the last one's pace, so a thin line or a slow disk still has one at a time.
+Of eight seeds of the explorer that had a late announcement, none has one now.
+
+Two mistakes were caught by tests. After a power cut only the newest overdue segment was announced, which left the rest of its batch as a gap; the model found that at seed 10.
+And a repeat that found its work done was taken for a sign of a quick disk.
+
+**Tests.** `TestSimulatedGroupTakesALongBacklogWithinASecondOfItsRestart`, `TestABacklogSharesItsRoundTrips`, `TestASegmentThatIsLostOrSlowAheadOfItsTurnKeepsItsPlace`.
+
+The trials below were made before the ledger.
 
 **Tried.** With the condition in `catchUp` removed, that test passes. But then an outage of 30 s, with saves of only 250 ms, leaves 29 segments with no number, which breaks O12. So it was put back.
 

@@ -18,7 +18,7 @@ const (
 	giveUpAfter = 400 * time.Millisecond
 )
 
-// feeder hands the encoder's segments to the origin as a real encoder does: one at a time, until it has a
+// feeder hands the encoder's segments to the origin as a real encoder does: in order, each until it has a
 // receipt or the segment is overdue. It outlives the origin.
 type feeder struct {
 	*Broadcaster
@@ -29,21 +29,33 @@ type feeder struct {
 	receipt  ledger.Receipt
 	answered *machine // the last that did
 
+	ahead int // how many segments may go with the next
+	batch batch
+
 	asking int           // the member whose turn it is
 	asked  *process      // that has been sent the segment, and has yet to answer
 	doubt  time.Duration // for how long that member will have been silent at the next step, or 0 if it has not been asked
 	alarm  int           // counts the steps that have been arranged, of which only the last is taken
 }
 
+// batch is the segments that were last sent together.
+type batch struct {
+	first, last int
+	repeat      bool // and so says nothing of how long a segment takes
+	sent        mesh.Time
+	receipts    map[int]ledger.Receipt
+}
+
 // handover is what the encoder says of the N'th segment.
 type handover struct {
 	N, Skipped int
 	Receipt    ledger.Receipt
+	Ahead      bool
 }
 
 func (p *process) submit(steady mesh.Time, h handover, layers [][]byte, done func(ledger.Receipt, error)) {
 	p.ledger.Submit(steady, ledger.Handover{
-		Feed: "lab", Index: strconv.Itoa(h.N), Layers: layers, Age: p.now - p.feeder.ready(h.N), Skipped: h.Skipped, Receipt: h.Receipt,
+		Feed: "lab", Index: strconv.Itoa(h.N), Layers: layers, Age: p.now - p.feeder.ready(h.N), Skipped: h.Skipped, Receipt: h.Receipt, Ahead: h.Ahead,
 	}, done)
 }
 
@@ -76,7 +88,7 @@ func (f *feeder) step() {
 	}
 	switch m := f.members[f.asking]; {
 	case f.doubt == 0: // nobody has been asked
-	case m.reachable() && m.process == f.asked && (m.far == nil || m.far.Asked == f.next):
+	case m.reachable() && m.process == f.asked && (m.far == nil || m.far.Asked >= f.next):
 		f.doubt = retryAfter
 		return
 	case len(f.members) > 1 && f.doubt < giveUpAfter:
@@ -97,8 +109,16 @@ func (f *feeder) send(m *machine) {
 	if f.layers == nil {
 		f.layers = f.encode(f.next)
 	}
-	n, h, layers := f.next, handover{f.next, f.skipped, f.receipt}, f.layers
-	if f.asked, f.doubt = nil, retryAfter; m.far != nil {
+	f.batch = batch{f.next, f.next + f.ahead, f.next <= f.batch.last, f.now, map[int]ledger.Receipt{}}
+	f.asked, f.doubt, f.ahead = nil, retryAfter, 0
+	f.hand(m, handover{N: f.next, Skipped: f.skipped, Receipt: f.receipt}, f.layers)
+	for n := f.next + 1; n <= f.batch.last; n++ {
+		f.hand(m, handover{N: n, Receipt: f.receipt, Ahead: true}, f.encode(n))
+	}
+}
+
+func (f *feeder) hand(m *machine, h handover, layers [][]byte) {
+	if m.far != nil {
 		f.postJSON(encoderAddr, m.addr(), postHandover, h) // that process can make the same layers
 		return
 	}
@@ -108,7 +128,7 @@ func (f *feeder) send(m *machine) {
 		}
 		p.submit(steady, h, layers, func(r ledger.Receipt, err error) {
 			if !m.cut {
-				f.hop(func() { f.hear(m, n, r, err) })
+				f.hop(func() { f.hear(m, h.N, r, err) })
 			} else if f.asked == p {
 				f.asked = nil
 			}
@@ -124,10 +144,13 @@ func (f *feeder) send(m *machine) {
 // hear takes a member's answer about the n'th segment.
 func (f *feeder) hear(from *machine, n int, r ledger.Receipt, err error) {
 	switch f.answered = from; {
+	case err == nil && n >= f.next:
+		if f.batch.receipts[n] = r; n == f.next {
+			f.asking = from.index
+			f.collect()
+		}
 	case n != f.next:
-	case err == nil:
-		f.asking, f.receipt = from.index, r
-		f.advance(0)
+	case n != f.batch.first: // it is sent again in its turn
 		f.step()
 	case errors.Is(err, ledger.ErrOverdue):
 		f.advance(f.skipped + 1)
@@ -138,6 +161,22 @@ func (f *feeder) hear(from *machine, n int, r ledger.Receipt, err error) {
 		f.asking, f.doubt = (f.asking+1)%len(f.members), 0
 		f.stepAt(f.now + retryAfter)
 	}
+}
+
+// collect takes the batch's receipts in order, and waits a little for any that are still to come.
+func (f *feeder) collect() {
+	for f.batch.receipts[f.next].Seq != 0 {
+		f.receipt = f.batch.receipts[f.next]
+		f.advance(0)
+	}
+	if f.next <= f.batch.last {
+		f.stepAt(f.now + ledger.BatchTime)
+		return
+	}
+	if !f.batch.repeat {
+		f.ahead = f.receipt.Ahead(f.receipt.Due-f.format.Delay+f.now-f.ready(f.next-1), f.next-f.batch.first, f.now-f.batch.sent)
+	}
+	f.step()
 }
 
 // lineOf returns the harness's own note of the segment that should be due nearest to a time.

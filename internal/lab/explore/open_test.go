@@ -122,7 +122,8 @@ func TestSimulatedOriginThatCrashesTwiceHoldsNoSegmentBack(t *testing.T) {
 	replay(t, 2, breaksNoPromise, 6200032, 6501954)
 }
 
-// The encoder hands over one segment at a time, and each takes a group two or three of its round trips.
+// One at a time, each segment would take a group two or three of its round trips.
 func TestSimulatedGroupTakesALongBacklogWithinASecondOfItsRestart(t *testing.T) {
-	stillFails(t, "num-22", score.LateAnnouncement, 3, 10000011)
+	t.Parallel()
+	replay(t, 3, breaksNoPromise, 10000011)
 }

@@ -149,6 +149,7 @@ const healthHeader = "Layermesh-Health"
 type extras struct {
 	keeps    bool          // the segments before this one can be handed over again
 	leftover bool          // the segment is one of those
+	ahead    bool          // as in [ledger.Handover]
 	skipped  int           // segments that were dropped just before this one
 	former   []string      // the last receipts of other broadcasts
 	clock    time.Duration // how far the broadcast's is ahead of node.Now,
@@ -170,6 +171,7 @@ func (more extras) header(receipt string) http.Header {
 	set(airHeader, more.air != 0, airs[more.air])
 	set(keepsHeader, more.keeps, "yes")
 	set(leftoverHeader, more.leftover, "yes")
+	set(aheadHeader, more.ahead, "yes")
 	set(skippedHeader, more.skipped > 0, more.skipped)
 	if h := more.health; h != nil {
 		header.Set(healthHeader, fmt.Sprintf("dropped_ms=%d, repeated_ms=%d, stalled_ms=%d, silent_ms=%d",
@@ -179,6 +181,11 @@ func (more extras) header(receipt string) http.Header {
 }
 
 func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras) (ack Ack, err error) {
+	err = c.do(ctx, c.putting(s, receipt, more), &ack)
+	return ack, err
+}
+
+func (c *Client) putting(s Segment, receipt string, more extras) request {
 	header := func() http.Header {
 		header := more.header(receipt)
 		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
@@ -192,8 +199,7 @@ func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras
 		}
 		return header
 	}
-	err = c.do(ctx, request{http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil)}, &ack)
-	return ack, err
+	return request{http.MethodPut, fmt.Sprint(url.PathEscape(s.Feed), "/", s.Index), header, bytes.Join(s.Layers, nil)}
 }
 
 // request is one that can be made of any member. Its header has times in it, so it is made anew for each.

@@ -32,7 +32,7 @@ const (
 	longestQueue = 2
 )
 
-// Feed hands over an encoder's segments in order, one at a time, through any
+// Feed hands over an encoder's segments in order, through any
 // outage. It keeps each until it is due, in case the origin loses its disk.
 type Feed struct {
 	// Acked, if set before Run, is told of each acknowledgement.
@@ -52,6 +52,8 @@ type Feed struct {
 	memory  *memory
 	clock   keptClock
 	owed    int              // the first index that has neither gone out, nor been turned down as unwanted
+	ahead   int              // how many segments may go with the next
+	untried int              // the first index that has never been sent
 	took    [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
 	drained time.Time        // when there was last no queue, or nothing had been taken for a delay
 	taken   time.Time        // when a segment last was
@@ -155,12 +157,17 @@ func (f *Feed) isEarly() bool {
 	return !f.closed && len(f.queue) > max(1, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
 }
 
-// put makes one attempt at a segment.
+// put makes one attempt at the oldest segment, and at some that follow it.
 func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	more, began, sent := f.past(), time.Now(), node.Now()
 	if more.skipped = s.Index - f.owed; f.Report != nil {
 		more.health = new(f.Report())
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rest := f.sendAhead(ctx, more)
+	repeat := s.Index < f.untried
+	f.ahead, f.untried = 0, max(f.untried, s.Index+1+len(rest))
 	ack, err := f.client.put(ctx, s, f.receipt, more)
 	if statusOf(err) == http.StatusPreconditionFailed && more.keeps {
 		if err = f.restore(ctx); err == nil {
@@ -175,14 +182,26 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 	if err != nil {
 		return ack, err
 	}
-	f.took, f.taken = [...]time.Duration{time.Since(began), f.took[0], f.took[1]}, time.Now()
-	f.clock.set(time.Duration(ack.NowMs)*time.Millisecond, sent)
+	told := time.Duration(ack.NowMs) * time.Millisecond
+	f.clock.set(told, sent)
+	f.accept(s, ack)
+	rest.collect(f.accept)
+	n, took := f.owed-s.Index, time.Since(began)
+	f.took = [...]time.Duration{took / time.Duration(n), f.took[0], f.took[1]}
+	if r, known := parseReceipt(f.receipt); known && ack.Ahead > 0 && !repeat { // a repeat may have found its work done
+		f.ahead = min(ledger.Receipt{Mark: r.place, Format: r.format}.Ahead(told, n, took), ack.Ahead)
+	}
+	return ack, nil
+}
+
+// accept takes a segment's acknowledgement.
+func (f *Feed) accept(s Segment, ack Ack) {
+	f.owed, f.taken = s.Index+1, time.Now()
 	f.acknowledged(s, ack.Receipt)
 	f.memory.post(f.holdings)
 	if f.Acked != nil {
 		f.Acked(s, ack)
 	}
-	return ack, nil
 }
 
 // Run hands segments over until the feed is closed and empty, when it returns
@@ -198,6 +217,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		if !ok {
 			return ctx.Err()
 		}
+		skipped := s.Index - f.owed
 		ack, err := f.put(ctx, s)
 		status, retry := statusOf(err), Passing(err)
 		if ctx.Err() != nil {
@@ -205,8 +225,8 @@ func (f *Feed) Run(ctx context.Context) error {
 		} else if err != nil && !retry && status != http.StatusGone {
 			return err
 		}
-		news.report(s, ack, err, s.Index-f.owed, f.Backlog())
-		if err == nil || is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) {
+		news.report(s, ack, err, skipped, f.Backlog())
+		if is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) {
 			f.owed = s.Index + 1
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
@@ -215,7 +235,9 @@ func (f *Feed) Run(ctx context.Context) error {
 			sleep(ctx, retryEvery)
 			continue
 		}
-		f.update(func() { f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index <= s.Index }) })
+		f.update(func() {
+			f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index < max(s.Index+1, f.owed) })
+		})
 	}
 }
 

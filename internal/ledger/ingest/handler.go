@@ -122,7 +122,7 @@ func (h *Handler) describe(r *http.Request) (description, error) {
 
 func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 	arrived := node.Now()
-	handover := ledger.Handover{Feed: feed, Index: index, Leftover: r.Header.Get(leftoverHeader) != ""}
+	handover := ledger.Handover{Feed: feed, Index: index, Leftover: r.Header.Get(leftoverHeader) != "", Ahead: r.Header.Get(aheadHeader) != ""}
 	if err := readSegment(r, &handover); err != nil {
 		return Ack{}, err
 	}
@@ -133,7 +133,7 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 	own := digest(feed+"/"+index, handover.Layers...)
 	if handover.Again = shown.place.Seq > 0 && shown.own == own; !handover.Again && (h.heldUp(arrived) || h.abandoned(r)) {
 		return Ack{}, errHeldUp
-	} else if h.trickles(node.Now() - arrived) {
+	} else if !handover.Ahead && h.trickles(node.Now()-arrived) {
 		return Ack{}, errTrickle
 	}
 	// The encoder's figures are as of the headers, and the body may have been slow.
@@ -146,7 +146,7 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 		return Ack{}, err
 	}
 	given := newReceipt(h.Stream.Tag(), got, own)
-	return Ack{got.Seq, got.Due.Milliseconds(), h.Ledger.Status().Time.Milliseconds(), given.String()}, nil
+	return Ack{got.Seq, got.Due.Milliseconds(), h.Ledger.Status().Time.Milliseconds(), given.String(), ledger.MostAhead}, nil
 }
 
 // heldUp reports whether a request is among the first after a long silence, here and at the other members. If the origin

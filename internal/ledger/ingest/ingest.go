@@ -32,6 +32,7 @@ const (
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
 	skippedHeader  = "Layermesh-Skipped"
+	aheadHeader    = "Layermesh-Ahead"
 )
 
 // description answers a GET of Path.
@@ -52,6 +53,8 @@ type Ack struct {
 	// Receipt goes back with the next segment, and tells an origin that has
 	// lost its disk how far it had got.
 	Receipt string `json:"receipt"`
+	// Ahead is how many segments the origin takes ahead of their turn.
+	Ahead int `json:"ahead"`
 }
 
 // shortestToken keeps out passwords that could be guessed.
