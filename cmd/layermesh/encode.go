@@ -154,11 +154,10 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	return group.Wait()
 }
 
-// place takes the input's own time for the next segment, if that is one by which a standby can take over.
-func (c *encodeCmd) place(shared *int64) {
-	if c.placed = (ledger.Source{}); shared != nil {
-		name, _, _ := strings.Cut(c.Input, "?") // each encoder may have a token of its own
-		c.placed = ledger.Source{Name: name, Ticks: *shared & (timed.Wrap - 1)}
+// place takes the moment of the next segment's first picture. The origin begins a match by that, and lets a standby take over.
+func (c *encodeCmd) place(m media.Moment) {
+	if c.placed = (ledger.Source{Name: m.Clock, Ticks: m.Ticks & (timed.Wrap - 1)}); !m.Made.IsZero() {
+		c.placed.Making = max(time.Since(m.Made), time.Millisecond)
 	}
 }
 

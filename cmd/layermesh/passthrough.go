@@ -53,7 +53,7 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 	}
 	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func([][]byte) error) error {
 		return ladder.Run(ctx, func(layers [][]byte) error {
-			c.place(ladder.Shared())
+			c.place(ladder.Moment())
 			return emit(layers)
 		})
 	})

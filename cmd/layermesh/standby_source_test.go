@@ -48,6 +48,8 @@ func TestALivePlaylistsSegmentsSayWhereInItTheyAre(t *testing.T) {
 			dropped := h.Source.Ticks - first - n*timed.Second // by an encoder that is short of CPU
 			if h.Source.Name == "" || dropped < 0 || dropped%(timed.Second/25) != 0 || passthrough && dropped > 0 {
 				t.Errorf("with passthrough %t, segment %d is from %+v", passthrough, n, h.Source)
+			} else if listed := 29*time.Second - time.Duration(h.Source.Ticks-first)*time.Second/timed.Second; h.Source.Making < listed {
+				t.Errorf("with passthrough %t, segment %d is said to be %v old, though %v is listed after it", passthrough, n, h.Source.Making, listed)
 			}
 		}
 	}
@@ -70,5 +72,29 @@ func TestAnEncoderThatStartsBetweenMatchesKeepsTheLastLadder(t *testing.T) {
 		t.Fatal(err)
 	} else if got := (*handed)[0].Ladder; !slices.Equal(got, []int{200, 300}) {
 		t.Errorf("its ladder is %v", got)
+	}
+}
+
+func TestASegmentSaysWhenItsFirstPictureCameAndAFilmsDoesNot(t *testing.T) {
+	t.Parallel()
+	clip := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i testsrc2=s=128x72:d=2 -c:v libx264 -f mpegts -")...)
+	camera := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(clip) }))
+	defer camera.Close()
+	for _, live := range []bool{true, false} {
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer stop()
+		handed := make(chan ledger.Source, 100)
+		origin := httptest.NewServer(&ingest.Handler{Token: "secret", Ledger: &takesAll{format: stream.Format{Segment: time.Second, Delay: time.Minute}, took: func(h ledger.Handover) {
+			handed <- h.Source
+			stop()
+		}}})
+		c, _ := encoding(t)
+		c.Input, c.Live, c.Film, c.Origin = camera.URL, live, !live, []string{origin.URL}
+		err := c.run(ctx, slog.New(slog.DiscardHandler))
+		if origin.Close(); len(handed) == 0 {
+			t.Fatal(err)
+		} else if source := <-handed; source.Making > 0 != live {
+			t.Errorf("with --live %t, it is from %+v", live, source)
+		}
 	}
 }

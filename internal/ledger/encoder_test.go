@@ -20,6 +20,7 @@ type encoder struct {
 	stalled time.Duration // its feed is held up until then, and then comes whole
 	line    time.Duration // how long each request takes to send
 	source  string        // the name of its input's clock
+	began   time.Duration // when its first picture came, if it says
 	offAir  bool          // it has been told so since its last receipt
 	target  int           // the member that it sends to
 
@@ -72,6 +73,9 @@ func (e *encoder) handover(m made) ledger.Handover {
 		h.Clock, h.Air = e.w.now+e.ahead, map[bool]ledger.Air{false: ledger.OnAir, true: ledger.OffAir}[e.offAir]
 	}
 	h.Source = ledger.Source{Name: e.source, Ticks: (1<<33 + int64(m.index-12)*90_000) % (1 << 33)}
+	if e.began > 0 {
+		h.Source.Making = m.ready - e.began - time.Duration(m.index)*e.w.format.Segment
+	}
 	if e.plain {
 		h.Skipped = 0
 	}

@@ -1,13 +1,15 @@
 package ledger
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
-// pace follows one feed, to tell which moment of the match each of its segments shows. That is mostly the moment
+// pace follows one feed, to guess which moment of the match each of its segments shows, in case its [Source] does not say. That is mostly the moment
 // when it was ready. But a feed that has been held up gives its backlog all at once, and those are of earlier moments.
 type pace struct {
 	index  int64         // of its last segment
@@ -45,10 +47,11 @@ func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	return next
 }
 
-// Source places a segment on the clock of an encoder's input, which other encoders may share. Its zero value says nothing.
+// Source says which moment of an encoder's input a segment shows. Its zero value says nothing.
 type Source struct {
-	Name  string // of that clock
-	Ticks int64  // of its first picture, as in MPEG-TS
+	Name   string        // of the input's clock, or several with commas between. Encoders that have one in common share that clock.
+	Ticks  int64         // of its first picture, as in MPEG-TS
+	Making time.Duration `json:",omitzero"` // how long before it was ready that picture had been made, at the least
 }
 
 const (
@@ -62,13 +65,18 @@ const (
 func (s Source) since(other Source) (time.Duration, bool) {
 	ticks := (s.Ticks - other.Ticks) << (64 - tickBits) >> (64 - tickBits)
 	d := time.Duration(ticks) * time.Second / ticksPerSecond
-	return d, s.Name != "" && s.Name == other.Name && d.Abs() <= furthestApart
+	common := func(name string) bool { return name != "" && slices.Contains(strings.Split(other.Name, ","), name) }
+	return d, slices.ContainsFunc(strings.Split(s.Name, ","), common) && d.Abs() <= furthestApart
 }
 
 // covers reports whether the broadcast has already had the moment that another feed's segment shows. Hasty is as in [pace].
 func (s *state) covers(f stream.Format, other turn, hasty bool) bool {
 	if d, known := other.Source.since(s.Turn.Source); known {
 		return d <= f.Segment/10
+	}
+	// Inputs that are further apart than that cannot be joined without a long pause.
+	if own, theirs := s.Turn.Source.Making, other.Source.Making; own > 0 && theirs > 0 && (own-theirs).Abs() <= furthestApart {
+		return other.Handed-theirs <= s.Turn.Handed-own+f.Segment/10
 	}
 	// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
 	// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.

@@ -17,8 +17,8 @@ import (
 // ErrOffAir refuses a segment between matches. The encoder drops it, and goes on.
 var ErrOffAir = errors.New("no match is live, so this video is not going out; start one on the dashboard, or with `layermesh match start`")
 
-// errBeforeStart refuses a segment that an encoder had in hand, or was making, when a match was started.
-var errBeforeStart = fmt.Errorf("%w: it is from before the match was started", ErrOverdue)
+// ErrBeforeStart refuses a segment that an encoder had in hand, or was making, when a match was started.
+var ErrBeforeStart = fmt.Errorf("%w: it is from before the match was started", ErrOverdue)
 
 // QuietSegments is how long a feed may be silent and still count as on air.
 const QuietSegments = 3
@@ -104,7 +104,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	s, h := &l.member.book.now, r.Handover
 	underway := feedName(h.Feed) == s.Turn.Feed && s.Turn.Taken >= s.Started
 	switch ready := l.member.clock.time(r.ready); {
-	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-p.making >= s.Started):
+	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-max(p.making, h.Source.Making) >= s.Started):
 		return nil, nil
 	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Doubt && s.Programme.Count == 0):
 		resumed := s.Programme
@@ -119,7 +119,7 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 		l.turnSeen = now // so that a standby does not begin the next match
 	}
 	if s.Programme.OnAir() {
-		return nil, errBeforeStart
+		return nil, ErrBeforeStart
 	}
 	return nil, ErrOffAir
 }

@@ -5,20 +5,17 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"layermesh/internal/lab/known"
 )
 
 func TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "order-42", "segments went out as") {
-		return
-	}
+	t.Parallel()
 	for seed := range uint64(60) {
 		w := newWorld(seed, 1, format)
 		w.startAll()
 		stall := w.between(2*sec, 3*sec)
 		for _, lag := range []time.Duration{0, 300 * ms} {
 			e := w.addEncoder(time.Hour)
+			e.began = w.now + lag + ms
 			for i, back := time.Duration(1), 10*sec+stall-lag; i < 24; i++ {
 				ready := i*sec + lag + w.between(0, 500*ms)
 				if i >= 10 {
@@ -66,12 +63,17 @@ func (e *encoder) firstAfter(seq uint32) uint32 {
 	return 0
 }
 
-func TestATakeOverBetweenClocksAFewSecondsApartKeepsTheMatchWhole(t *testing.T) {
-	if known.Bug(t, "order-43", `the standby (left out|repeated) \d+ segments`) {
-		return
-	}
-	for ahead := -4; ahead <= 4; ahead++ {
-		wantTakeOverAcrossClocks(t, ahead)
+func TestAMatchBeginsWithWhatReachedTheEncoderAfterItsStart(t *testing.T) {
+	for _, inside := range []time.Duration{400 * ms, 3 * sec} {
+		w, n := quietOrigin()
+		n.obey(t, w.fixture("next"))
+		w.run(10 * sec)
+		first, e := w.now-inside, w.addEncoder(0)
+		e.began = first - sec
+		w.run(10*sec + 900*ms)
+		if after := w.startMatch(t, first); after < 0 || after > sec {
+			t.Errorf("with %v inside the encoder, its first picture is from %v after the start", inside, after)
+		}
 	}
 }
 

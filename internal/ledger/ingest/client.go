@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -191,8 +192,11 @@ func (c *Client) putting(s Segment, receipt string, more extras) request {
 		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
 		header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
 		header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
-		if s.Source.Name != "" { // which may have a secret in it
-			header.Set(sourceHeader, fmt.Sprintf("%d %x", s.Source.Ticks, digest(s.Source.Name)))
+		if s.Source.Name != "" {
+			header.Set(sourceHeader, fmt.Sprint(s.Source.Ticks, " ", s.Source.Name))
+		}
+		if s.Source.Making > 0 {
+			header.Set(makingHeader, strconv.FormatInt(min(s.Source.Making.Milliseconds(), math.MaxInt32), 10))
 		}
 		if c.Length > 0 {
 			header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))

@@ -56,6 +56,7 @@ type Feed struct {
 	untried int              // the first index that has never been sent
 	took    [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
 	drained time.Time        // when there was last no queue, or nothing had been taken for a delay
+	lead    int              // how many were waiting when it took over from another encoder, unless it has since caught up
 	taken   time.Time        // when a segment last was
 
 	mu     sync.Mutex
@@ -154,7 +155,7 @@ func (f *Feed) useless() (n int) {
 func (f *Feed) isEarly() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return !f.closed && len(f.queue) > max(1, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
+	return !f.closed && len(f.queue) > max(1, f.lead, int(longestBurst/cmp.Or(f.client.Length, longestBurst)))
 }
 
 // put makes one attempt at the oldest segment, and at some that follow it.
@@ -225,8 +226,13 @@ func (f *Feed) Run(ctx context.Context) error {
 		} else if err != nil && !retry && status != http.StatusGone {
 			return err
 		}
+		if err == nil && news.standby { // its input may be seconds ahead of the other's
+			f.lead = f.Backlog()
+		} else if err == nil && time.Since(s.Ready) < retryEvery {
+			f.lead = 0
+		}
 		news.report(s, ack, err, skipped, f.Backlog())
-		if is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) {
+		if is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) || is(err, ledger.ErrBeforeStart) {
 			f.owed = s.Index + 1
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
@@ -252,6 +258,7 @@ type reporter struct {
 	log     *slog.Logger
 	standby bool
 	offAir  bool
+	early   bool      // its video is from before the match
 	failing time.Time // since when no attempt has succeeded
 	warned  time.Time // of that
 	dropped time.Time // when that was last logged
@@ -267,6 +274,11 @@ func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
 			r.log.Info(ledger.ErrOffAir.Error())
 		}
 		*r = reporter{log: r.log, offAir: true}
+	case is(err, ledger.ErrBeforeStart):
+		if !r.early {
+			r.log.Info("a match has started, and begins with the video that is made after that", "behind", (s.Source.Making + time.Since(s.Ready)).Round(time.Second))
+		}
+		*r = reporter{log: r.log, offAir: true, early: true}
 	case is(err, ledger.ErrCovered):
 		if !r.standby {
 			r.log.Info("standing by: another encoder is feeding the broadcast, and this one takes over if that one stops")

@@ -205,12 +205,14 @@ func readSegment(r *http.Request, out *ledger.Handover) error {
 	age, ageErr := number(r, ageHeader, 32) // not a time, so that the encoder's clock need not be right
 	length, lengthErr := number(r, lengthHeader, 32)
 	skipped, skippedErr := number(r, skippedHeader, 31)
-	if err := errors.Join(ageErr, lengthErr, skippedErr); err != nil {
+	making, makingErr := number(r, makingHeader, 32)
+	if err := errors.Join(ageErr, makingErr, lengthErr, skippedErr); err != nil {
 		return err
 	}
 	out.Age, out.Length, out.Skipped = time.Duration(age)*time.Millisecond, time.Duration(length)*time.Millisecond, int(skipped)
 
 	out.Source = parseSource(r.Header.Get(sourceHeader))
+	out.Source.Making = time.Duration(making) * time.Millisecond
 	if text := r.Header.Get(ladderHeader); text != "" {
 		if out.Ladder = split(text); out.Ladder == nil {
 			return badHeader(r, ladderHeader, "each layer's rate")

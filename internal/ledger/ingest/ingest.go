@@ -29,6 +29,7 @@ const (
 	clockHeader    = "Layermesh-Clock-Ms"
 	airHeader      = "Layermesh-Air"
 	sourceHeader   = "Layermesh-Source"
+	makingHeader   = "Layermesh-Making-Ms"
 	keepsHeader    = "Layermesh-Keeps"
 	leftoverHeader = "Layermesh-Leftover"
 	skippedHeader  = "Layermesh-Skipped"
@@ -77,8 +78,8 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
-// A source is sent as its ticks, and the name of its clock.
-const sourceFormat = "%d %64s"
+// A source is sent as its ticks, and the names of its clock.
+const sourceFormat = "%d %128s"
 
 // parseSource returns the zero one for a header that is absent or malformed. Feeds are then matched by time.
 func parseSource(header string) (s ledger.Source) {

@@ -35,14 +35,14 @@ type encoder struct {
 	sound      *worker
 	dealt      chan asides // for each segment that has been dealt whole
 	dog        watchdog
-	placed     func(*int64)
+	placed     func(media.Moment)
 }
 
 // asides is what goes in a segment without passing through a worker.
 type asides struct {
 	captions [][]byte // of each frame
 	events   []timed.Event
-	shared   *int64 // of the first frame
+	moment   media.Moment // of the first frame
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
@@ -113,11 +113,14 @@ func (e *encoder) deal(ctx context.Context) error {
 				err = send(ctx, e.video[j].in, f.Picture)
 			}
 		}
+		into := time.Duration(e.cadence.Ticks(int64(len(aside.captions)), int64(time.Second)))
 		if len(aside.captions) == 0 {
-			aside.shared = f.Shared
+			aside.moment = f.Moment
+		} else if !f.Moment.Made.IsZero() { // by now, more of a backlog may have been seen
+			aside.moment.Made = slices.MinFunc([]time.Time{aside.moment.Made, f.Moment.Made.Add(-into)}, time.Time.Compare)
 		}
 		for _, event := range f.Events {
-			event.At = time.Duration(e.cadence.Ticks(int64(len(aside.captions)), int64(time.Second)))
+			event.At = into
 			aside.events = append(aside.events, event)
 		}
 		if aside.captions = append(aside.captions, f.Captions); err == nil && len(aside.captions) == e.cadence.Frames {
@@ -136,7 +139,7 @@ func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]by
 		if err == nil {
 			layers[0] = timed.Append(layers[0], aside.events, log)
 			if e.placed != nil {
-				e.placed(aside.shared)
+				e.placed(aside.moment)
 			}
 			waited := e.dog.excuse()
 			err = emit(layers)

@@ -43,7 +43,7 @@ type Config struct {
 	Ladder    []int         // each layer's own rate, in kbit/s, with its boxes and any sound
 	Size      media.Size    // of the frames, and of the top rendition
 	SoundKbps int
-	Placed    func(shared *int64) // if set, is told [media.Frame.Shared] of each segment's first frame, just before the segment is emitted
+	Placed    func(media.Moment) // if set, is told that of each segment's first frame, just before the segment is emitted
 }
 
 // Validate says what, if anything, makes the configuration unusable.

@@ -28,6 +28,8 @@ const (
 	mostPieces, mostPackets = 512, 1 << 14
 	// mostBehind is how long the pictures of a feed that cannot wait may do so.
 	mostBehind = 5 * time.Second
+	// A stream that can be read mostAhead of what is being played is not live.
+	mostAhead = 20 * time.Second
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
 	zeroMs = 10_000_000_000
 	// tsWrap is when a transport stream's clock begins again, in samples. ffmpeg counts on from there, but only if it has seen that happen.
@@ -48,7 +50,10 @@ type run struct {
 	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
 	stop, hangUp context.CancelCauseFunc
 	tracks       [2]track
+	opened       time.Time
 	cues         timed.Queue
+	came         demux.Arrivals
+	isRecording  bool         // though it may have no end
 	near         atomic.Int64 // the last time that was unwrapped
 	gained       atomic.Bool  // a sound track has just been listed
 	allRead      atomic.Bool
@@ -76,6 +81,7 @@ type piece struct {
 func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
 func (r *run) prepare() {
+	r.opened = time.Now()
 	r.near.Store(tsWrap / 2) // so the first time is left as it is, in case the other track is MP4
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
 		t := &r.tracks[kind]
@@ -99,7 +105,7 @@ func (r *run) decode(p *pacer) error {
 	switch {
 	case r.Read != nil:
 		go func() {
-			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues})
+			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues, Came: map[bool]*demux.Arrivals{false: &r.came}[r.Finite]})
 			r.allRead.Store(true)
 			close(r.tracks[demux.Picture].coded)
 			close(r.tracks[demux.Sound].coded)
@@ -151,12 +157,26 @@ func (r *run) listen(length time.Duration, silent bool) {
 
 func ticks(samples int64) int64 { return samples * (timed.Second / 1000) / samplesPerMs }
 
-// cued gives a picture the timed data that is due by its time.
+// cued gives a picture the timed data that is due by its time, and its moment.
 func (r *run) cued(kind demux.Kind, b block) block {
 	if kind == demux.Picture {
-		b.events = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
+		b.events, b.moment = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack)), r.moment(ticks(b.at))
 	}
 	return b
+}
+
+// moment returns that of a picture which has just been decoded. A recording's are made only as they are played.
+func (r *run) moment(at int64) media.Moment {
+	m, ahead := r.came.Take(at)
+	switch r.isRecording = r.isRecording || r.Pace == source.Pulled && ahead > mostAhead; {
+	case r.isRecording:
+		return media.Moment{}
+	case m.Made.IsZero() && r.Pace == source.Pushed: // only ffmpeg reads it
+		m.Made = time.Now()
+	case !m.Made.IsZero() && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
+		m.Made = r.opened
+	}
+	return m
 }
 
 func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {

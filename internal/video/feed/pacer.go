@@ -37,6 +37,7 @@ type block struct {
 	at             int64
 	data, captions []byte
 	events         []timed.Event
+	moment         media.Moment
 	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
 	leap           int64   // from the one before, if that is a leap that has been borne out
 	expected       bool
@@ -79,7 +80,6 @@ type pacer struct {
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
 	stored   bool          // it is a film, in which no picture was lost or came late
-	shared   bool          // its times are the same for every reader, and are read only once
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
 	emit     func(f media.Frame, repeated, silent bool)
@@ -89,7 +89,8 @@ type pacer struct {
 	next     int64         // the number of the next frame
 	waiting  []block
 	shown    []byte
-	showings int // of that picture
+	showings int    // of that picture
+	clock    string // as in its moment
 
 	ctx      context.Context
 	sounds   <-chan block
@@ -228,7 +229,7 @@ func (p *pacer) frame() {
 	f := media.Frame{Stored: p.stored}
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
-		p.waiting[0], f.Events = block{}, append(f.Events, b.events...)
+		p.waiting[0], f.Events, f.Moment.Made, p.clock = block{}, append(f.Events, b.events...), b.moment.Made, b.moment.Clock
 		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
 		}
@@ -237,8 +238,8 @@ func (p *pacer) frame() {
 	p.hear(to)
 	silent := !p.sound.has(from, to)
 	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
-	if p.next++; p.shared {
-		f.Shared = new(ticks(from))
+	if p.next++; p.clock != "" {
+		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)
 	}
 	// A picture that stands for up to three frames is only a feed whose rate has changed.
 	p.emit(f, p.showings > 3 && !p.stored, silent)

@@ -19,9 +19,11 @@ func TestALivePlaylistThatStallsIsPlayedOutAndResumesFromThePresent(t *testing.T
 	dir := t.TempDir()
 	mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i color=s=128x72:r=25:d=30,geq=30+floor(T):128:128 -qp 0 -g 25 -hls_time 1 -hls_list_size 0"), filepath.Join(dir, "a.m3u8"))...)
 	var shown atomic.Int32
-	c := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+	c := config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/a.m3u8" {
 			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		} else if shown.Load() > 0 && shown.Load() < 50 {
+			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			w.Write([]byte(listOf(0, map[bool]int{true: 2, false: 30}[shown.Load() < 50], "")))
 		}

@@ -54,11 +54,19 @@ func serve(t *testing.T, h http.HandlerFunc) string {
 	return site.URL
 }
 
+// serveLive is serve for a packager that is running.
+func serveLive(t *testing.T, h http.HandlerFunc) string {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		mediatest.JustWritten(w.Header())
+		h(w, r)
+	})
+}
+
 // livePlaylist serves the segments of a brightening film, and whatever list is returned.
 func livePlaylist(t *testing.T, list func(r *http.Request) string) Config {
 	dir := t.TempDir()
 	brightening(t, filepath.Join(dir, "a.m3u8"), "-hls_time", "1")
-	return config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+	return config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, ".ts") {
 			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
 		} else {
@@ -123,7 +131,7 @@ func TestASegmentOfLiveDASHThatComesTwiceIsPlayedOnce(t *testing.T) {
 		manifest = bytes.Replace(manifest, line, bytes.Repeat(line, 2), 1)
 	}
 	var joined atomic.Bool
-	frames, _ := until(t, config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+	frames, _ := until(t, config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path != "/a.mpd":
 			joined.CompareAndSwap(false, strings.Contains(r.URL.Path, "stream1"))
@@ -147,7 +155,7 @@ func TestLiveDASHThatIsOpenedAgainRepeatsNothing(t *testing.T) {
 	whole, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
 	whole = bytes.Replace(whole, []byte(`"static"`), []byte(`"dynamic"`), 1)
 	var down atomic.Bool
-	c := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+	c := config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.URL.Path != "/a.mpd":
 			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
@@ -184,7 +192,7 @@ func TestLiveDASHThatHasEndedIsNotPlayedAgainAsAFilm(t *testing.T) {
 	brightening(t, filepath.Join(dir, "a.mpd"))
 	film, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
 	var ended atomic.Bool
-	s, err := config(serve(t, func(w http.ResponseWriter, _ *http.Request) {
+	s, err := config(serveLive(t, func(w http.ResponseWriter, _ *http.Request) {
 		if ended.Load() {
 			w.Write(film)
 		} else {

@@ -32,8 +32,16 @@ type Frame struct {
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
 	Events   []timed.Event
-	Stored   bool   // it is of a film, and so never too late to broadcast
-	Shared   *int64 // its time in ticks of 90 kHz, if any other encoder of the same input would find the same
+	Stored   bool // it is of a film, and so never too late to broadcast
+	Moment   Moment
+}
+
+// Moment says which part of a live feed a picture is. A film's pictures have the zero one.
+type Moment struct {
+	Made time.Time // at the latest
+	// Clock names the source's, if that is known, by digests of its latest bytes with commas between. Encoders with one in common share it.
+	Clock string
+	Ticks int64 // on that, at 90 kHz
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

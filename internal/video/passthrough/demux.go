@@ -32,6 +32,7 @@ type picture struct {
 	data           []byte       // as MP4 holds it
 	sets           *codecs.H264 // if it is a key frame, which only an IDR picture is
 	broken         bool         // its time does not follow on from the last one's
+	moment         media.Moment
 }
 
 // packet is one of AAC.
@@ -58,13 +59,14 @@ func (s sound) packets(n int) int64 { return int64(n) * media.PacketSamples * se
 
 // piece is what was in one of a playlist's segments.
 type piece struct {
-	pictures []picture
-	packets  []packet
-	others   []string // the names of its tracks that are neither H.264 nor AAC
-	mended   []byte   // the last picture of the piece before, if it went on in this one
-	damaged  int      // how many times some pictures or sound could not be read
-	length   int64
-	live     bool
+	pictures      []picture
+	packets       []packet
+	others        []string // the names of its tracks that are neither H.264 nor AAC
+	mended        []byte   // the last picture of the piece before, if it went on in this one
+	damaged       int      // how many times some pictures or sound could not be read
+	length, burst int64
+	live          bool
+	running       bool // as in [playlist.Follower.Running]
 }
 
 // demuxer reads the segments of one playlist.
@@ -79,7 +81,7 @@ type demuxer struct {
 }
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
-	switch p.length, p.live = ticks(s.Length), s.Live; {
+	switch p.length, p.burst, p.live = ticks(s.Length), ticks(s.Burst), s.Live; {
 	case len(s.Header) >= 8 && string(s.Header[4:8]) == "ftyp":
 		d.cues.AddCMAF(s.Header, s.Data, s.Length, s.Events)
 		err = d.readMP4(&p, s.Header, s.Data)
@@ -87,6 +89,11 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 		err = readPacked(&p, s.Data)
 	default:
 		err = d.readTransport(&p, s)
+	}
+	for i, pic := range p.pictures {
+		if rest := duration(timed.Since(pic.decoded, p.pictures[len(p.pictures)-1].decoded)); !s.Made.IsZero() {
+			p.pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: s.Clock, Ticks: pic.shown}
+		}
 	}
 	return p, err
 }

@@ -81,6 +81,7 @@ func rewrite(master, name string, change func(string) string) {
 
 // broadcast is what came of a ladder.
 type broadcast struct {
+	behind []time.Duration // each segment, when it went out
 	*Ladder
 	segments [][][]byte
 	log      string

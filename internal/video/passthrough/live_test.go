@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
 )
 
@@ -47,7 +48,7 @@ func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		body = []byte(strings.Join(parts[:min(1+sampled+int(now/p.length), len(parts))], "#EXTINF"))
 	}
-	return &http.Response{StatusCode: 200, Body: io.NopCloser(bytes.NewReader(body)), Request: r}, nil
+	return &http.Response{StatusCode: 200, Header: mediatest.JustWritten(http.Header{}), Body: io.NopCloser(bytes.NewReader(body)), Request: r}, nil
 }
 
 // air broadcasts a ladder in a bubble's time, and returns when each segment went out too.
@@ -63,7 +64,7 @@ func (p packager) air(t *testing.T, master string) (b broadcast, times []time.Du
 		}
 		b.err = b.Run(ctx, func(layers [][]byte) error {
 			b.segments, times = append(b.segments, layers), append(times, time.Since(p.began))
-			b.health = b.Health()
+			b.health, b.behind = b.Health(), append(b.behind, time.Since(b.Moment().Made))
 			return nil
 		})
 		if b.log = log.String(); b.err == ctx.Err() { // it waits for the playlist to begin again
@@ -114,6 +115,18 @@ func TestALiveLadder(t *testing.T) {
 			t.Error(b.err, times, h, b.log)
 		}
 		inStep(t, "the recording", b.recording(2), 2*len(times)-1, 15*ms)
+	})
+	t.Run("says how old its video is, and is soon no further behind for an outage", func(t *testing.T) {
+		b, _ := packager{length: s, hidden: stuck("", 9*s, 21*s)}.air(t, recipe{seconds: 60, video: "-g 25", hls: "-hls_time 1", apart: true}.make(t))
+		if first, later := b.behind[0], b.behind[len(b.behind)-5]; (first-3*s).Abs() > 100*ms || later > 7*s {
+			t.Error(b.behind, b.log)
+		}
+	})
+	t.Run("loses nothing behind a cache", func(t *testing.T) {
+		b, times := packager{length: 2 * s, hidden: func(_ string, now time.Duration) (time.Duration, bool) { return now.Truncate(20 * s), true }}.air(t, master)
+		if b.err != nil || len(times) != 30 || b.health.Lost > 0 {
+			t.Error(b.err, times, b.log)
+		}
 	})
 	t.Run("resumes when its packager has ended it, and begins again", func(t *testing.T) {
 		b, times := packager{length: 2 * s, again: 80 * s}.air(t, master)

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
 )
@@ -28,6 +29,8 @@ const (
 	// A ladder is judged by sampled segments of each playlist, which is what a live one gives at once. They must come within sampleWait.
 	sampled    = 3
 	sampleWait = time.Minute
+	// The first is waited for as a live feed is, since its packager may be started later.
+	longestWait = 365 * 24 * time.Hour
 
 	orEncode = "or leave out --passthrough, to encode it again"
 )
@@ -59,6 +62,7 @@ type Ladder struct {
 	log        *slog.Logger
 	stop       context.CancelFunc
 	near       int64
+	moment     media.Moment
 	renditions []*source // the base first
 	track      soundTrack
 	health     health
@@ -100,13 +104,16 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 		return err
 	}
 	for _, n := range numbers {
-		name := fmt.Sprint("rendition ", n)
 		if _, err := c.Client.Open(ctx, offered[n-1].Address); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+			return fmt.Errorf("rendition %d: %w", n, err)
 		}
-		l.renditions = append(l.renditions, follow(ctx, c.Client, offered[n-1].Address, name, &l.near, l.log))
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
+	for _, n := range numbers {
+		l.renditions = append(l.renditions, l.follow(ctx, c.Client, offered[n-1].Address, fmt.Sprint("rendition ", n)))
+		base := l.renditions[0]
+		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
+	}
 	for _, r := range l.renditions {
 		if err := l.sample(ctx, r); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
@@ -236,7 +243,7 @@ func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Va
 				continue
 			}
 			tried[r.Address.String()] = true
-			s := follow(ctx, c.Client, r.Address, "the sound", &l.near, l.log)
+			s := l.follow(ctx, c.Client, r.Address, "the sound")
 			if err := l.sample(ctx, s); err != nil {
 				s.stop()
 				unfit = cmp.Or(unfit, fmt.Errorf("its sound: %w", err))

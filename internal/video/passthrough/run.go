@@ -25,6 +25,8 @@ const (
 	// mostHeld bounds the pictures or packets that are read in search of a time. Those up to stale before it have been passed.
 	mostHeld = 4096
 	stale    = 60 * second
+	// A stall may leave a live source a segment and mostSpare further behind than it was joined.
+	mostSpare = 3 * second
 )
 
 // Health is what has been wrong with the source so far.
@@ -53,13 +55,8 @@ func (l *Ladder) Health() Health {
 	return l.health.Health
 }
 
-// Shared returns [media.Frame.Shared] for the segment that is being emitted.
-func (l *Ladder) Shared() *int64 {
-	if !l.renditions[0].live { // it may be played again
-		return nil
-	}
-	return new(l.near)
-}
+// Moment returns that of the first picture of the segment that is being emitted.
+func (l *Ladder) Moment() media.Moment { return l.moment }
 
 // slot is a segment's place on the broadcast's timeline, in ticks of [media.VideoScale], and the part of the source's that fills it.
 type slot struct {
@@ -95,6 +92,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 			due = time.Now().Add(l.Segment + refill)
 		}
 		l.near, at.whole = at.from, abs(at.to-at.from-nominal) <= base.slack()+nominal/1000
+		l.moment = base.pictures[0].moment
 		length := l.Segment
 		if rate.isLong(at, nominal, base.frame) {
 			length += length / 1000
@@ -108,6 +106,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 			return err
 		}
 		if !l.hurry {
+			base.await(ctx, due, func() bool { return !base.live }) // so that a backlog is seen whole
 			select {
 			case <-time.After(time.Until(due)):
 			case <-ctx.Done():
@@ -156,14 +155,15 @@ func (l *Ladder) next(ctx context.Context, at *slot, due time.Time) (n int, lost
 }
 
 // catchUp leaves out what a live source has piled up after a stall, or the broadcast would stay that much further behind.
+// It keeps as much as last came at once, since a list that comes in bursts, as from a cache, will give no more for that long.
 func (l *Ladder) catchUp(ctx context.Context) {
 	base := l.renditions[0]
 	if !base.live || l.hurry {
 		return
 	}
 	base.await(ctx, time.Now(), func() bool { return len(base.in) == 0 })
-	usual := int((sampled*base.longest + ticks(l.Segment)) / base.frame)
-	if len(base.pictures) <= 2*usual {
+	usual := int(max((sampled-1)*base.longest+max(base.longest, base.burst), 2*ticks(l.Segment)+base.slack()) / base.frame)
+	if len(base.pictures) <= usual+int((base.longest+mostSpare)/base.frame) {
 		return
 	}
 	from := len(base.pictures) - usual

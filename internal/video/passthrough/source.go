@@ -43,14 +43,17 @@ type source struct {
 	heardAt  int64 // and the last packet begins
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
+	burst    int64 // by which it last grew
+	running  bool  // its packager was, when it was opened
 	live     bool  // it was when it was opened
 	ended    bool  // for now
 	closed   bool  // for good
 	failure  error // the first, if that came before any segment
 }
 
-// follow begins to fetch a playlist's segments.
-func follow(ctx context.Context, client playlist.Client, address *url.URL, name string, near *int64, log *slog.Logger) *source {
+// follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
+func (l *Ladder) follow(ctx context.Context, client playlist.Client, address *url.URL, name string) *source {
+	running := len(l.renditions) > 0 && l.renditions[0].running
 	ctx, stop := context.WithCancel(ctx)
 	out, d := make(chan fetched, readAhead), new(demuxer)
 	send := func(f fetched) {
@@ -62,11 +65,13 @@ func follow(ctx context.Context, client playlist.Client, address *url.URL, name 
 	go func() {
 		defer close(out)
 		follower := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}
+		follower.Trust(running)
 		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)
 			switch {
 			case err == nil:
 				p, err := d.read(s)
+				p.running = follower.Running()
 				send(fetched{p, err})
 			case !live || ctx.Err() != nil:
 				return
@@ -78,7 +83,7 @@ func follow(ctx context.Context, client playlist.Client, address *url.URL, name 
 			live, ended = live || s.Live, err != nil
 		}
 	}()
-	return &source{name: name, in: out, stop: stop, near: near, log: log, heard: true, cues: &d.cues}
+	return &source{name: name, in: out, stop: stop, near: &l.near, log: l.log, heard: true, cues: &d.cues}
 }
 
 // await reads segments until it has enough, and reports whether it does. It gives up if the playlist ends, if it
@@ -117,6 +122,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 
 func (s *source) add(p piece) {
 	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
+	s.burst, s.running = p.burst, p.running
 	if n := len(s.pictures); p.mended != nil && n > 0 {
 		s.pictures[n-1].data = p.mended
 	} else if p.mended != nil {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"layermesh/internal/video/media/mediatest"
 )
 
 func TestALadderThatStallsIsPlayedOut(t *testing.T) {
@@ -17,6 +19,7 @@ func TestALadderThatStallsIsPlayedOut(t *testing.T) {
 	dir := filepath.Dir(recipe{video: "-g 25", hls: "-hls_time 1", seconds: 3}.make(t))
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		file, _ := os.ReadFile(filepath.Join(dir, r.URL.Path))
+		mediatest.JustWritten(w.Header())
 		w.Write([]byte(strings.TrimSuffix(string(file), "#EXT-X-ENDLIST\n")))
 	}))
 	defer site.Close()

@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"math/big"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"layermesh/internal/video/timed"
@@ -22,6 +24,8 @@ const (
 	retryPause = 500 * time.Millisecond
 	// A segment is left out after so many tries. One of a finished list does not expire, so a server that is failing has more.
 	tries, finishedTries = 4, 60
+	// Two encoders know that they share a clock if they are under clockDigests segments apart.
+	clockDigests = 8
 )
 
 // Segment is one file of a list.
@@ -35,6 +39,11 @@ type Segment struct {
 	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
 	Live    bool          // the list had not ended
 	Events  []timed.Event // its date ranges
+
+	// These are only for a list that has been live.
+	Made  time.Time     // the latest at which it can have been finished
+	Burst time.Duration // how much the list last grew by at once
+	Clock string        // digests of it and of those that it follows on from, with commas between
 }
 
 // Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
@@ -52,10 +61,15 @@ type Follower struct {
 	small   map[sealed][]byte // the latest headers and keys
 	told    map[dateRange]bool
 	had     history
-	joined  int64     // the number at which this list was taken up
-	grew    time.Time // when it last had something new
-	skipped time.Time // and when the follower last skipped to its end
-	left    label     // the last segment of a packager that had stopped before the list was first read
+	joined  int64         // the number at which this list was taken up
+	wasLive bool          // then, or since
+	read    time.Time     // when it was last read
+	grew    time.Time     // when it last had something new,
+	burst   time.Duration // and how much
+	clock   []string
+	vigil   vigil
+	away    time.Duration // the longest between two readings, since the last [Follower.Resume]
+	skipped bool          // by that
 	doubt   doubt
 }
 
@@ -75,6 +89,7 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			s := Segment{Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target), Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
 			if err = f.fill(ctx, &s, e); err == nil {
 				f.next, f.last, f.broken, s.Events = f.next+1, e, false, f.events(e)
+				f.date(&s)
 				return s, nil
 			}
 			status, answered := errors.AsType[StatusError](err)
@@ -98,6 +113,17 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 			return Segment{}, ctx.Err()
 		}
 	}
+}
+
+// date gives a live segment, which has just been fetched, its time and its clock.
+func (f *Follower) date(s *Segment) {
+	if !f.wasLive {
+		return
+	} else if s.Break {
+		f.clock = nil
+	}
+	f.clock = append(f.clock[max(len(f.clock)+1-clockDigests, 0):], fmt.Sprintf("%.6x", sha256.Sum256(s.Data)))
+	s.Made, s.Burst, s.Clock = f.grew.Add(-f.list.from(f.next)), f.burst, strings.Join(f.clock, ",")
 }
 
 // hasLater reports whether some segment after the next has been made.

@@ -23,8 +23,11 @@ type doubt struct {
 }
 
 // length returns how long a list plays.
-func (l list) length() (sum time.Duration) {
-	for _, e := range l.entries {
+func (l list) length() time.Duration { return l.from(l.first) }
+
+// from returns how long it plays from a number on.
+func (l list) from(number int64) (sum time.Duration) {
+	for _, e := range l.entries[min(max(number, l.first), l.end())-l.first:] {
 		sum += e.length
 	}
 	return sum

@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"layermesh/internal/lab/known"
 )
 
 func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
@@ -102,50 +100,5 @@ func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
 	}, listOf(0, 3, ""), listOf(0, 4, ended))
 	if got := rest(t, f); got != "0 1 2 3" {
 		t.Errorf("got %q", got)
-	}
-}
-
-func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
-	const old = "#Last-Modified: Sun, 09 Sep 2001 01:46:40 GMT"
-	for want, lists := range map[string][]string{
-		"0 1":      {listOf(0, 4, old), listOf(0, 4, old), listOf(0, 1, ""), listOf(0, 2, ended)},
-		"24 25":    {listOf(20, 24, old), listOf(20, 25, old), listOf(20, 26, ended)},
-		"90 91 92": {listOf(20, 24, ended), listOf(90, 91, ""), listOf(90, 93, ended)},
-	} {
-		f := follow(t, nil, lists...)
-		f.Live = true
-		if got := rest(t, f); got != want {
-			t.Errorf("got %q, want %q", got, want)
-		}
-	}
-}
-
-func TestAnUndatedListThatHasStoppedIsNotTakenForLive(t *testing.T) {
-	if known.Bug(t, "feed-237", `got "21 22 23`) {
-		return
-	}
-	if got := rest(t, follow(t, nil, append(slices.Repeat([]string{listOf(20, 24, "")}, 20), listOf(0, 1, ""), listOf(0, 2, ended))...)); got != "0 1" {
-		t.Errorf("got %q", got)
-	}
-}
-
-func TestAListThatComesInBurstsIsSkippedOnlyOnce(t *testing.T) {
-	f := follow(t, nil, listOf(0, 1, ""), listOf(0, 20, ""), listOf(0, 40, ""))
-	for _, want := range []int64{0, 17, 18} {
-		if s, _, err := f.Resume(t.Context(), false); err != nil || s.Number != want {
-			t.Fatalf("got segment %d (%v), want %d", s.Number, err, want)
-		}
-	}
-}
-
-func TestTheFirstBurstOfACachedListIsKept(t *testing.T) {
-	if known.Bug(t, "feed-243", `skips to segment 17`) {
-		return
-	}
-	f := follow(t, nil, listOf(0, 1, ""), listOf(0, 20, ""))
-	for want := range int64(2) {
-		if s, _, err := f.Resume(t.Context(), false); err != nil || s.Number != want {
-			t.Fatalf("it skips to segment %d (%v)", s.Number, err)
-		}
 	}
 }

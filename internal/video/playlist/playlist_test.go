@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"layermesh/internal/video/media/mediatest"
 )
 
 func listOf(from, to int, end string) string {
@@ -39,9 +41,12 @@ func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower
 		if status != 0 {
 			w.WriteHeader(status)
 		} else if name == "list" {
-			text, date, isDated := strings.Cut(lists[min(int(readings.Add(1)), len(lists))-1], "#Last-Modified: ")
+			n := int(readings.Add(1))
+			text, date, isDated := strings.Cut(lists[min(n, len(lists))-1], "#Last-Modified: ")
 			if isDated {
 				w.Header().Set("Last-Modified", date)
+			} else if n == 1 {
+				mediatest.JustWritten(w.Header())
 			}
 			io.WriteString(w, text)
 		} else {

@@ -46,6 +46,7 @@ type Sink struct {
 	Put    func(Kind, *Coding, []byte)
 	Choose func([]Track) int // which to put, or -1
 	Cues   *timed.Queue      // if set, is given each before its picture is put
+	Came   *Arrivals         // likewise, each picture's time
 }
 
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
@@ -83,6 +84,7 @@ type Segments struct {
 // Read puts a segment of MPEG-TS, of MP4, of WebM, or of bare sound.
 func (s *Segments) Read(segment playlist.Segment, to Sink) {
 	header, data := segment.Header, segment.Data
+	to.Came.From(segment)
 	for kind, has := range s.has {
 		if has {
 			defer s.pair.begin(Kind(kind), segment)()
@@ -107,7 +109,7 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 	if to.Cues != nil {
 		to.Cues.AddCMAF(header, data, segment.Length, segment.Events)
 	}
-	s.measure(header, data)
+	s.measure(header, data, to.Came)
 	for piece := range slices.Chunk(data, mostPiece) {
 		s.ts.clocks.put(s.coding, piece, to)
 		to.Put(Picture, s.coding, piece)
@@ -115,7 +117,7 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 }
 
 // measure gives the pair the times in a segment that is not MPEG-TS.
-func (s *Segments) measure(header, data []byte) {
+func (s *Segments) measure(header, data []byte, came *Arrivals) {
 	if s.pair == nil {
 		return
 	}
@@ -126,7 +128,15 @@ func (s *Segments) measure(header, data []byte) {
 	for _, at := range pictures {
 		if s.has[Picture] {
 			s.pair.picture(at)
+			came.Note(at)
 		}
+	}
+	if s.coding.Format == "matroska" { // its decoder reports any damage
+		_, _ = ReadMatroska(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), func(track Output, ms int64, _ []byte) {
+			if track.Kind == Picture {
+				came.Note(ms * (timed.Second / 1000))
+			}
+		})
 	}
 	if s.has[Sound] && len(sound) > 0 { // which can be moved only as a whole
 		s.ts.clocks.shift = s.pair.sound(sound[0], func() {})

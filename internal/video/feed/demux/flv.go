@@ -141,6 +141,7 @@ func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet 
 		*t = flvTrack{codec, "", coding(nil)}
 	}
 	if ticks := at.Milliseconds() * (timed.Second / 1000); packet == codedPacket && kind == Picture && number == 0 {
+		f.To.Came.Note(ticks)
 		f.clocks.picture(ticks, f.To)
 		f.To.Put(Picture, t.coding, wrapped)
 	} else if packet == codedPacket && kind == Sound && number == f.To.Choose(make([]Track, len(f.tracks[Sound]))) {

@@ -113,6 +113,7 @@ func (t *transport) add(packet []byte) {
 			if t.pictures++; t.to.Cues != nil {
 				t.to.Cues.Read(at.Decoded, at.Shown, 0)
 			}
+			t.to.Came.Note(at.Decoded)
 			if t.clocks.picture(at.Decoded, t.to); t.shown != nil {
 				t.shown(at.Decoded)
 			}

@@ -18,6 +18,7 @@ import (
 	"github.com/pion/rtp"
 
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/timed"
 )
 
 func (s *Source) prepareRTSP() error {
@@ -74,7 +75,11 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 			}
 			for i, data := range packets {
 				if seconds := float64(at+int64(i)*mpeg4audio.SamplesPerAccessUnit) / float64(f.ClockRate()); known && len(data) > 0 {
-					to.Put(demux.Kind(kind), coding, demux.Block(time.Minute+time.Duration(seconds*1e9), data)) // a time may be a little before 0
+					shown := time.Minute + time.Duration(seconds*1e9) // a time may be a little before 0
+					if kind == int(demux.Picture) {
+						to.Came.Note(shown.Milliseconds() * (timed.Second / 1000))
+					}
+					to.Put(demux.Kind(kind), coding, demux.Block(shown, data))
 				}
 			}
 		})

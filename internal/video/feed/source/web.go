@@ -154,7 +154,7 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	best := slices.MaxFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
 	defer stop()
-	first, skipped, err := s.follower(demux.Picture, best.Address).Resume(limited, false)
+	first, err := s.follower(demux.Picture, best.Address).Resume(limited)
 	if err != nil {
 		return Opening{}, cmp.Or(context.Cause(limited), err)
 	}
@@ -171,7 +171,7 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 			f, sound := s.follower(demux.Sound, best.Sound[i].Address), only(demux.Sound, to)
 			limited, stop := context.WithTimeout(ctx, silenceLimit)
 			defer stop()
-			first, _, _ := f.Resume(limited, skipped)
+			first, _ := f.Beside(limited, s.place.followers[demux.Picture])
 			pictures, heard := demux.Apart(ctx)
 			apart.Go(func() { follow(ctx, f, first, heard, sound) })
 			segments, to = pictures, only(demux.Picture, to)
@@ -200,9 +200,9 @@ func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
 
 func only(wanted demux.Kind, to demux.Sink) demux.Sink {
 	if wanted != demux.Picture { // or both lists would give the same
-		to.Cues = nil
+		to.Cues, to.Came = nil, nil
 	}
-	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
 		if kind == wanted {
 			to.Put(kind, coding, data)
 		}

@@ -2,6 +2,7 @@ package mediatest
 
 import (
 	"context"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
@@ -28,4 +29,10 @@ func Send(ctx context.Context, address string) {
 		_ = exec.CommandContext(ctx, "ffmpeg", "-re", "-f", "lavfi", "-i", "testsrc2=s=320x180:r=25[out0];sine=r=44100[out1]",
 			"-c:v", "libx264", "-preset", "ultrafast", "-tune", "zerolatency", "-g", "25", "-c:a", "aac", "-f", format, address).Run()
 	}
+}
+
+// JustWritten dates an answer so that a live playlist in it shows its packager to be running, however long the test is held up.
+func JustWritten(h http.Header) http.Header {
+	h.Set("Last-Modified", "Fri, 01 Jan 2100 00:00:00 GMT")
+	return h
 }

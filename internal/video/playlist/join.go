@@ -1,0 +1,124 @@
+package playlist
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	// mostBacklog is how far behind a stall may leave a live feed.
+	mostBacklog = 10 * time.Second
+	// lateBy allows for a packager's jitter, and for dates in whole seconds.
+	lateBy = 1500 * time.Millisecond
+)
+
+// vigil is the wait for a sign that a list's packager is running. What one left when it stopped may be a rehearsal.
+type vigil struct {
+	last  label     // the list's last segment
+	since time.Time // by when that had been made
+	// A packager is running once its list has grown in time. One that is back from a stop may not have rewritten its other lists yet.
+	running, stopped bool
+}
+
+// join returns the number at which to begin a list.
+func (l list) join() int64 {
+	if l.ended {
+		return l.first
+	}
+	return max(l.first, l.end()-fromEnd)
+}
+
+// lastPeriod returns the number after a live list's last discontinuity. Nothing says how long before that the rest was made.
+func (l list) lastPeriod() int64 {
+	for i := len(l.entries) - 1; i > 0 && !l.ended; i-- {
+		if l.entries[i].period != l.entries[i-1].period {
+			return l.first + int64(i)
+		}
+	}
+	return l.first
+}
+
+// begin takes up the first list: at once if it is a film or has only just been written, or else once it has grown.
+func (f *Follower) begin(l list) {
+	if len(l.entries) == 0 {
+		f.move(l, l.first)
+		return
+	}
+	v, now, age := &f.vigil, time.Now(), time.Duration(0)
+	if !l.written.IsZero() {
+		age = max(cmp.Or(l.now, now).Sub(l.written), 0)
+	}
+	at := func(n int64) label { return l.entries[n-l.first].label(n) }
+	n, watching := v.last.number, v.last != label{}
+	listed := watching && n >= l.first && n < l.end() && at(n) == v.last
+	join := max(l.join(), l.lastPeriod())
+	switch fresh := age <= l.target+lateBy; {
+	case listed && n == l.end()-1:
+	case listed && now.Sub(v.since) > l.from(n+1)+l.target/2+lateBy:
+		f.move(l, max(join, n+1))
+	case listed:
+		v.running = !v.stopped
+		f.move(l, max(join, n+1-fromEnd))
+	case l.foreseen, l.ended && (watching || !f.Live), watching && n < l.first:
+		f.move(l, join)
+	case !l.ended && (v.running || fresh && !l.written.IsZero()):
+		v.running = !watching
+		f.move(l, join)
+		f.grew = now.Add(-max(min(age, l.target)-time.Second, 0))
+	default:
+		*v = vigil{last: at(l.end() - 1), since: now.Add(-age), stopped: watching}
+	}
+}
+
+// Resume is [Follower.Next] after a stall. If a live list has got far ahead meanwhile, it skips to the present, or a match would lose its end.
+// But a list that comes in bursts, as from a cache, keeps its backlog, since that is what carries the feed to the next.
+func (f *Follower) Resume(ctx context.Context) (Segment, error) {
+	if f.away, f.skipped = 0, false; len(f.list.entries) > 0 {
+		_ = f.reload(ctx) // Next says if that goes on failing
+	}
+	s, err := f.Next(ctx)
+	behind := err == nil && s.Live && f.list.end()-f.next >= 2*fromEnd && f.list.from(f.next) >= mostBacklog
+	if !behind || f.away < mostBacklog/2 && !f.flows(ctx) {
+		return s, err
+	}
+	f.skip()
+	return f.Next(ctx)
+}
+
+// Beside is [Follower.Resume] for a list that goes with another of the same packager, which has just given a segment.
+func (f *Follower) Beside(ctx context.Context, other *Follower) (Segment, error) {
+	if f.Trust(other.Running()); other.skipped && len(f.list.entries) > 0 && f.reload(ctx) == nil {
+		f.skip()
+	}
+	return f.Next(ctx)
+}
+
+// Running reports whether the list's packager was running when that was first read.
+func (f *Follower) Running() bool { return f.vigil.running }
+
+// Trust takes that from another of the packager's lists, so that this one need not be waited on too.
+func (f *Follower) Trust(running bool) { f.vigil.running = running }
+
+// flows reports whether the list grows again within the time that a segment takes to make.
+func (f *Follower) flows(ctx context.Context) bool {
+	ctx, stop := context.WithDeadline(ctx, f.grew.Add(f.list.target+lateBy))
+	defer stop()
+	for end := f.list.end(); f.list.end() == end; _ = f.reload(ctx) {
+		select {
+		case <-time.After(f.pause()):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+func (f *Follower) skip() {
+	if to := f.list.join(); to > f.next {
+		f.warn(fmt.Errorf("%d segments are left out, to catch up with the source", to-f.next))
+		f.move(f.list, to)
+		f.skipped = true
+	}
+}

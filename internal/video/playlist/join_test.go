@@ -1,0 +1,132 @@
+package playlist
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// site serves the list that a function gives. Each segment holds its own name.
+type site func() string
+
+func (s site) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer, text := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Request: r}, r.URL.Path[1:]
+	if strings.HasSuffix(text, "list") {
+		var date string
+		text, date, _ = strings.Cut(s(), "#Last-Modified: ")
+		answer.Header.Set("Last-Modified", date)
+	}
+	answer.Body = io.NopCloser(strings.NewReader(text))
+	return answer, nil
+}
+
+// followTimed is for a bubble, in which the list depends on how many seconds have passed.
+func followTimed(list func(second int) string) *Follower {
+	began := time.Now()
+	server := site(func() string { return list(int(time.Since(began).Seconds())) })
+	return &Follower{Client: Client{&http.Client{Transport: server}}, Address: &url.URL{Scheme: "http", Host: "packager", Path: "/list"}}
+}
+
+// until returns one list before a second, and another from then on.
+func until(now, second int, before, after string) string {
+	if now < second {
+		return before
+	}
+	return after
+}
+
+func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
+	for how, end := range map[string]string{
+		"long ago": "#Last-Modified: Thu, 09 Sep 1999 01:46:40 GMT", "5 s ago": "#Last-Modified: Fri, 31 Dec 1999 23:59:55 GMT", "with no date": "", "cleanly": ended,
+	} {
+		for want, then := range map[string][2]string{
+			"0 1":      {listOf(0, 1, ""), listOf(0, 2, ended)},
+			"24 25":    {listOf(20, 25, ""), listOf(20, 26, ended)},
+			"90 91 92": {listOf(90, 91, ""), listOf(90, 93, ended)},
+			"0 1 2":    {listOf(18, 22, ""), listOf(0, 3, ended)},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				f := followTimed(func(s int) string { return until(s, 5, listOf(20, 24, end), until(s, 6, then[0], then[1])) })
+				f.Live = true
+				if got := rest(t, f); got != want {
+					t.Errorf("after one that stopped %s, got %q, want %q", how, got, want)
+				}
+			})
+		}
+	}
+}
+
+func TestAnUndatedListIsJoinedOnceItGrows(t *testing.T) {
+	const appended = "#EXT-X-DISCONTINUITY\n#EXTINF:1,\n24\n"
+	for want, lists := range map[string][3]string{
+		"22 23 24 25": {listOf(20, 24, ""), listOf(20, 25, ""), listOf(20, 26, ended)},
+		"| 24":        {listOf(20, 24, ""), listOf(20, 24, appended), listOf(20, 24, appended+ended)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := rest(t, followTimed(func(s int) string { return lists[min(s, 2)] })); got != want {
+				t.Errorf("got %q, want %q", got, want)
+			}
+		})
+	}
+}
+
+func TestOnlyABacklogThatWouldStandIsSkipped(t *testing.T) {
+	for name, c := range map[string]struct {
+		list func(second int) string
+		want int64
+	}{
+		"a cache's first burst":   {func(s int) string { return listOf(0, 4+(s-1)/20*20, "") }, 4},
+		"a stale list, that ends": {func(s int) string { return until(s, 21, listOf(0, 4, ""), listOf(0, 3+s, "")) }, 22},
+		"an outage":               {func(s int) string { return until(s, 2, listOf(0, 4, ""), until(s, 21, "<html>", listOf(0, 3+s, ""))) }, 21},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := followTimed(func(s int) string { return until(s, 1, listOf(0, 3, ""), c.list(s)) })
+			ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
+			defer stop()
+			for ctx.Err() == nil {
+				f.Next(ctx)
+			}
+			if s, err := f.Resume(t.Context()); err != nil || s.Number != c.want {
+				t.Errorf("after %s, it goes on from %d (%v), want %d", name, s.Number, err, c.want)
+			}
+		})
+	}
+}
+
+func TestASegmentIsAsOldAsAllThatIsListedAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, f := time.Now(), followTimed(func(s int) string { return listOf(0, 10+s/4*4, "") })
+		for range 20 {
+			s, _ := f.Next(t.Context())
+			if got, want := s.Made.Sub(began), time.Duration(s.Number-9)*time.Second; got != want {
+				t.Fatalf("segment %d was finished at %v, and is dated %v", s.Number, want, got)
+			}
+		}
+	})
+}
+
+func TestOnlyFollowersOfTheSameBytesShareAClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := func(path string, ahead int) []string {
+			f := followTimed(func(s int) string { return listOf(0, ahead+s, "") })
+			f.Address.Host, f.Address.Path = fmt.Sprint("mirror", ahead), path
+			var s Segment
+			for range 20 {
+				s, _ = f.Next(t.Context())
+			}
+			return strings.Split(s.Clock, ",")
+		}
+		first := clock("/list", 3)
+		shared := func(name string) bool { return slices.Contains(first, name) }
+		if !slices.ContainsFunc(clock("/list", 8), shared) || slices.ContainsFunc(clock("/other/list", 3), shared) {
+			t.Error("the clock's name does not follow the bytes")
+		}
+	})
+}
