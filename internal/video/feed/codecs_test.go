@@ -1,11 +1,11 @@
 package feed
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -33,11 +33,46 @@ func TestAChangeOfCodecIsFollowedInFLV(t *testing.T) {
 
 func TestAChangeOfCodecIsFollowedAfterASeek(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "feed-235", `pictures of the second codec|no video|ffmpeg`) {
-		return
-	}
 	black, white := inTwoCodecs(t, "mpegts", "mpeg2video")
 	c := config(written(t, "film.ts", slices.Concat(black, white)))
 	c.Options = []string{"-ss", "1"}
 	wantWhite(t, c)
+}
+
+func TestOnlyThePartThatIsAskedForIsPlayed(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a.ts", "a.flv", "a.m3u8"} {
+		c := config(filepath.Join(t.TempDir(), name))
+		mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i color=s=128x72:r=5:d=40,geq=30+N:128:128[out0];sine=d=40[out1] -c:v libx264 -qp 0 -g 50 -c:a aac -hls_list_size 0"), c.Input)...)
+		for options, want := range map[string][2]int{"-ss 0:33": {195, 229}, "-ss 22 -t 4": {140, 159}, "-ss 2000ms -to 5": {40, 54}} {
+			c.Options = strings.Fields(options)
+			frames := allFrames(t, c)
+			if onceEach(t, brightness(frames), want[0], want[1]); int(frames[len(frames)-1].Picture[0]) != want[1] || !loud(frames[0]) {
+				t.Errorf("%s with %s ends wrongly, or begins in silence: %v", name, options, brightness(frames))
+			}
+		}
+	}
+}
+
+func TestSoundIsFoundInADiscsStreamAndBesideARadioService(t *testing.T) {
+	t.Parallel()
+	for track, options := range map[string]string{
+		"":    "-map 0 -mpegts_m2ts_mode 1",
+		"cym": "-map 0 -map 0:a -metadata:s:1 language=cym -program st=2 -program st=0:st=1",
+	} {
+		film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i color=s=128x72:d=2[out0];sine=d=2[out1] -c:v libx264 -c:a aac "+options+" -f mpegts -")...)
+		c := config(written(t, "film.ts", film))
+		if c.SoundTrack = track; !loud(allFrames(t, c)[25]) {
+			t.Error("it is silent with", options)
+		}
+	}
+}
+
+func TestAPlaylistOnDiskMayHaveAnyName(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"Match #1", "19:45", "Who won?"} {
+		c := config(filepath.Join(t.TempDir(), name+".m3u8"))
+		mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:d=2:c=white", c.Input)
+		wantWhite(t, c)
+	}
 }

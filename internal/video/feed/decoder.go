@@ -28,8 +28,6 @@ const (
 	mostPieces, mostPackets = 512, 1 << 14
 	// mostBehind is how long the pictures of a feed that cannot wait may do so.
 	mostBehind = 5 * time.Second
-	// A stream that can be read mostAhead of what is being played is not live.
-	mostAhead = 20 * time.Second
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
 	zeroMs = 10_000_000_000
 	// tsWrap is when a transport stream's clock begins again, in samples. ffmpeg counts on from there, but only if it has seen that happen.
@@ -53,7 +51,10 @@ type run struct {
 	opened       time.Time
 	cues         timed.Queue
 	came         demux.Arrivals
-	isRecording  bool         // though it may have no end
+	isRecording  bool // though it may have no end
+	part         source.Part
+	isCut        atomic.Bool  // to that, by [run.skips] and [run.place]
+	reached      bool         // its first picture
 	near         atomic.Int64 // the last time that was unwrapped
 	gained       atomic.Bool  // a sound track has just been listed
 	allRead      atomic.Bool
@@ -81,12 +82,16 @@ type piece struct {
 func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
 func (r *run) prepare() {
-	r.opened = time.Now()
+	r.opened, r.part = time.Now(), r.source.Part()
 	r.near.Store(tsWrap / 2) // so the first time is left as it is, in case the other track is MP4
 	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
 		t := &r.tracks[kind]
 		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
-		t.sieve = sieve{pass: func(b block) { send(r.ctx, t.decoded, r.cued(demux.Kind(kind), b)) }}
+		t.sieve = sieve{pass: func(b block) {
+			if demux.Kind(kind) == demux.Sound || r.place(&b) {
+				send(r.ctx, t.decoded, b)
+			}
+		}}
 	}
 }
 
@@ -105,7 +110,7 @@ func (r *run) decode(p *pacer) error {
 	switch {
 	case r.Read != nil:
 		go func() {
-			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues, Came: map[bool]*demux.Arrivals{false: &r.came}[r.Finite]})
+			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues, Came: &r.came})
 			r.allRead.Store(true)
 			close(r.tracks[demux.Picture].coded)
 			close(r.tracks[demux.Sound].coded)
@@ -137,6 +142,21 @@ func (r *run) decode(p *pacer) error {
 	return cmp.Or(why, failures[demux.Picture])
 }
 
+// reopens reports whether a live feed on this machine is to be opened again if its decoder fails. Any other returns as it would after a drop.
+func (r *run) reopens() bool {
+	return !r.Finite && !r.source.Remote && !r.source.Returns && (r.Read == nil || r.Pace == source.Playlist)
+}
+
+// unhang replaces the decoder of such a feed's pictures, or of the standard input's.
+func (r *run) unhang() {
+	if kill := r.tracks[demux.Picture].kill.Load(); kill != nil && !r.reopens() {
+		r.log.Error("the ffmpeg that decodes the pictures has hung, and is being replaced")
+		(*kill)()
+	} else {
+		r.stop(errDecoder)
+	}
+}
+
 // hasInput reports whether a track's decoder has anything to work on.
 func (r *run) hasInput(kind demux.Kind) bool {
 	t := &r.tracks[kind]
@@ -157,30 +177,10 @@ func (r *run) listen(length time.Duration, silent bool) {
 
 func ticks(samples int64) int64 { return samples * (timed.Second / 1000) / samplesPerMs }
 
-// cued gives a picture the timed data that is due by its time, and its moment.
-func (r *run) cued(kind demux.Kind, b block) block {
-	if kind == demux.Picture {
-		b.events, b.moment = r.cues.Take(ticks(b.at), ticks(b.at+captionSlack)), r.moment(ticks(b.at))
-	}
-	return b
-}
-
-// moment returns that of a picture which has just been decoded. A recording's are made only as they are played.
-func (r *run) moment(at int64) media.Moment {
-	m, ahead := r.came.Take(at)
-	switch r.isRecording = r.isRecording || r.Pace == source.Pulled && ahead > mostAhead; {
-	case r.isRecording:
-		return media.Moment{}
-	case m.Made.IsZero() && r.Pace == source.Pushed: // only ffmpeg reads it
-		m.Made = time.Now()
-	case !m.Made.IsZero() && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
-		m.Made = r.opened
-	}
-	return m
-}
-
 func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
-	r.tracks[kind].begun.Store(true)
+	if r.tracks[kind].begun.Store(true); r.skips(kind, coding) {
+		return
+	}
 	r.jammed.Store(kind == demux.Sound)
 	defer r.jammed.Store(false)
 	send(r.ctx, r.tracks[kind].coded, piece{coding, data, time.Now()})
@@ -199,7 +199,7 @@ func (t *track) take(ctx context.Context) (p piece) {
 func (r *run) follow(kind demux.Kind) (err error) {
 	t := &r.tracks[kind]
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
-		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format)...)
+		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format, r.cuts(p.coding))...)
 		output := r.pictureOptions(cmp.Or(coding.Stream, "v:0"))
 		if kind == demux.Sound {
 			output = r.soundOptions(coding.Stream)
@@ -287,7 +287,7 @@ func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, w
 	if c.release(0); err != nil {
 		stop()
 	}
-	if err = cmp.Or(err, decoder.Wait()); r.Finite && errors.Is(err, ffmpeg.ErrKilled) {
+	if err = cmp.Or(err, decoder.Wait()); errors.Is(err, ffmpeg.ErrKilled) && (r.Finite || r.reopens() && ctx.Err() == nil && slices.Contains(args, "rawvideo")) {
 		r.stop(errDecoder) // unless it was killed for some other cause
 	}
 	return err

@@ -84,6 +84,22 @@ func TestALiveFeedsSoundReturnsThoughItsDecoderFails(t *testing.T) {
 	}
 }
 
+func TestALiveFeedOnThisMachineOutlivesItsDecoder(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		dir, c := t.TempDir(), config(TestPattern)
+		c.FFmpeg, c.Size = wrapped(dir, c.FFmpeg, `*) echo $$ >>"$0.pid"`), media.Size{Width: 640, Height: 360}
+		until(t, c, func(frames []media.Frame) bool {
+			text, _ := os.ReadFile(dir + "/ffmpeg.pid")
+			started := strings.Fields(string(text))
+			if pid, _ := strconv.Atoi(started[0]); len(frames) == 1 && pid > 0 {
+				syscall.Kill(pid, signal)
+			}
+			return len(started) > 1
+		})
+	}
+}
+
 // wrapped returns an ffmpeg that first tries its arguments on one arm of a shell's case.
 func wrapped(dir string, program ffmpeg.Program, arm string) ffmpeg.Program {
 	// No process may be started while the script is open for writing, or it could not be run.

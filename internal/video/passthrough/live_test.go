@@ -28,6 +28,7 @@ type packager struct {
 	// hidden says whether a playlist is, at a time, stuck at an earlier one.
 	hidden func(list string, now time.Duration) (since time.Duration, ok bool)
 	lost   []string
+	moves  time.Duration // if set, its lists have other addresses from then on
 	again  time.Duration // if set, it is restarted then
 }
 
@@ -37,7 +38,10 @@ func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
 		now -= p.again
 	}
 	body, err := os.ReadFile(filepath.Join(p.dir, name))
-	if err != nil || slices.Contains(p.lost, name) {
+	moved := p.moves > 0 && now >= p.moves
+	if moved && name == "master.m3u8" {
+		body = bytes.ReplaceAll(body, []byte(".m3u8"), []byte(".m3u8?session"))
+	} else if err != nil || slices.Contains(p.lost, name) || moved && strings.HasSuffix(r.URL.String(), ".m3u8") {
 		return &http.Response{StatusCode: 404, Body: http.NoBody, Request: r}, nil
 	}
 	if parts := strings.Split(string(body), "#EXTINF"); len(parts) > 1 {
@@ -120,6 +124,11 @@ func TestALiveLadder(t *testing.T) {
 		b, _ := packager{length: s, hidden: stuck("", 9*s, 21*s)}.air(t, recipe{seconds: 60, video: "-g 25", hls: "-hls_time 1", apart: true}.make(t))
 		if first, later := b.behind[0], b.behind[len(b.behind)-5]; (first-3*s).Abs() > 100*ms || later > 7*s {
 			t.Error(b.behind, b.log)
+		}
+	})
+	t.Run("finds its lists at their new addresses", func(t *testing.T) {
+		if b, times := (packager{length: 2 * s, moves: 9 * s}).air(t, master); b.err != nil || len(times) != 30 || strings.Contains(b.log, "missing") {
+			t.Error(b.err, times, b.log)
 		}
 	})
 	t.Run("loses nothing behind a cache", func(t *testing.T) {

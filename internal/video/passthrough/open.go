@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -63,6 +64,8 @@ type Ladder struct {
 	stop       context.CancelFunc
 	near       int64
 	moment     media.Moment
+	master     *url.URL
+	variants   []playlist.Variant
 	renditions []*source // the base first
 	track      soundTrack
 	health     health
@@ -94,6 +97,7 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return fmt.Errorf("%w; give the address of a ladder's .m3u8, %s", err, orEncode)
 	}
+	l.master, l.variants = address, variants
 	slices.SortStableFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 	offered := l.inH264(variants)
 	if len(offered) == 0 {

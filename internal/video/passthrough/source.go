@@ -64,7 +64,7 @@ func (l *Ladder) follow(ctx context.Context, client playlist.Client, address *ur
 	}
 	go func() {
 		defer close(out)
-		follower := playlist.Follower{Client: client, Address: address, Warn: func(err error) { send(fetched{err: err}) }}
+		follower := playlist.Follower{Client: client, Address: address, Moved: client.Moved(l.master, l.variants, address), Warn: func(err error) { send(fetched{err: err}) }}
 		follower.Trust(running)
 		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)

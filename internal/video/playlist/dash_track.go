@@ -73,12 +73,9 @@ func newTrack(base *url.URL, levels ...element) (t dashTrack, err error) {
 	return t, err
 }
 
-// beside returns the base itself for a name that cannot be used. The web may not name a file on this machine.
+// beside returns the base itself for a name that cannot be used.
 func (t dashTrack) beside(name string) *url.URL {
-	if address, err := t.base.Parse(strings.TrimSpace(name)); err == nil && (address.Scheme != "file" || t.base.Scheme == "file") {
-		return address
-	}
-	return t.base
+	return cmp.Or(locate(t.base, strings.TrimSpace(name)), t.base)
 }
 
 // isForeseen reports whether only the clock says which segments there are.

@@ -52,6 +52,8 @@ type Follower struct {
 	Address *url.URL    // may be changed between calls
 	Live    bool        // a list that has ended before it is first read is not a film
 	Warn    func(error) // if set, is told of what is left out, and of the first of a run of failures to read the list
+	// Moved, if set, is asked for the list's new address whenever its server refuses it. It returns nil if it knows of none.
+	Moved func(context.Context) *url.URL
 
 	list    list
 	next    int64
@@ -60,6 +62,7 @@ type Follower struct {
 	failing bool
 	small   map[sealed][]byte // the latest headers and keys
 	told    map[dateRange]bool
+	starts  map[string]rangeStart // by their IDs
 	had     history
 	joined  int64         // the number at which this list was taken up
 	wasLive bool          // then, or since

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/video/timed"
+
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist/primitives"
 )
 
@@ -33,7 +35,7 @@ type Rendition struct {
 type list struct {
 	variants []Variant
 	entries  []entry
-	ranges   []dateRange
+	ranges   []rangeTag
 	first    int64 // the number of the first entry
 	target   time.Duration
 	ended    bool
@@ -66,8 +68,8 @@ func parse(text string, base *url.URL) (l list, err error) {
 		return l, errors.New("it is not an HLS playlist")
 	}
 	beside := func(name string) *url.URL {
-		address, bad := base.Parse(name)
-		if bad != nil || address.Scheme == "file" && base.Scheme != "file" {
+		address := locate(base, name)
+		if address == nil {
 			err = errors.New("its playlist names an address that cannot be used")
 			return base
 		}
@@ -129,7 +131,7 @@ func parse(text string, base *url.URL) (l list, err error) {
 		case "#EXT-X-PROGRAM-DATE-TIME":
 			next.date = parseDate(value)
 		case "#EXT-X-DATERANGE":
-			l.ranges = append(l.ranges, parseRange(value))
+			l.ranges = append(l.ranges, rangeTag{timed.ParseAttributes(value), next.date})
 		case "#EXT-X-GAP":
 			next.gap = true
 		case "#EXTINF":

@@ -1,8 +1,10 @@
 package playlist
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -47,7 +49,9 @@ func (h *history) add(l label, data []byte) {
 // reload reads the list again, and finds the follower's place in it.
 func (f *Follower) reload(ctx context.Context) error {
 	l, err := f.Client.load(ctx, f.Address)
-	if l.unnumbered {
+	if _, refused := errors.AsType[StatusError](err); refused && f.Moved != nil {
+		f.Address = cmp.Or(f.Moved(ctx), f.Address)
+	} else if l.unnumbered {
 		l.number(f.list)
 	}
 	switch {

@@ -54,6 +54,19 @@ func Address(input string) (*url.URL, error) {
 	return address, errors.Unwrap(err)
 }
 
+// locate returns the address of a name in a list, or nil if it cannot be used. The web may not name a file on this machine.
+func locate(list *url.URL, name string) *url.URL {
+	if file := list.ResolveReference(&url.URL{Path: name}); list.Scheme == "file" && strings.ContainsAny(name, "#?%:") { // which packagers do not escape
+		if _, err := os.Stat(filepath.FromSlash(file.Path)); err == nil || !strings.Contains(name, "://") && strings.ContainsAny(name, "#:") && !strings.Contains(name, "?") {
+			return file
+		}
+	}
+	if address, err := list.Parse(name); err == nil && (address.Scheme != "file" || list.Scheme == "file") {
+		return address
+	}
+	return nil
+}
+
 // Get asks the web for something, or for a range of it such as "bytes=0-99".
 func (c Client) Get(ctx context.Context, address *url.URL, byteRange string) (*http.Response, error) {
 	request := (&http.Request{URL: address, Header: http.Header{}}).WithContext(ctx)
@@ -77,6 +90,33 @@ func (c Client) Open(ctx context.Context, address *url.URL) ([]Variant, error) {
 		return []Variant{{Address: address}}, nil
 	}
 	return l.variants, err
+}
+
+// Moved returns a [Follower.Moved] for one of the lists in a playlist's variants. A server may give those new addresses, as when a session expires.
+func (c Client) Moved(master *url.URL, variants []Variant, list *url.URL) func(context.Context) *url.URL {
+	type role struct {
+		bandwidth         int
+		resolution, sound string
+	}
+	each := func(variants []Variant, wanted func(role, *url.URL) bool) (role, *url.URL) {
+		for _, v := range variants {
+			if r := (role{v.Bandwidth, v.Resolution, ""}); wanted(r, v.Address) {
+				return r, v.Address
+			}
+			for _, s := range v.Sound {
+				if r := (role{sound: v.group + "/" + s.Name}); wanted(r, s.Address) {
+					return r, s.Address
+				}
+			}
+		}
+		return role{}, nil
+	}
+	own, _ := each(variants, func(_ role, address *url.URL) bool { return address == list })
+	return func(ctx context.Context) *url.URL {
+		now, _ := c.Open(ctx, master) // the follower has a failure of its own to report
+		_, address := each(now, func(r role, _ *url.URL) bool { return r == own })
+		return address
+	}
 }
 
 func (c Client) load(ctx context.Context, address *url.URL) (list, error) {

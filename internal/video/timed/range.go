@@ -10,7 +10,7 @@ import (
 )
 
 // attribute is as RFC 8216, 4.2, has it. No control character gets through, so none can add a line to a playlist.
-var attribute = regexp.MustCompile(`([A-Z0-9-]+)=("[^"\pC]*"|[\w.-]+)`)
+var attribute = regexp.MustCompile(`([A-Z0-9-]+)=("[^"\p{Cc}]*"|[\w.-]+)`)
 
 // Attributes are those of an EXT-X-DATERANGE, in order, each a name and a value with its quotes.
 // As an event's data they have no dates, since those are of the source's clock: the event's time takes their place.

@@ -3,6 +3,7 @@ package demux
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -12,10 +13,10 @@ import (
 )
 
 const (
-	// mostArrivals bounds the pictures that have been read and not yet decoded. It is minutes of them.
-	mostArrivals = 1 << 14
-	// Pictures that are over longestStep apart, in ticks, may lie either side of a jump. One is shown within reordering of being decoded.
-	longestStep, reordering = timed.Second, timed.Second / 4
+	// mostArrivals bounds the pictures that have been read and not yet decoded. It is more than a decoder's queue can hold.
+	mostArrivals = 1 << 18
+	// The clock has jumped if it goes on by over longestStep ticks, or back by more than a picture can be reordered.
+	longestStep, reordering = 10 * timed.Second, timed.Second / 4
 )
 
 // Arrivals dates a feed's pictures. Each was made before it came, and as long before any later one came as their timestamps are apart.
@@ -23,15 +24,17 @@ const (
 type Arrivals struct {
 	mu       sync.Mutex
 	pictures []arrival
-	listed   time.Time // if they come from a playlist
+	quickest []arrival     // those that came sooner after being made than any since
+	step     time.Duration // the last that was no jump
+	listed   time.Time     // if they come from a playlist
 	clock    string
 }
 
 type arrival struct {
-	at    int64
-	run   time.Duration // of the feed before it
-	began time.Time     // the latest at which that run can have begun
-	clock string
+	number, at int64
+	run        time.Duration // of the feed before it
+	began      time.Time     // the latest at which that run can have begun
+	clock      string
 }
 
 // From says that the pictures which follow are a segment's.
@@ -51,14 +54,14 @@ func (a *Arrivals) Note(at int64) {
 	next, n := arrival{at: at, clock: a.clock}, len(a.pictures)
 	if n > 0 {
 		last := a.pictures[n-1]
-		if next.run = last.run; abs(timed.Since(last.at, at)) <= longestStep {
-			next.run += last.until(at)
+		if step := timed.Since(last.at, at); step >= -2*reordering && step <= longestStep {
+			a.step = last.until(at)
 		}
+		next.number, next.run = last.number+1, last.run+a.step
 	}
 	next.began = cmp.Or(a.listed, time.Now()).Add(-next.run)
-	for i := n - 1; i >= 0 && a.pictures[i].began.After(next.began); i-- {
-		a.pictures[i].began = next.began
-	}
+	kept := sort.Search(len(a.quickest), func(i int) bool { return !a.quickest[i].began.Before(next.began) })
+	a.quickest = append(a.quickest[max(kept-mostArrivals, 0):kept], next)
 	a.pictures = append(a.pictures[max(n-mostArrivals, 0):], next)
 }
 
@@ -66,18 +69,36 @@ func (p arrival) until(at int64) time.Duration {
 	return time.Duration(timed.Since(p.at, at)) * time.Second / timed.Second
 }
 
-// Take returns what is known of the next picture to be shown, and how much of the feed has been read beyond it.
-func (a *Arrivals) Take(at int64) (m media.Moment, ahead time.Duration) {
+// Take returns what is known of the next picture to be shown, and how far into the feed that is.
+func (a *Arrivals) Take(at int64) (m media.Moment, run time.Duration, found bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	near := func(p arrival) bool { return abs(timed.Since(p.at, at)) <= reordering }
 	i := slices.IndexFunc(a.pictures, near)
 	if i < 0 {
-		return m, 0
+		return m, 0, false
 	}
 	for a.pictures, i = a.pictures[i:], 0; i+1 < len(a.pictures) && near(a.pictures[i+1]) && a.pictures[i].until(at) > 0; {
 		i++
 	}
 	p := a.pictures[i]
-	return media.Moment{Made: p.began.Add(p.run + p.until(at)), Clock: p.clock, Ticks: at}, a.pictures[len(a.pictures)-1].run - p.run
+	quickest := a.quickest[sort.Search(len(a.quickest), func(i int) bool { return a.quickest[i].number >= p.number })]
+	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock, Ticks: at}, p.run + p.until(at), true
+}
+
+// Run returns how much of the feed has been read.
+func (a *Arrivals) Run() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.pictures) == 0 {
+		return 0
+	}
+	return a.pictures[len(a.pictures)-1].run
+}
+
+// Pass says that none of the pictures so far will be shown.
+func (a *Arrivals) Pass() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.pictures = a.pictures[max(len(a.pictures)-1, 0):]
 }

@@ -22,7 +22,7 @@ func TestABacklogKeepsItsAge(t *testing.T) {
 			a.Note(at(n))
 		}
 		for n := range time.Duration(125) {
-			if m, _ := a.Take(at(n)); m.Made.Sub(began) != n*step {
+			if m, _, _ := a.Take(at(n)); m.Made.Sub(began) != n*step {
 				t.Fatalf("the picture of %v is dated %v", n*step, m.Made.Sub(began))
 			}
 		}

@@ -19,6 +19,8 @@ const (
 	packetLen, syncByte = ts.PacketLen, ts.SyncByte
 	// A sound track is empty once so many pictures have come without any of it.
 	emptyAfter = 100
+	// A disc has its sound on 32 PIDs from discSound. ffmpeg gives no other sign of AAC there.
+	discSound = 0x1100
 )
 
 var (
@@ -44,17 +46,18 @@ func IsTS(head []byte) bool {
 // transport sorts a transport stream's packets by track, and passes them on as they are. So any codec will do, and a decoder
 // conceals damage as it always would. Only the tables go to astits, which takes quadratic time to gather a picture.
 type transport struct {
-	to        Sink
-	tables    map[uint16]*ts.Sections // those that are wanted
-	index     []byte                  // the packets of the latest PAT
-	last      map[uint16]*ts.Packet   // since then
-	programme uint16                  // the first that had pictures
-	sound     []*tsTrack
-	taken     [2]*tsTrack
-	gathered  [2][]byte
-	pictures  int
-	cues      timed.Scanner
-	clocks    clocks
+	to         Sink
+	tables     map[uint16]*ts.Sections // those that are wanted
+	index      []byte                  // the packets of the latest PAT
+	last       map[uint16]*ts.Packet   // since then
+	programme  uint16                  // the first that had pictures
+	programmes int                     // in all
+	sound      []*tsTrack
+	taken      [2]*tsTrack
+	gathered   [2][]byte
+	pictures   int
+	cues       timed.Scanner
+	clocks     clocks
 	// If the other track is in another stream, these are those of a [pair].
 	shown func(at int64)
 	heard func(at int64, flush func()) (shift int64)
@@ -177,7 +180,9 @@ func (t *transport) readTable(id uint16, packets []byte) {
 			t.index = packets
 			clear(t.last) // it may begin another file, which counts its packets afresh
 			tables, listed := map[uint16]*ts.Sections{astits.PIDPAT: t.tables[astits.PIDPAT]}, false
+			t.programmes = 0
 			for _, p := range data.PAT.Programs {
+				t.programmes += int(min(p.ProgramNumber, 1)) // 0 is the network's table
 				tables[p.ProgramMapID], listed = cmp.Or(t.tables[p.ProgramMapID], new(ts.Sections)), listed || p.ProgramNumber == t.programme
 			}
 			if t.tables = tables; !listed {
@@ -197,7 +202,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	})
 	for _, es := range programme.ElementaryStreams {
 		s := &tsTrack{Track: Track{Default: true, Type: byte(es.StreamType)}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
-		isSound := slices.Contains(soundTypes, es.StreamType) || isDisc && slices.Contains(discTypes, es.StreamType)
+		isSound := slices.Contains(soundTypes, es.StreamType) || isDisc && (slices.Contains(discTypes, es.StreamType) || s.id&^0x1f == discSound)
 		if !isSound && slices.Contains(discTypes[1:], es.StreamType) { // ffmpeg writes these without saying that it is a disc
 			isSound, s.heard = true, -emptyAfter-1
 		}
@@ -221,6 +226,9 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		} else if slices.Contains(pictureTypes, es.StreamType) {
 			tracks[Picture] = append(tracks[Picture], s)
 		}
+	}
+	if len(tracks[Picture]) == 0 && t.programme == 0 && t.programmes > 1 { // it is a radio service
+		return
 	}
 	var taken [2]*tsTrack
 	var listed []Track

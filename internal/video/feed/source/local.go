@@ -111,18 +111,18 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 		}
 		files = append(files, closing(ctx, file))
 	}
-	r := bufio.NewReader(io.MultiReader(files...))
-	head, err := r.Peek(demux.HeadLen)
-	switch {
+	r := bufio.NewReaderSize(io.MultiReader(files...), longestHead)
+	head, err := peek(r)
+	switch _, isLiveDASH := manifestKind(head); {
 	case len(head) == 0 && err == io.EOF:
 		return Opening{}, errors.New("it is empty")
 	case isPlaylist(head):
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, address)
-	case isLiveDASH(head):
+	case isLiveDASH:
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, playlist.DASH(address))
-	case (demux.IsTS(head) || demux.IsFLV(head)) && s.options.value("-ss") == "": // only ffmpeg can seek
+	case demux.IsTS(head) || demux.IsFLV(head):
 		return stream(Film, r), nil
 	}
 	return Opening{Pace: Film, Finite: true, Args: args}, nil

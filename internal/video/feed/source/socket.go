@@ -19,6 +19,7 @@ const (
 	mostCallers = 64
 	// busyWait is how long a sender waits for the last one's opening to end.
 	busyWait   = 1500 * time.Millisecond
+	srtAdvice  = "use SRT with a passphrase"
 	callAdvice = "; check the address and any secret, or add --listen to wait for a sender such as OBS"
 )
 
@@ -62,7 +63,7 @@ func (s *Source) answer(l net.Listener, admit func(net.Conn) (Opening, error)) {
 		if limits[n] != nil && limits[n].Stop() {
 			limits[n].Reset(0)
 		}
-		limits[n] = time.AfterFunc(silenceLimit, func() { conn.Close() })
+		limits[n] = time.AfterFunc(silenceLimit+latency(conn), func() { conn.Close() })
 		go func(limit *time.Timer) {
 			o, err := admit(conn)
 			if !limit.Stop() {
@@ -79,6 +80,15 @@ func (s *Source) answer(l net.Listener, admit func(net.Conn) (Opening, error)) {
 			conn.Close()
 		}(limits[n])
 	}
+}
+
+// latency returns for how long a connection holds back what it is sent, as its two ends have agreed.
+func latency(conn net.Conn) time.Duration {
+	var stats srt.Statistics
+	if c, isSRT := conn.(srt.Conn); isSRT {
+		c.Stats(&stats)
+	}
+	return time.Duration(stats.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
 }
 
 func (s *Source) turnAway(from net.Addr, why error) {
@@ -105,33 +115,17 @@ func (s *Source) dial(ctx context.Context, address string, secure bool) (conn ne
 	return closing(ctx, conn), nil
 }
 
-// prepareSocket is for a bare stream on UDP, TCP or TLS.
+// prepareSocket is for a bare stream on TCP or TLS.
 func (s *Source) prepareSocket() error {
 	if s.address.scheme == "tcp" && s.number("listen") > 0 {
 		s.listen(func() (net.Listener, error) { return net.Listen("tcp", s.address.host) }, admitStream)
-	} else if s.Open = s.listenUDP; s.address.scheme != "udp" {
-		s.Open = func(ctx context.Context) (Opening, error) {
-			conn, err := s.dial(ctx, s.address.host, s.address.scheme == "tls")
-			return stream(Pulled, conn), err
-		}
-		return nil
+		return s.guard(false, srtAdvice)
 	}
-	return s.guard(false, "use SRT with a passphrase")
-}
-
-func (s *Source) listenUDP(ctx context.Context) (Opening, error) {
-	at, err := net.ResolveUDPAddr("udp", s.address.host)
-	var conn *net.UDPConn
-	if err == nil && at.IP.IsMulticast() {
-		conn, err = net.ListenMulticastUDP("udp", nil, at)
-	} else if err == nil {
-		conn, err = net.ListenUDP("udp", at)
+	s.Open = func(ctx context.Context) (Opening, error) {
+		conn, err := s.dial(ctx, s.address.host, s.address.scheme == "tls")
+		return stream(Pulled, conn), err
 	}
-	if err != nil {
-		return Opening{}, err
-	}
-	closing(ctx, conn).SetReadBuffer(8 << 20) // or as much as the system allows
-	return admitStream(conn)
+	return nil
 }
 
 // A passphrase is of SRT's own length, and has nothing that a sender would read otherwise in an address.

@@ -106,7 +106,7 @@ func New(c Config) (*Source, error) {
 	}
 	prepare := map[string]func() error{
 		"srt": s.prepareSRT, "rtmp": s.prepareRTMP, "rtmps": s.prepareRTMP, "rtsp": s.prepareRTSP, "rtsps": s.prepareRTSP,
-		"udp": s.prepareSocket, "tcp": s.prepareSocket, "tls": s.prepareSocket, "http": s.prepareWeb, "https": s.prepareWeb,
+		"udp": s.prepareUDP, "tcp": s.prepareSocket, "tls": s.prepareSocket, "http": s.prepareWeb, "https": s.prepareWeb,
 	}[s.address.scheme]
 	if prepare == nil || unusual.MatchString(s.Input+fmt.Sprint(s.options)) {
 		return s, s.prepareLocal()
@@ -141,8 +141,8 @@ type address struct {
 
 var (
 	schemed = regexp.MustCompile(`(?s)^(?:([a-z]\w+)://|(srt|udp|tcp|tls|rtmps?|rtsps?|https?):/?)(?:([^/?]*)@)?([^/?]*)([^?]*)\??(.*)`)
-	// Only ffmpeg knows these ways to listen.
-	unusual  = regexp.MustCompile(`^udp.*(localaddr|sources|block)|^tls.*listen`)
+	// Only ffmpeg knows this way to listen.
+	unusual  = regexp.MustCompile(`^tls.*listen`)
 	hostPort = regexp.MustCompile(`^(\[[\w:.%]*\]|[\w.-]*)(:\d+)?`)
 )
 
@@ -194,7 +194,7 @@ var (
 	switches = strings.Fields("-re -an -sn -dn -noautorotate")
 	// needless options tune what ffmpeg no longer does.
 	needless = strings.Fields(`-sn -dn -timeout -rw_timeout -listen_timeout -reconnect -reconnect_streamed -reconnect_at_eof -reconnect_delay_max
-		-fifo_size -buffer_size -overrun_nonfatal -rtmp_live -rtmp_buffer -live_start_index -allowed_media_types -max_delay -readrate`)
+		-fifo_size -buffer_size -overrun_nonfatal -rtmp_live -rtmp_buffer -live_start_index -allowed_media_types -max_delay -readrate -reuse`)
 	// decoding options suit any input.
 	decoding = strings.Fields(`-f -r -s -c -codec -vcodec -acodec -threads -thread_queue_size -hwaccel -hwaccel_device -noautorotate -colorspace -color_range
 		-color_primaries -color_trc -pix_fmt -flags -fflags -err_detect -analyzeduration -probesize -use_wallclock_as_timestamps -itsoffset
@@ -252,8 +252,12 @@ func (o options) only(names []string, refusal string) error {
 }
 
 // Decoding returns the options for a decoder of what is read here, in a format if that is known. If so, its times are settled too.
-func (s *Source) Decoding(format string) []string {
+// One whose input is cut to the [Part] is not told of that.
+func (s *Source) Decoding(format string, isCut bool) []string {
 	o := s.options
+	if isCut {
+		o.take("-ss", "-t", "-to")
+	}
 	if format != "" {
 		o.take(append(strings.Fields("-f -r -s -framerate -video_size -pixel_format -use_wallclock_as_timestamps -itsoffset"), capturing...)...)
 		o = append(o, []string{"-f", format})

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/net/html/charset"
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
@@ -62,22 +65,23 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 		return o, err
 	}
 	body := &download{ctx: ctx, source: s, address: address, body: answer.Body}
-	r := bufio.NewReader(body)
-	head, err := r.Peek(demux.HeadLen)
+	r := bufio.NewReaderSize(body, longestHead)
+	head, err := peek(r)
 	defer func() {
 		if err != nil || o.Read == nil || o.Pace == Playlist {
 			answer.Body.Close()
 		}
 	}()
-	seeks, isDASH := answer.StatusCode == http.StatusPartialContent, bytes.Contains(head, []byte("<MPD"))
+	seeks := answer.StatusCode == http.StatusPartialContent
+	isDASH, isLive := manifestKind(head)
 	switch {
 	case len(head) == 0:
 		return o, fmt.Errorf("its server sent nothing: %w", err)
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
-	case playlist.IsPage(head):
+	case !isDASH && playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
-	case isLiveDASH(head):
+	case isLive:
 		s.place.edition = "live" // so that the film which it becomes when it ends is taken as played
 		return s.openPlaylist(ctx, playlist.DASH(address))
 	case !isDASH && (s.Live || !s.Film && answer.ContentLength < 0 && !seeks):
@@ -131,8 +135,27 @@ func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only str
 	return o, nil
 }
 
-func isLiveDASH(head []byte) bool {
-	return bytes.Contains(head, []byte("<MPD")) && bytes.Contains(head, []byte("dynamic"))
+// longestHead allows for comments and namespaces before a manifest says what it is.
+const longestHead = 64 << 10
+
+// peek returns enough of an input to tell what it is.
+func peek(r *bufio.Reader) ([]byte, error) {
+	if head, err := r.Peek(demux.HeadLen); !bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("<")) || err != nil {
+		return head, err
+	}
+	return r.Peek(longestHead)
+}
+
+// manifestKind reports whether an input is a DASH manifest, and whether a live one.
+func manifestKind(head []byte) (isDASH, isLive bool) {
+	d := xml.NewDecoder(bytes.NewReader(head))
+	for d.Strict, d.CharsetReader = false, charset.NewReaderLabel; ; {
+		token, err := d.Token()
+		if root, found := token.(xml.StartElement); found || err != nil {
+			isDASH = root.Name.Local == "MPD"
+			return isDASH, isDASH && slices.Contains(root.Attr, xml.Attr{Name: xml.Name{Local: "type"}, Value: "dynamic"})
+		}
+	}
 }
 
 func isPlaylist(head []byte) bool {

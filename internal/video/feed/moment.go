@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"time"
+
+	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/feed/source"
+	"layermesh/internal/video/media"
+)
+
+const (
+	// A stream that can be read mostAhead of what is being played is not live.
+	mostAhead = 20 * time.Second
+	// A film is decoded from runUp before the part that is wanted, so that a key frame has come by then.
+	runUp = 15 * time.Second
+)
+
+// place gives a picture that has just been decoded its moment, and the timed data that is due by then. It reports whether it is wanted.
+func (r *run) place(b *block) bool {
+	m, run, found := r.came.Take(ticks(b.at))
+	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.came.Run()-run > mostAhead; {
+	case r.isRecording: // it is made only as it is played
+		m = media.Moment{}
+	case !found && r.Pace == source.Pushed: // only ffmpeg reads it
+		m.Made = time.Now()
+	case found && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
+		m.Made = r.opened
+	}
+	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
+	r.reached = r.reached || !r.isCut.Load() || found && run >= r.part.From-time.Millisecond
+	return r.reached
+}
+
+// cuts reports whether the part of a film that is wanted is found here. ffmpeg would seek with only its first decoder.
+func (r *run) cuts(c *demux.Coding) bool {
+	return r.Finite && r.part.From > 0 && (c.Format == "mpegts" || c.Format != "" && r.Pace == source.Film)
+}
+
+// skips reports whether a piece that has just been read need not be decoded.
+func (r *run) skips(kind demux.Kind, c *demux.Coding) bool {
+	if !r.cuts(c) {
+		return false
+	}
+	early := r.came.Run() < r.part.From-runUp
+	if kind == demux.Picture {
+		if r.isCut.Store(true); early {
+			r.came.Pass()
+		}
+	}
+	return early
+}
