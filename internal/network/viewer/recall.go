@@ -34,9 +34,10 @@ var (
 // Recaller fetches older video from the CDN or a relay, for a viewer who has rewound. It checks that as the peer would, and the
 // peer never sees it, so none is passed on or reported as played. Its methods wait for the network, and give up once stop is closed.
 type Recaller struct {
-	c       *courier
-	fetched func(by wire.Carrier, bytes int)
-	lot     float64 // from 0 to 1: it says whether a cap on the CDN stops this viewer's replays
+	c        *courier
+	fetched  func(by wire.Carrier, bytes int)
+	lot      float64 // from 0 to 1: it says whether a cap on the CDN stops this viewer's replays
+	absences absences
 	// These belong to the loop.
 	last   string // the source that last answered
 	passes map[string]objects.Passes
@@ -44,7 +45,7 @@ type Recaller struct {
 
 // Recaller returns a new one, which tells of all that it fetches.
 func (v *Viewer) Recaller(fetched func(by wire.Carrier, bytes int)) *Recaller {
-	return &Recaller{c: v.courier, fetched: fetched, lot: rand.Float64(), passes: map[string]objects.Passes{}}
+	return &Recaller{c: v.courier, fetched: fetched, lot: rand.Float64(), absences: absences{of: map[string]absence{}}, passes: map[string]objects.Passes{}}
 }
 
 // server is a source as it was when a request began.
@@ -82,18 +83,6 @@ func (r *Recaller) servers() (all []server, signed bool) {
 		all = slices.Concat(last, caches, relays[turn:], relays[:turn], limited)
 	})
 	return all, signed
-}
-
-// verdict returns what the failures of all the servers amount to. One that does not answer has no say, unless none does.
-func verdict(failures []error, listed bool) error {
-	switch {
-	case slices.Contains(failures, errBusy), !listed:
-	case slices.Contains(failures, ErrDamaged):
-		return ErrDamaged
-	case slices.Contains(failures, ErrGone), len(failures) == 0:
-		return ErrGone
-	}
-	return ErrUnavailable
 }
 
 var unlimited = servers.Allowance{Upper: servers.Unlimited}
@@ -142,7 +131,12 @@ func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (stream.S
 	var failures []error
 	for _, s := range all {
 		seg, layers, err := r.segmentFrom(stop, s, seq, most)
-		if err == nil {
+		select {
+		case <-stop: // which says nothing of the server
+			return seg, layers, ErrUnavailable
+		default:
+		}
+		if err = r.absences.weigh(s.address, err); err == nil {
 			r.c.v.loop.Do(func(mesh.Time) { r.last = s.address })
 			return seg, layers, nil
 		}

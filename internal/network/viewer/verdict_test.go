@@ -2,15 +2,22 @@ package viewer
 
 import (
 	"testing"
-
-	"layermesh/internal/lab/known"
+	"testing/synctest"
+	"time"
 )
 
 func TestOneServersDenialIsNotBelievedWhileAnotherIsSilent(t *testing.T) {
-	if known.Bug(t, "screen-323", `gives the segment up`) {
-		return
-	}
-	if verdict([]error{ErrGone, ErrUnavailable}, true) == ErrGone {
-		t.Error("the replay gives the segment up")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		a := absences{of: map[string]absence{}}
+		for range 2 {
+			began := time.Now()
+			for verdict([]error{a.weigh("cache", ErrGone), a.weigh("relay", ErrUnavailable)}, true) != ErrGone && time.Since(began) < time.Hour {
+				time.Sleep(time.Second)
+			}
+			if waited := time.Since(began); waited != longestAbsence {
+				t.Errorf("the replay gives the segment up after %v", waited)
+			}
+			a.weigh("relay", nil)
+		}
+	})
 }

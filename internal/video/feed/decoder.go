@@ -142,14 +142,14 @@ func (r *run) decode(p *pacer) error {
 	return cmp.Or(why, failures[demux.Picture])
 }
 
-// reopens reports whether a live feed on this machine is to be opened again if its decoder fails. Any other returns as it would after a drop.
+// reopens reports whether a pattern, or a file that ffmpeg loops, is to be opened again if its decoder fails.
 func (r *run) reopens() bool {
-	return !r.Finite && !r.source.Remote && !r.source.Returns && (r.Read == nil || r.Pace == source.Playlist)
+	return !r.Finite && !r.source.Remote && !r.source.Returns && r.Read == nil
 }
 
 // unhang replaces the decoder of such a feed's pictures, or of the standard input's.
 func (r *run) unhang() {
-	if kill := r.tracks[demux.Picture].kill.Load(); kill != nil && !r.reopens() {
+	if kill := r.tracks[demux.Picture].kill.Load(); kill != nil {
 		r.log.Error("the ffmpeg that decodes the pictures has hung, and is being replaced")
 		(*kill)()
 	} else {
@@ -287,7 +287,7 @@ func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, w
 	if c.release(0); err != nil {
 		stop()
 	}
-	if err = cmp.Or(err, decoder.Wait()); errors.Is(err, ffmpeg.ErrKilled) && (r.Finite || r.reopens() && ctx.Err() == nil && slices.Contains(args, "rawvideo")) {
+	if err = cmp.Or(err, decoder.Wait()); errors.Is(err, ffmpeg.ErrKilled) && (r.Finite || r.reopens() && ctx.Err() == nil) {
 		r.stop(errDecoder) // unless it was killed for some other cause
 	}
 	return err

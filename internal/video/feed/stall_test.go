@@ -3,9 +3,11 @@ package feed
 import (
 	"context"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,5 +43,29 @@ func TestALivePlaylistThatStallsIsPlayedOutAndResumesFromThePresent(t *testing.T
 	}))
 	if seconds = slices.Compact(seconds); !slices.Equal(seconds, []byte{0, 1, 27}) {
 		t.Errorf("it showed %d frames, of the seconds %v", shown.Load(), seconds)
+	}
+}
+
+func TestALivePlaylistOnDiskOutlivesARestartOfItsPackager(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "a.m3u8"))
+	brightening(t, c.Input, "-hls_time", "1")
+	write := func(list string) {
+		os.WriteFile(c.Input+".new", []byte(list), 0o600)
+		os.Chtimes(c.Input+".new", time.Time{}, time.Now().Add(time.Hour))
+		os.Rename(c.Input+".new", c.Input)
+	}
+	write(listOf(0, 2, ""))
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	end := sync.OnceFunc(func() { write(listOf(0, 2, "#EXT-X-ENDLIST\n")) })
+	log := &logbook{words: "the input is over", found: func() { write(listOf(0, 4, "")) }}
+	err := Run(ctx, c, log.logger(), each(func(f media.Frame) {
+		if end(); f.Picture[0] > 85 {
+			stop()
+		}
+	}))
+	if ctx.Err() != context.Canceled {
+		t.Errorf("it did not go on: %v\n%s", err, log)
 	}
 }

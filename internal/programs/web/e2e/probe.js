@@ -12,6 +12,7 @@ for (const id of "address agree ask cast details heading notice panel parents re
   Object.defineProperty(window, id, { get: () => inside(id) });
 }
 Object.defineProperty(Object.prototype, "layermeshHost", {
+  configurable: true,
   set(value) {
     for (const owner of [this, window]) Object.defineProperty(owner, "layermeshHost", { value, configurable: true });
   },

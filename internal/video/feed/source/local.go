@@ -77,7 +77,7 @@ func (s *Source) prepareLocal() error {
 	}
 	is := func(mode os.FileMode) bool { return err == nil && info.Mode()&mode != 0 }
 	s.Returns = s.options.value("-t", "-to") == "" && (isDevice || is(os.ModeCharDevice) || is(os.ModeNamedPipe) && filepath.Base(filepath.Dir(names[0])) != "fd")
-	s.Open = func(ctx context.Context) (Opening, error) {
+	s.Open = s.onceChanged(func(ctx context.Context) (Opening, error) {
 		switch {
 		case format == "lavfi" || isFile && s.options.value("-stream_loop", "-loop") != "":
 			return Opening{Pace: Pulled, Args: args}, nil
@@ -87,7 +87,7 @@ func (s *Source) prepareLocal() error {
 			return openPipe(ctx, names[0])
 		}
 		return s.openFiles(ctx, names, args)
-	}
+	})
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
@@ -36,6 +37,30 @@ func TestAGroupIsHeardAloneOnAPortThatOthersShare(t *testing.T) {
 	if n, err := own.Read(b); string(b[:n]) != "127.0.0.1 239.1.1.1" {
 		t.Errorf("it heard %q (%v)", b[:n], err)
 	}
+}
+
+func TestASecondSenderOnUDPWaitsForTheFirstToStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		own, err := listenUDP(t.Context(), "127.0.0.1:0", "", "", "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		first, _ := net.Dial("udp", own.LocalAddr().String())
+		second, _ := net.Dial("udp", own.LocalAddr().String())
+		defer first.Close()
+		defer second.Close()
+		got := make([]byte, 3)
+		for i, senders := range [][]net.Conn{{first}, {second, first}, {second}} {
+			for _, conn := range senders {
+				conn.Write(map[net.Conn][]byte{first: {'1'}, second: {'2'}}[conn])
+			}
+			own.Read(got[i:])
+			time.Sleep(time.Duration(i) * time.Second)
+		}
+		if string(got) != "112" {
+			t.Errorf("it heard %q", got)
+		}
+	})
 }
 
 func TestAnSRTSenderMayAskForALongLatency(t *testing.T) {

@@ -74,7 +74,7 @@ type Refusal struct{ error }
 // Source is an input that has been found safe to open.
 type Source struct {
 	Name    string // for the log, with no secret
-	Remote  bool   // it is on the network, where any failure may pass
+	Remote  bool   // it is on the network, or a live playlist, so any failure may pass
 	Returns bool   // it is a device or a named pipe, whose end is not meant
 	Mute    bool   // its sound is not wanted
 	// Open waits for the source. One that has been played to its end is waited for until it has something new, unless it has been rewound.

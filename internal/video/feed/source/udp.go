@@ -5,12 +5,17 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 )
+
+// A sender keeps its turn until it has been silent for udpTurn. Any other is ignored meanwhile.
+const udpTurn = 500 * time.Millisecond
 
 // prepareUDP takes the settings by ffmpeg's names.
 func (s *Source) prepareUDP() error {
@@ -33,6 +38,8 @@ type datagrams struct {
 	*net.UDPConn
 	group            net.IP
 	sources, blocked []net.IP
+	sender           netip.AddrPort // that is on air,
+	heard            time.Time      // and when it last sent
 }
 
 // member is a socket of either family that can join a group.
@@ -110,7 +117,10 @@ func (d *datagrams) Read(b []byte) (int, error) {
 		var v6 ipv6.ControlMessage
 		_, _ = v4.Parse(control[:controlLen]), v6.Parse(control[:controlLen]) // each passes over the other's
 		astray := func(to net.IP) bool { return to != nil && !to.Equal(d.group) }
-		if !astray(v4.Dst) && !astray(v6.Dst) && !slices.ContainsFunc(d.blocked, from.IP.Equal) && (len(d.sources) == 0 || slices.ContainsFunc(d.sources, from.IP.Equal)) {
+		if astray(v4.Dst) || astray(v6.Dst) || slices.ContainsFunc(d.blocked, from.IP.Equal) || len(d.sources) > 0 && !slices.ContainsFunc(d.sources, from.IP.Equal) {
+			continue
+		} else if from.AddrPort() == d.sender || time.Since(d.heard) > udpTurn {
+			d.sender, d.heard = from.AddrPort(), time.Now()
 			return n, nil
 		}
 	}

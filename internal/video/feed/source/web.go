@@ -36,17 +36,22 @@ type place struct {
 
 func (s *Source) prepareWeb() error {
 	address, err := s.address.url()
-	s.Open = func(ctx context.Context) (Opening, error) {
-		o, err := s.openWeb(ctx, address)
-		if err == io.EOF {
-			s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name)
+	s.Open = s.onceChanged(func(ctx context.Context) (Opening, error) { return s.openWeb(ctx, address) })
+	return err
+}
+
+// onceChanged makes an opening wait for as long as it finds only what has been played, which it says with [io.EOF].
+func (s *Source) onceChanged(open func(context.Context) (Opening, error)) func(context.Context) (Opening, error) {
+	return func(ctx context.Context) (Opening, error) {
+		o, err := open(ctx)
+		if err != io.EOF || !s.Remote {
+			return o, err
 		}
-		for err == io.EOF && Pause(ctx, askEvery) {
-			o, err = s.openWeb(ctx, address)
+		for s.Log.Info("the input is over, and will be opened again once it changes", "input", s.Name); err == io.EOF && Pause(ctx, askEvery); {
+			o, err = open(ctx)
 		}
 		return o, err
 	}
-	return err
 }
 
 // Pause waits, and reports whether the context has outlasted that.
@@ -178,6 +183,9 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
 	defer stop()
 	first, err := s.follower(demux.Picture, best.Address).Resume(limited)
+	if !s.Remote && (first.Live || limited.Err() != nil) {
+		s.Remote = true
+	}
 	if err != nil {
 		return Opening{}, cmp.Or(context.Cause(limited), err)
 	}
