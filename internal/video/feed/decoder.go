@@ -120,13 +120,13 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, nil)
+			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, r.tell)
 		})
 	default:
 		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.soundOptions(stream)), nil, nil) })
-		start(demux.Picture, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.pictureOptions("v:0")), nil, nil) })
+		start(demux.Sound, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.soundOptions(stream)), nil, r.tell) })
+		start(demux.Picture, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.pictureOptions("v:0")), nil, r.tell) })
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
 	why := context.Cause(r.call)
@@ -247,6 +247,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 	return err
 }
 
+// tell writes the standard input of an ffmpeg that opens the source itself.
+func (r *run) tell(_ context.Context, to io.Writer) { to.Write(r.Opening.Input) }
+
 // ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
 func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
 	ctx, stop := context.WithCancel(ctx)
@@ -259,9 +262,9 @@ func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, w
 		"-max_interleave_delta 1 -avoid_negative_ts disabled -f matroska -live 1 -write_crc32 0 -cluster_size_limit 0 -flush_packets 1 -output_ts_offset ", zeroMs/1000, " pipe:1")))...)
 	if err != nil {
 		return err
-	} else if coding = cmp.Or(coding, new(demux.Coding)); write != nil {
-		writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
 	}
+	coding = cmp.Or(coding, new(demux.Coding))
+	writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
 	c, start, rough := captioner{pass: r.tracks[demux.Picture].sieve.add}, coding.Start.Milliseconds()*samplesPerMs, coding.Rough
 	_, err = demux.ReadMatroska(bufio.NewReader(decoder.Out), func(track demux.Output, ms int64, data []byte) {
 		at := (ms - zeroMs) * samplesPerMs
@@ -341,6 +344,7 @@ func (r *run) list() string {
 	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
 		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
 		defer probe.Wait()
+		go func() { r.tell(r.ctx, probe.In); probe.In.Close() }()
 		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
 		for _, t := range all {
 			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {

@@ -65,7 +65,8 @@ type Opening struct {
 	Finite bool                   // it has an end, and could be begun again
 	Read   func(demux.Sink) error // if nil, ffmpeg opens the input itself
 	Stride time.Duration          // of a playlist: how long a segment may be
-	Args   []string               // with which it does so
+	Args   []string               // with which it does so,
+	Input  []byte                 // and its standard input then
 }
 
 // Refusal is a failure that another try would not mend.

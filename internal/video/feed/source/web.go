@@ -9,12 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -97,47 +94,14 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	if s.place.edition = edition(answer); s.place.played == s.place.edition || isDASH && s.place.played == "live" {
 		s.Played()
 		return o, io.EOF
-	} else if o = (Opening{Pace: Film, Finite: true}); isDASH {
-		return s.lend(ctx, o, answer.Request.URL, "")
+	} else if isDASH {
+		defer closeSoon(answer.Body).Stop()
+		return s.lendDASH(ctx, answer.Request.URL, r)
 	} else if seeks && !demux.IsTS(head) {
-		return s.lend(ctx, o, address, s.place.edition)
+		return s.lendFilm(ctx, address)
 	}
 	body.isFilm, body.edition = true, s.place.edition
 	return stream(Film, r), nil
-}
-
-// lend lets ffmpeg seek in one edition of a film or, with none, fetch what is beside a DASH manifest. It does so
-// through a server on this machine, which has the real address and adds the secrets. It keeps a film's decoders waiting through any outage,
-// since they would leave out what they could not get.
-func (s *Source) lend(ctx context.Context, o Opening, address *url.URL, only string) (Opening, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return o, err
-	}
-	go closing(ctx, &http.Server{ReadHeaderTimeout: silenceLimit, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		target := address
-		if r.URL.Path != "/feed" && only == "" {
-			target = address.ResolveReference(&url.URL{Path: "." + path.Clean(r.URL.Path), RawQuery: r.URL.RawQuery})
-		}
-		d := &download{ctx: r.Context(), source: s, address: target, isFilm: o.Finite, edition: only}
-		if target != address {
-			d.manifest = address
-		}
-		answer, err := d.open(r.Header.Get("Range"))
-		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
-			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
-		} else if target == address && only == "" { // ffmpeg 9 cannot read a manifest whose length it is not told
-			manifest, _ := io.ReadAll(io.LimitReader(d, 16<<20)) // one that is cut short does not parse
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(manifest))
-		} else {
-			w.Header()["Content-Range"], w.Header()["Content-Length"] = answer.Header["Content-Range"], answer.Header["Content-Length"]
-			w.WriteHeader(answer.StatusCode)
-			io.Copy(w, d)
-		}
-	})}).Serve(ownOnly{l, s.Log})
-	o.Args = slices.Concat(strings.Fields("-protocol_whitelist http,https,tcp,tls"),
-		slices.Concat(s.options...), []string{"-i", "http://" + l.Addr().String() + "/feed"})
-	return o, nil
 }
 
 // longestHead allows for comments and namespaces before a manifest says what it is.
