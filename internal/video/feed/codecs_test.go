@@ -76,3 +76,13 @@ func TestAPlaylistOnDiskMayHaveAnyName(t *testing.T) {
 		wantWhite(t, c)
 	}
 }
+
+func TestColoursThatOnlyTheContainerDeclaresAreBelieved(t *testing.T) {
+	t.Parallel()
+	c := config(filepath.Join(t.TempDir(), "a.mp4"))
+	mediatest.FFmpeg(t, nil, append(strings.Fields(`-f lavfi -i color=0x00ff00:s=128x72:d=1,format=rgb24 -pix_fmt yuv420p
+		-colorspace smpte170m -color_primaries smpte170m -color_trc smpte170m -movflags write_colr -c:v mpeg4`), c.Input)...)
+	if luma := allFrames(t, c)[0].Picture[0]; luma < 170 || luma > 176 {
+		t.Errorf("green has a luma of %d, and in BT.709 has 173", luma)
+	}
+}

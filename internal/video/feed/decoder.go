@@ -28,6 +28,8 @@ const (
 	mostPieces, mostPackets = 512, 1 << 14
 	// mostBehind is how long the pictures of a feed that cannot wait may do so.
 	mostBehind = 5 * time.Second
+	// undeclared is H.273's number for colours with no known matrix. Only RGB and BT.709 come before it.
+	undeclared = 2
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
 	zeroMs = 10_000_000_000
 	// tsWrap is when a transport stream's clock begins again, in samples. ffmpeg counts on from there, but only if it has seen that happen.
@@ -123,7 +125,8 @@ func (r *run) decode(p *pacer) error {
 			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, r.tell)
 		})
 	default:
-		stream, args := r.list(), append([]string{"-copyts"}, r.Args...)
+		stream, colours := r.list()
+		args := slices.Concat([]string{"-copyts"}, colours, r.Args)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
 		start(demux.Sound, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.soundOptions(stream)), nil, r.tell) })
 		start(demux.Picture, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.pictureOptions("v:0")), nil, r.tell) })
@@ -338,8 +341,9 @@ func (r *run) soundOptions(stream string) []string {
 	return append(options, "-map", "0:"+stream)
 }
 
-// list returns the sound track to take from an input that ffmpeg opens. It has that write all the tracks, with nothing in them.
-func (r *run) list() string {
+// list returns the sound track to take from an input that ffmpeg opens, and the option for any colours that its container declares.
+// It has ffmpeg write all the tracks, with nothing in them.
+func (r *run) list() (stream string, colours []string) {
 	var sound []demux.Track
 	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
 		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
@@ -349,13 +353,15 @@ func (r *run) list() string {
 		for _, t := range all {
 			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
 				sound = append(sound, t.Track)
+			} else if t.Matrix > undeclared {
+				colours = []string{"-colorspace", fmt.Sprint(t.Matrix)}
 			}
 		}
 	}
 	if i := r.choose(sound); i >= 0 {
-		return fmt.Sprint("a:", i)
+		stream = fmt.Sprint("a:", i)
 	}
-	return ""
+	return stream, colours
 }
 
 // choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.

@@ -18,6 +18,7 @@ const (
 	idCodecID, idCodecPrivate, idDefaultDuration           = 0x86, 0x63a2, 0x23e383
 	idName, idLanguage, idFlagDefault                      = 0x536e, 0x22b59c, 0x88
 	idAudio, idSamplingFrequency, idCluster, idTimestamp   = 0xe1, 0xb5, 0x1f43b675, 0xe7
+	idVideo, idColour, idMatrixCoefficients                = 0xe0, 0x55b0, 0x55b1
 	idBlockGroup, idBlock, idSimpleBlock                   = 0xa0, 0xa1, 0xa3
 
 	// blockHead is a block's track, its time within the cluster, and its flags.
@@ -51,9 +52,10 @@ func Block(at time.Duration, data []byte) []byte {
 // Output is a track that ffmpeg writes.
 type Output struct {
 	Track
-	Kind Kind
-	Raw  bool    // it has raw pictures
-	Rate float64 // of those, if ffmpeg has a guess
+	Kind   Kind
+	Raw    bool    // it has raw pictures
+	Rate   float64 // of those, if ffmpeg has a guess
+	Matrix uint64  // of their colours, as H.273 numbers it
 }
 
 // ReadMatroska has each block that ffmpeg writes added, with its time in milliseconds, and returns the tracks.
@@ -67,7 +69,7 @@ func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte)) (t
 		}
 		if err = cmp.Or(noID, err); err != nil {
 			return tracks, Ended(err)
-		} else if slices.Contains([]uint64{idSegment, idTracks, idTrackEntry, idCluster, idBlockGroup}, id) {
+		} else if slices.Contains([]uint64{idSegment, idTracks, idTrackEntry, idVideo, idColour, idCluster, idBlockGroup}, id) {
 			continue // its members follow
 		} else if size > mostElementLen {
 			return tracks, fmt.Errorf("ffmpeg wrote an element of %d bytes", size)
@@ -83,6 +85,8 @@ func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte)) (t
 			t.Raw = string(body) == "V_UNCOMPRESSED"
 		case idDefaultDuration:
 			t.Rate = 1e9 / float64(max(unsigned(body), 1))
+		case idMatrixCoefficients:
+			t.Matrix = unsigned(body)
 		case idName:
 			t.Name = string(body)
 		case idLanguage:
