@@ -21,6 +21,7 @@ Each of these pairs gives the encoder the same bytes at the same times, so no re
 | A cache steps through an earlier match's lists, with no dates. | A packager begins again. | The restart. If the true list returns, it goes on from where it was left. |
 | A cache gives an undated finished list for longer than that plays. | A packager has made it meanwhile. | The packager. |
 | A cache gives a finished list that is dated before the live one. | An older film is put in place of a live list that never ended. | The cache, with a warning. |
+| A packager ended its list before the encoder started. | The list is an on-demand video. | The video, unless the operator says `--live`. |
 | One track has a gap, which its playlist does not list. | That track's clock jumps on. | The gap, up to five minutes, unless the sound of a live list or of shared segments is then ahead of the pictures. This last is a choice: the end of a film could tell, but too late. |
 
 ## What it costs

@@ -1,7 +1,7 @@
 # Which segment a standby takes over with
 
 **Decision.** A standby's segment is covered if the broadcast has had the moment that it shows. Two encoders of one source give its timestamps, which settle that exactly.
-Otherwise the moment is when the segment was ready, less the time for which its feed had been held up (`pace`).
+Otherwise it is [when the encoder says that its first picture was made](when-a-picture-was-made.md). Failing that, it is when the segment was ready, less the time for which its feed had been held up (`pace`).
 
 It used to be compared with the last due time. But each take-over moves the timetable away from the feed, so the second left a segment out, and a new file was taken for one that had been shown.
 
@@ -12,4 +12,4 @@ A standby replaces an encoder that has fallen behind only if it is not behind it
 
 The first fix still let two encoders take turns on busy cores, in 4 runs of 5, while both worked off a backlog. So one that has been held up in the last half of the delay takes over only from silence.
 
-Timestamps were first believed up to 30 s apart. Two packagers at one address then cost 21 s, so the limit is 5 s. Within that they can still mislead.
+Timestamps were first believed up to 30 s apart. Two packagers at one address then cost 21 s, so the limit is 5 s. Within that they still misled, until the encoder named a clock by the source's bytes.

@@ -11,9 +11,9 @@ said no six times a second, with a list of contacts each time. The rest is ackno
 
 **Test.** `TestAChildThatSharesNothingIsNotAskedToBeAParent`.
 
-**Still open.** Counted packet by packet, a tab with only the origin for a parent sends 12 kbit/s for 200. Each further parent adds 0.8 in the browser's own keepalives,
+**What is left.** Counted packet by packet, a tab with only the origin for a parent sends 12 kbit/s for 200. Each further parent adds 0.8 in the browser's own keepalives,
 and about as much in acknowledging adverts. With seven it was 11%.
-`TestATabThatDoesNotShareSendsUnderATenthOfAThinStream`, now with 100 kbit/s, is expected to fail. The same costs come before a first picture, so one
+A tenth was a target, which no promise names. `TestATabThatDoesNotShareKeepsToItsAllowanceOnAThinStream` holds a tab to the promise, at 100 kbit/s. The same costs come before a first picture, so one
 who leaves within seconds may also be over [the promise](../non-sharing-viewers.md) of 15% of what it played, plus 50 kbit/s.
 
 **Fewer parents was tried, and is worse.** A tab that shares nothing was made to want only three, or two. These are single runs in the test's mesh, by the kernel's count, on a busy machine.

@@ -1,9 +1,11 @@
-# feed-235: a change of codec is not followed in a file that is opened with `-ss` (open)
+# feed-235: a change of codec was not followed in a file that was opened with `-ss`
 
 **Found by** a review of the documented limits.
 
-**Cause.** Only ffmpeg can seek, and it keeps its first decoder. The same goes for other containers that only it reads.
+**Cause.** Only ffmpeg could seek, and it keeps its first decoder.
 
-**Mend.** None was tried. To decode from the start would keep a long film off air for minutes, so the demuxer would have to seek.
+**Fix.** The encoder reads MPEG-TS and FLV itself, and decodes from 15 s before the part that is wanted.
 
-**Test.** `TestAChangeOfCodecIsFollowedAfterASeek`, which is expected to fail.
+**Test.** `TestAChangeOfCodecIsFollowedAfterASeek`, `TestOnlyThePartThatIsAskedForIsPlayed`.
+
+**Cost.** All that comes before the part is read. The manual lists the containers in which a change of codec is followed, and promises it for no other.

@@ -4,7 +4,7 @@
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
-| A playlist that was cached for 20 s lost over half of its video. | At each stall the follower skipped to the present, and so threw away what would have carried it over the next. | It skips once in two minutes at most. Such a feed still loses its first burst, which is open: `TestTheFirstBurstOfACachedListIsKept`. | `TestAListThatComesInBurstsIsSkippedOnlyOnce` |
+| A playlist that was cached for 20 s lost over half of its video. | At each stall the follower skipped to the present, and so threw away what would have carried it over the next. | To skip once in two minutes still lost the first burst. It now skips only if the list could not be read, or grows again within a segment. | `TestOnlyABacklogThatWouldStandIsSkipped` |
 | Live DASH with a sliding `SegmentList` aired video twice. | Segments were matched by times that such a list does not keep. | Addresses are matched first. | `TestEachSegmentOfDASHComesOnceAndInOrder` |
 | A manifest in ISO-8859-1 was refused. | The parser had no reader of character sets. | It has one. | The same |
 | A damaged sector silently ended an FLV file. | A wrong length was read to the end. | The reader looks for the next whole tag. | `TestAnFLVFileGoesOnAfterADamagedSector` |

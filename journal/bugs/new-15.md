@@ -1,7 +1,9 @@
-# new-15: other users could fetch the encoder's input (open but on Linux)
+# new-15: other users could fetch the encoder's input
 
 **Found by** a review of the documents. **Cause.** The loopback port that lends a film to ffmpeg answered anyone, and its address is in ffmpeg's arguments.
 
-**Mend.** On Linux, the encoder asks the kernel whose socket each caller is. A kernel without `sock_diag` cannot say, and then nothing is lent. A secret in the address would be in the arguments too. One in `http_proxy` would also catch a manifest's other hosts.
+**First fix.** On Linux, the encoder asked the kernel whose socket each caller was. Other systems stayed open. A secret in the address would be in the arguments too, and one in `http_proxy` would also catch a manifest's other hosts.
 
-**Open.** macOS and Windows each need a call of their own. Neither was written, since neither could be run. **Test.** `TestAnotherUserCannotFetchWhatIsLentToFFmpeg`.
+**Fix.** The port has a password, which ffmpeg reads on its standard input: in a list for its `concatf` protocol, or in the `BaseURL` of a manifest. The code is the same on every system, and has been run only on Linux, with ffmpeg 5.1 and 9.
+
+**Test.** `TestAnotherUserCannotFetchWhatIsLentToFFmpeg`.

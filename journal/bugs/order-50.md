@@ -8,6 +8,6 @@
 
 **Cost.** A match begins up to a segment after the order.
 
-**Left.** The origin cannot see how long a picture took to pass through the camera and the encoder. An encoder that is started less than a segment before the order is taken for a recording too.
+**Then.** Frames that were inside the encoder, or three segments back in its playlist, still went out: 4 to 8 s of them in a real run. The encoder now says when each segment's first frame was made, and in the same run the first frame was from 0.7 s after the start. See [Each picture knows when it was made](../when-a-picture-was-made.md).
 
-**Test:** `TestAMatchBeginsWithTheFirstSegmentThatWasBegunAfterItsStart`.
+**Tests:** `TestAMatchBeginsWithTheFirstSegmentThatWasBegunAfterItsStart`, `TestAMatchBeginsWithWhatReachedTheEncoderAfterItsStart`, `TestALivePlaylistsSegmentsSayWhereInItTheyAre`, `TestABacklogKeepsItsAge`.

@@ -1,0 +1,12 @@
+# feed-256: six ordinary sources were refused, silent or miscoloured
+
+**Found by** an independent test of the feed.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| An SRT sender with a latency of 7 s was turned away. | It had 6 s to send something. | The agreed latency is added. | `TestAnSRTSenderMayAskForALongLatency` |
+| ffmpeg's `.m2ts` with AAC was silent. | That track has a private type. | A disc's sound is known by its PID. | `TestSoundIsFoundInADiscsStreamAndBesideARadioService` |
+| `--sound-track` was refused if a radio service came first. | It was looked for there. | A service with no pictures is passed over, if there are others. | The same |
+| A playlist on disk called `Match #1` did not play. | Its segments' names were read as URLs. | They are tried as files first. | `TestAPlaylistOnDiskMayHaveAnyName` |
+| A comment made live DASH a film, or a film live. | The first kilobyte was searched for a word. | The root element is parsed. | `TestAManifestIsLiveOnlyIfItsRootSaysSo` |
+| BT.601 was shown as BT.709 if only the container declared it. | The default for undeclared colours overrode the container. | A file is probed first. A stream that cannot be read twice still needs `-colorspace`. | `TestColoursThatOnlyTheContainerDeclaresAreBelieved` |
