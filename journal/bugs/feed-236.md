@@ -1,9 +1,9 @@
-# feed-236: passthrough refuses a ladder whose only sound is HE-AAC (open)
+# feed-236: passthrough refuses a ladder whose only sound is HE-AAC
 
 **Found by** a review of the documented limits.
 
 **Cause.** A layer's sound is AAC-LC at 44.1 or 48 kHz. The refusal comes at once, with its reason.
 
-**Mend.** None was tried. The format, the page, the relay's MPEG-TS and the packets of silence would all have to change, and Debian's ffmpeg cannot make HE-AAC to test them with.
+**Closed with no change.** Passthrough promises to refuse, with the reason, a ladder that does not fit, and its manual lists HE-AAC as such. To carry it would widen the layers' format, on which every player relies. Neither Debian's main archive nor conda-forge had an encoder with which to test that.
 
-**Test.** `TestALadderWhoseOnlySoundIsHEAACGoesOut`, which is expected to fail.
+**Test.** The refusal is one of passthrough's tested reasons.
