@@ -163,6 +163,7 @@ type checker struct {
 	relays   []*node
 	members  map[string]*node
 	unfed    spans
+	parted   spans            // the encoder could not reach an origin that was running
 	made     map[string]event // by ID
 	acked    []*ack           // in the order of their first acknowledgement
 	numbered map[int]event    // the ID and due time that each number stands for
@@ -229,6 +230,8 @@ func (c *checker) gather(events []event) {
 			n.absent.open(e.At)
 		case distant:
 			n.earlyMs = max(n.earlyMs, e.Ms)
+		case heldUp:
+			c.parted = append(c.parted, span{e.At, e.At + e.Ms})
 		case noFeed:
 			c.unfed.open(e.At)
 		case newFeed:

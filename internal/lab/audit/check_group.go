@@ -17,42 +17,21 @@ func (c *checker) checkGroup(events []event) {
 	if c.plan.members == 0 {
 		return
 	}
-	lost, behind := map[string]int64{}, map[string]int64{} // by member: when it last lost its disk, and since when it has been well but behind
-	var held spans
 	for _, e := range events {
-		if e.Kind == heldUp {
-			held = append(held, span{e.At, e.At + e.Ms})
-		}
-		if e.Kind == diskLost { // with most disks, so the group is no better off than one origin
-			clear(lost)
-		}
-		if e.Kind == replaced {
-			lost[e.Node] = e.At
-		}
-		if e.Kind == health && e.Status != http.StatusOK {
-			delete(behind, e.Node)
-		}
 		if e.Kind != health || e.Status != http.StatusOK {
 			continue
 		}
 		asked := e.At - e.Ms
 		away := c.origin.absent.within(asked-noticeMs, asked) == noticeMs && c.origin.absent.within(asked, e.At) == e.Ms
 		c.expect(trueHealth, !away, e.At, "%s was well, with no majority for %d ms", e.Node, noticeMs)
-		had := c.newestBy(lost[e.Node])
-		c.expect(trueHealth, e.Seq >= had, e.At, "%s was well at %d, though it had lost its disk at %d", e.Node, e.Seq, had)
-		// One that has kept its disk passes segments to the leader, so it may be well for a moment before it has caught up.
-		if e.Seq >= c.newestBy(asked-noticeMs) {
-			delete(behind, e.Node)
-		} else {
-			behind[e.Node] = cmp.Or(behind[e.Node], e.At)
-			c.expect(trueHealth, e.At-behind[e.Node] < segmentMs, e.At, "%s had been well at %d for %d ms, and behind", e.Node, e.Seq, e.At-behind[e.Node])
-		}
+		had := c.newestBy(asked)
+		c.expect(trueHealth, e.Seq >= had, e.At, "%s was well at %d, though %d had been acknowledged before it was asked", e.Node, e.Seq, had)
 	}
 	var slowest *ack
 	for _, a := range c.acked {
 		// One that was saved before the majority went may be answered at any time.
 		c.expect(needsMajority, c.origin.absent.within(a.ready, a.At) <= max(0, a.At-a.ready-1), a.At, "segment %d was made and acknowledged with no majority", a.Seq)
-		if c.origin.absent.within(a.ready-recoveryMs, a.At)+held.within(a.ready, a.At) > 0 {
+		if c.origin.absent.within(a.ready-recoveryMs, a.At)+c.parted.within(a.ready, a.At) > 0 {
 			continue
 		}
 		// Any later, and the viewers would not be owed it.
@@ -66,10 +45,10 @@ func (c *checker) checkGroup(events []event) {
 	}
 }
 
-// newestBy returns the highest number that had been acknowledged by a time.
+// newestBy returns the highest number that had been acknowledged by a time, and not yet lost with most of the disks.
 func (c *checker) newestBy(at int64) (seq int) {
 	for _, a := range c.acked {
-		if a.At < at {
+		if a.At < at && (a.lost == 0 || at < a.lost) {
 			seq = max(seq, a.Seq)
 		}
 	}

@@ -19,6 +19,8 @@ const (
 	recoveryMs = 10_000
 	// keptMs is the age up to which no promise of a pause can stand in a segment's way.
 	keptMs = delayMs * 5 / 8
+	// mostJumped bounds the "about two" segments that a jump in the numbers may cost, of those made once the origin is back.
+	mostJumped = 3
 )
 
 // ack is a segment that the origin said it had saved.
@@ -44,6 +46,7 @@ func (c *checker) checkIngest(events []event) {
 		resting  bool  // there may be no live match
 		woke     int64 // when one last started
 		swapped  int64 // when a member last lost its disk
+		jumped   int   // segments that have been refused for the sake of a jump, since the last acknowledgement
 		able     int64 // since when the origin has had no reason to refuse
 	)
 	if c.plan.members > 0 {
@@ -94,8 +97,8 @@ func (c *checker) checkIngest(events []event) {
 			}
 		case surveyed:
 			for _, a := range c.acked {
-				// A member that catches up is given the number of a segment that is past due, but not its video.
-				if a.lost == 0 && e.At-a.ready < historyMs-segmentMs && (a.At > swapped || a.Due > e.At) {
+				// A member that is set to keep no archive copies no video that is past due.
+				if a.lost == 0 && (c.plan.roomy && c.plan.members > 0 || e.At-a.ready < historyMs-segmentMs && (a.At > swapped || a.Due > e.At)) {
 					c.expect(nothingLost, slices.Contains(e.IDs, a.ID), e.At, "segment %d is not on the disk", a.Seq)
 				}
 			}
@@ -107,11 +110,17 @@ func (c *checker) checkIngest(events []event) {
 					c.expect(nothingLost, e.Status == 0 || e.Status >= 500, e.At, "a repeat of segment %d got %d: %s", a.Seq, e.Status, e.Text)
 					continue
 				}
-				old := e.Status == http.StatusGone && e.At-c.made[e.ID].At >= keptMs
+				old := e.Status == http.StatusGone && c.tooOld(e)
 				passed = passed || old
 				expected := e.Status == 0 || e.Status == http.StatusTooManyRequests || e.Status >= 500 || old ||
-					e.Status == http.StatusGone && (resting || c.made[e.ID].At < woke || feedGone || rivals || diskGone || byID[e.ID] != nil) ||
+					e.Status == http.StatusGone && (resting || c.made[e.ID].At < woke || feedGone || rivals || byID[e.ID] != nil) ||
 					e.Status == http.StatusPreconditionFailed && diskGone
+				if !expected && diskGone && e.Status == http.StatusGone {
+					if c.made[e.ID].At >= able {
+						jumped++
+					}
+					expected = jumped <= mostJumped
+				}
 				c.expect(answers, expected, e.At, "%s got %d: %s", e.ID, e.Status, e.Text)
 				continue
 			}
@@ -135,10 +144,18 @@ func (c *checker) checkIngest(events []event) {
 			seamless := rivals && c.plan.members > 0 && !c.plan.oldEncoder
 			c.checkPlace(a, last, diskGone, feedGone || diskGone || passed || e.Skipped > 0 && !rivals || rivals && !seamless, rivals)
 			c.expect(carriesOn, e.At-able < recoveryMs, e.At, "the origin accepted nothing for %d ms", e.At-able)
-			last, able, diskGone, feedGone, passed = a, e.At, false, false, false
+			last, able, jumped, diskGone, feedGone, passed = a, e.At, 0, false, false, false
 			byID[e.ID], c.numbered[e.Seq], c.acked = a, e, append(c.acked, a)
 		}
 	}
+}
+
+// tooOld reports whether a segment may be refused for its age. It must be overdue, unless its encoder
+// was kept from a running origin, which had by then promised a pause.
+func (c *checker) tooOld(refusal event) bool {
+	ready := c.made[refusal.ID].At
+	age := refusal.At - ready
+	return age >= delayMs || age >= keptMs && c.parted.within(ready, refusal.At) > 0
 }
 
 // playedUnheard returns the due time of a number that was played as a segment that had no other, and was not the next, or else 0.

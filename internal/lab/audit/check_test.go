@@ -131,7 +131,7 @@ func TestAGroupIsHeldToItsOwnPromises(t *testing.T) {
 		caught  bool
 	}{
 		"well, and up to date":          {trueHealth, []event{well(at, 20)}, false},
-		"well, and behind for a moment": {trueHealth, []event{well(at, 9), well(at+500, 20)}, false},
+		"well, and behind for a moment": {trueHealth, []event{well(at, 19), well(at+500, 20)}, true},
 		"well, and behind for a second": {trueHealth, []event{well(at, 9), well(at+1000, 9)}, true},
 		"well too soon on a blank disk": {trueHealth, []event{{At: at, Kind: replaced, Node: member}, well(at+100, 19)}, true},
 		"well with no majority":         {trueHealth, append(away(5000), well(at+4000, 24)), true},
@@ -142,6 +142,34 @@ func TestAGroupIsHeldToItsOwnPromises(t *testing.T) {
 		events := slices.Concat(faultless(), c.story)
 		slices.SortStableFunc(events, byTime)
 		if broken := check(leaders, events).broken[c.promise]; len(broken) > 0 != c.caught {
+			t.Errorf("%s: the complaints were %q", name, broken)
+		}
+	}
+}
+
+func TestASegmentMayBeRefusedOnlyForADocumentedReason(t *testing.T) {
+	const at = 20_500
+	refused := func(n int, age int64) (events []event) {
+		for i := range n {
+			id := fmt.Sprint("other/", i)
+			events = append(events, event{At: at - age, Kind: made, ID: id}, event{At: at, Kind: answered, ID: id, Status: 410})
+		}
+		return events
+	}
+	lost := event{At: at - 100, Kind: diskLost, Node: origin}
+	for name, c := range map[string]struct {
+		story  []event
+		caught bool
+	}{
+		"overdue":                    {refused(1, delayMs), false},
+		"with a second left":         {refused(1, delayMs-1000), true},
+		"kept from a running origin": {append(refused(1, keptMs), event{At: at - keptMs, Kind: heldUp, Ms: keptMs}), false},
+		"a few after a lost disk":    {append(refused(mostJumped, 0), lost), false},
+		"many after a lost disk":     {append(refused(mostJumped+1, 0), lost), true},
+	} {
+		events := slices.Concat(faultless(), c.story)
+		slices.SortStableFunc(events, byTime)
+		if broken := check(match, events).broken[answers]; len(broken) > 0 != c.caught {
 			t.Errorf("%s: the complaints were %q", name, broken)
 		}
 	}

@@ -246,17 +246,18 @@ func (c *checker) beforePause(a *ack) bool { return c.unfed.within(0, a.ready) =
 // checkPauses checks that once the last segment has been played, and until the feed
 // returns, each viewer that has had time to ask says that the broadcast is off air.
 // One that arrives meanwhile is not told to wait for room while it finds that out.
-// Only a running origin promises a pause, and one that is back has as long as a newcomer to be heard.
+// Only a running origin promises a pause, and one that is back has half of the delay to be heard.
 func (c *checker) checkPauses() {
+	const returnMs = delayMs / 2
 	for _, pause := range c.unfed {
 		for _, v := range c.viewers {
 			for _, e := range v.said {
-				if e.Kind == told && v.joined > pause.from && e.At < pause.to && c.origin.absent.within(e.At-joinMs, e.At) == 0 {
+				if e.Kind == told && v.joined > pause.from && e.At < pause.to && c.origin.absent.within(e.At-returnMs, e.At) == 0 {
 					c.expect(toldTruly, e.Text != "queued", e.At, "%s arrived in a pause, and was queued", v.name)
 				}
 			}
 			for at := pause.from + delayMs + segmentMs + reportMs; at < min(pause.to, v.left); at += segmentMs / 4 {
-				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 && c.origin.absent.within(at-joinMs, at) == 0 {
+				if at > v.joined+joinMs && v.absent.within(at-2*reportMs, at) == 0 && c.origin.absent.within(at-returnMs, at) == 0 {
 					c.expect(pauses, v.state(at) == "off_air", at, "%s was %s in a pause", v.name, v.state(at))
 				}
 			}

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var groupPlans = []*plan{leaders, staleMembers, overlaps, minorities, blackouts, five, twoEncoders, oldEncoder, groupPauses, groupEncoder, churn, replacements, alone,
+var groupPlans = []*plan{leaders, staleMembers, staleArchives, overlaps, minorities, blackouts, five, twoEncoders, oldEncoder, groupPauses, groupEncoder, churn, replacements, alone,
 	badDisks, badLines, allLost, reboots, returners, growing, arrivals}
 
 // groupPlan makes a plan for a group. Unless it says noMajority, its faults excuse nothing.
@@ -58,6 +58,21 @@ var leaders = groupPlan("leaders", 3, func(s *script) {
 
 // staleMembers has the lost disks of the plans for one origin, with the encoder and without, where a group may have no gap.
 var staleMembers = groupPlan("stale", 3, func(s *script) {
+	s.loseDisksInTurn()
+	for _, second := range []float64{19, 29, 44, 57, 76, 93} {
+		s.at(second, s.encoder.probeSoon)
+	}
+	s.endGroup(105, 0, 1, 2)
+}, answers)
+
+// staleArchives does the same to members that keep an archive, so all their video must stay on a majority.
+// It runs for longer, since the last has the whole broadcast to copy, at three times its pace.
+var staleArchives = withRoom(groupPlan("stale-archives", 3, func(s *script) {
+	s.loseDisksInTurn()
+	s.endGroup(120, 0, 1, 2)
+}))
+
+func (s *script) loseDisksInTurn() {
 	s.beginGroup(s.encoder.restart)
 	s.at(10.5, s.takeImages)
 	s.strike(15, 16, onAck(blanking), 0)
@@ -70,14 +85,16 @@ var staleMembers = groupPlan("stale", 3, func(s *script) {
 	s.strike(60, 72, onAck(blanking), 0)
 	s.strike(80, 81, rollingBack, 1)
 	s.strike(88, 89, blanking, 2)
-	for _, second := range []float64{19, 29, 44, 57, 76, 93} {
-		s.at(second, s.encoder.probeSoon)
-	}
 	for _, second := range []float64{20, 30, 40.5, 54.5, 76, 85, 93} {
 		s.at(second, func() { s.surveyGroup(0, 1, 2) })
 	}
-	s.endGroup(105, 0, 1, 2)
-}, answers)
+}
+
+// withRoom gives a plan's members an archive, as they have by default.
+func withRoom(p *plan) *plan {
+	p.roomy = true
+	return p
+}
 
 // overlaps leaves the newest segments on two disks, takes one of those away, and puts the other out of reach.
 // The two members that can then reach each other must not go on.

@@ -32,10 +32,10 @@ var disks = &plan{name: "disks", cores: 1, originKbps: 8000, blockDevice: true, 
 
 // rollback brings back an old image and a new encoder while no viewer can reach the origin.
 // Nothing tells that from a plain crash, so numbers are used again until the viewers are back.
-// Only that is excused: the first due time, reuse for a second after they can be reached, and the jump that ends it,
+// Only that is excused: the first due time, reuse from the end of its wait until a second after they can be reached, and the jump that ends it,
 // with the two segments or so that a jump passes over.
 var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: true, tests: usual,
-	bug: "num-5", symptom: `^ ((4[6-9]|5[0-2])\.\d s: segment \d+ is due|(4[6-9]|5\d)\.\d s: the number \d+ was used again|(59|6[0-2])\.\d s: (segment \d+ (follows|is due)|\S+ got 410))`,
+	bug: "num-5", symptom: `^ ((49\.[5-9]|5[0-2]\.\d) s: segment \d+ is due \d+ ms after|(49\.[5-9]|5\d\.\d) s: the number \d+ was used again|(59|6[0-2])\.\d s: (segment \d+ (follows|is due \d+ ms after)|\S+ got 410))`,
 	write: func(s *script) {
 		s.begin(6, s.encoder.restart)
 		s.at(15.5, s.snapshot)

@@ -26,6 +26,11 @@ var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, setting
 		s.at(20, func() { go tv.watch(s.hlsPath()) })
 		s.at(125, tv.judge)
 	}
+	for host, away := range map[int]span{relayHost: {70, 75}, otherRelayHost: {35, 47}} {
+		tv := &television{world: s.world, variant: 1, only: host}
+		s.at(20, func() { go tv.watch(s.hlsPath()) })
+		s.at(125, func() { tv.judgeAlone(away) })
+	}
 	s.at(35, func() { s.strand(stranded, otherRelayHost) })
 	s.at(47, func() { s.strand(rescued, otherRelayHost) })
 	s.send(70, killed, relayHost)
@@ -58,13 +63,14 @@ func listed(host int, path string) []string {
 	return slices.DeleteFunc(strings.Split(string(body), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
 }
 
-// television reads one variant as a cache in front of both relays would.
+// television reads one variant as a cache in front of both relays would, or as a player at one of them.
 type television struct {
 	*world
 	variant int
+	only    int // the host of that one, or 0
 
 	mu      sync.Mutex
-	numbers []int // that it got from either
+	numbers []int // of which it got the pictures
 }
 
 var segmentName = regexp.MustCompile(`(\d)/(\d+)[^/]*$`)
@@ -77,6 +83,9 @@ func (tv *television) watch(folder string) {
 	done, sums := map[fetch]bool{}, map[string][sha256.Size]byte{}
 	for range time.Tick(segmentMs * time.Millisecond) {
 		for _, host := range []int{relayHost, otherRelayHost} {
+			if tv.only != 0 && host != tv.only {
+				continue
+			}
 			variants := listed(host, folder+"live.m3u8")
 			if len(variants) <= tv.variant {
 				continue
@@ -88,9 +97,14 @@ func (tv *television) watch(folder string) {
 				}
 				request, err := http.NewRequest("GET", "http://"+address(host)+":8083"+folder+name, nil)
 				must(err)
-				request.Header.Set("Via", "1.1 audit") // or a blank would stand for a segment that this relay lacks
+				if tv.only == 0 {
+					request.Header.Set("Via", "1.1 audit")
+				}
 				response, err := client.Do(request)
 				status, stream := outcome(response, err)
+				if tv.only != 0 && status != 0 {
+					tv.observe(hlsTrue, status == http.StatusOK, "a player asked for %s, which was listed, and got %d", name, status)
+				}
 				if status != http.StatusOK {
 					continue
 				}
@@ -123,6 +137,10 @@ func (tv *television) check(name string, stream []byte) {
 	}
 	layer, _ := strconv.Atoi(m[1])
 	seq, _ := strconv.Atoi(m[2])
+	if layer == 0 {
+		tv.observe(hlsTrue, tv.only != 0, "%s is a blank, which only a player may be given", name)
+		return
+	}
 	if made := tv.encoder.layer(seq, layer); made != nil {
 		_, pictures, _ := bytes.Cut(made, []byte("mdat"))
 		pictures, _, _ = bytes.Cut(pictures, []byte("ftyp"))
@@ -145,4 +163,16 @@ func (tv *television) judge() {
 	defer tv.mu.Unlock()
 	got := slices.Compact(slices.Sorted(slices.Values(tv.numbers)))
 	tv.observe(hlsTrue, len(got) >= owed && got[len(got)-1]-got[0] == len(got)-1, "with one relay always well, a television got %v", got)
+}
+
+// judgeAlone lets a player at one relay lack only what was on its way while that relay was away.
+// The span is in seconds, and so in segments.
+func (tv *television) judgeAlone(away span) {
+	const first, last = 15, 112
+	tv.mu.Lock()
+	defer tv.mu.Unlock()
+	for seq := first; seq <= last; seq++ {
+		excused := away.from-1-delayMs/segmentMs <= int64(seq) && int64(seq) <= away.to // it asks only once a second
+		tv.observe(hlsTrue, excused || slices.Contains(tv.numbers, seq), "a player at %s was owed the pictures of %d", address(tv.only), seq)
+	}
 }
