@@ -177,8 +177,6 @@ func playAMatchWithLatecomers(t *testing.T, s *season) {
 	s.awaitAll("live", title)
 	s.tabs["embedded"].watch(6)
 	b := overhear(t, s.link.String(), seasonRecord, replayProbe, phone)
-	s.tabs["phone"] = b
-	defer delete(s.tabs, "phone")
 	b.watch(4)
 	eval[any](b, "for (const until = Date.now() + 2500; Date.now() < until; );")
 	b.watch(4)
@@ -186,8 +184,10 @@ func playAMatchWithLatecomers(t *testing.T, s *season) {
 
 	eval[any](b, "player.behind = Infinity, 0")
 	s.awaitAll("ended", title)
+	s.tabs["phone"] = b // only now, since its match ends with its replay
+	defer delete(s.tabs, "phone")
 	m := s.matches()[2]
-	b.insist(`player.state == "replay" && !player.ended && !record.endings && !heading.checkVisibility()`)
+	b.insist(`player.state == "replay" && player.programme.state == "live" && !player.ended && !record.endings && !heading.checkVisibility()`)
 	b.until(`heading.textContent.includes("has ended")`)
 	b.photographBoth("replayed-to-the-end")
 	if replayed := eval[[]uint32](b, "replayed.map((s) => s.seq)"); !slices.Equal(replayed, numbers(m.First, m.Last)) {
