@@ -4,6 +4,7 @@ package servers
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -36,6 +37,8 @@ type Server struct {
 	ID uint64
 	// Address is the http or https address at which viewers reach it, or empty if they do not.
 	Address string
+	// ForRelays is the address of a member that has no tracker, and so no Address.
+	ForRelays string
 	// Key, if not empty, is the one under which it reports to the origin.
 	Key ed25519.PublicKey
 }
@@ -63,6 +66,16 @@ func (l List) Addresses(roles ...Role) (addresses []string) {
 	for _, s := range l.Servers {
 		if s.Address != "" && slices.Contains(roles, s.Role) && !slices.Contains(addresses, s.Address) {
 			addresses = append(addresses, s.Address)
+		}
+	}
+	return addresses
+}
+
+// Origins returns the addresses at which relays reach the members.
+func (l List) Origins() (addresses []string) {
+	for _, s := range l.Servers {
+		if address := cmp.Or(s.Address, s.ForRelays); s.Role == Member && address != "" {
+			addresses = append(addresses, address)
 		}
 	}
 	return addresses
@@ -103,7 +116,7 @@ func (l List) Encode() []byte {
 	b := appendField(nil, []byte(l.CDN))
 	for _, s := range l.Servers {
 		b = binary.AppendUvarint(append(b, byte(s.Slot), byte(s.Role)), s.ID)
-		b = appendField(appendField(b, []byte(s.Address)), s.Key)
+		b = appendField(appendField(b, []byte(cmp.Or(s.Address, s.ForRelays))), s.Key)
 	}
 	return b
 }
@@ -133,6 +146,8 @@ func Decode(body []byte) (l List, err error) {
 			r.bad = true
 		case s.Address == "":
 			r.bad = r.bad || s.Slot != 0
+		case s.Slot == 0 && s.Role == Member:
+			s.Address, s.ForRelays = "", s.Address
 		case !s.Slot.IsTracker() || taken[s.Slot]:
 			r.bad = true
 		default:

@@ -72,6 +72,8 @@ func newRoster(cfg Config, b ledger.Config, address string, disk store.FS) (*ros
 	r.url, r.own = parse("url", address), r.member(cfg.Member)
 	if cfg.OwnTracker {
 		r.own.Address = r.url
+	} else {
+		r.own.ForRelays = r.url
 	}
 	if cfg.Page != "" {
 		r.template.Page = parse("page", cfg.Page)

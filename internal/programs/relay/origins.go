@@ -5,14 +5,12 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"layermesh/internal/core/servers"
 )
 
 // An origin visits each listed relay every few seconds. One that has not for invitationLasts has gone.
 const invitationLasts = time.Minute
 
-// visitors is the origins that have lately said where they are. That is the only way to learn of one with no tracker of its own.
+// visitors is the origins that have lately said where they are. So a relay finds one that has moved, even if no later list reaches it.
 type visitors struct {
 	mu   sync.Mutex
 	came map[string]time.Time
@@ -34,7 +32,7 @@ func (v *visitors) list() []string {
 // origins returns the members, by the broadcaster's own word. A report draws the secrets of paid
 // video, and its answer sets them, so no tracker that stands alone may be sent one.
 func (r *Relay) origins() []string {
-	all := append(r.visitors.list(), r.viewer.Servers().Addresses(servers.Member)...)
+	all := append(r.visitors.list(), r.viewer.Servers().Origins()...)
 	slices.Sort(all)
 	return slices.Compact(all)
 }

@@ -70,7 +70,6 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	}
 }
 
-// The origin has no tracker of its own, so the signed list does not say where it is.
 func TestARelayReportsToTheOriginAndNeverToALoneTracker(t *testing.T) {
 	t.Parallel()
 	lone := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

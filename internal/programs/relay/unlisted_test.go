@@ -2,18 +2,16 @@ package relay
 
 import (
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/replica"
 )
 
 func TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
-	if known.Bug(t, "relay-221", `knows of no origin`) {
-		return
-	}
 	tracker, c := httptest.NewUnstartedServer(nil), origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100}
 	c.OwnTracker, c.Trackers = false, []string{"http://" + tracker.Listener.Addr().String()}
@@ -25,7 +23,9 @@ func TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
 	tracker.Start()
 	t.Cleanup(tracker.Close)
 	t.Cleanup(lone.Close)
-	if len(start(t, &link, 20).origins()) == 0 {
-		t.Error("it has the stream, and knows of no origin to report to")
+	r := start(t, &link, 20)
+	await(t, "it to know of an origin to report to", func() bool { return len(r.origins()) == 1 })
+	if trackers := r.viewer.Servers().Addresses(servers.Member, servers.Tracker); !slices.Equal(trackers, c.Trackers) || slices.Equal(r.origins(), trackers) {
+		t.Errorf("the trackers are %v, and the origins %v", trackers, r.origins())
 	}
 }

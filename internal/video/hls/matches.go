@@ -3,6 +3,7 @@ package hls
 import (
 	"slices"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
 )
@@ -14,7 +15,21 @@ import (
 const mostLacked = 2 * leastListed
 
 // endings is the matches that are known to have ended, oldest first. A bulletin has only the last.
-type endings []programme.Match
+type endings []ending
+
+type ending struct {
+	programme.Match
+	heard mesh.Time
+}
+
+// finality says whether a list of segments ends its match.
+type finality int
+
+const (
+	running  finality = iota
+	presumed          // the match is over, and blanks stand for last segments that could not be had
+	whole
+)
 
 // Post takes the signed programme, whenever that changes.
 func (s *Server) Post(p programme.Programme) {
@@ -23,7 +38,7 @@ func (s *Server) Post(p programme.Programme) {
 	s.offAir = !p.OnAir()
 	if m, _ := p.Latest(); m.Last > 0 && (len(s.endings) == 0 || m.Last > s.endings[len(s.endings)-1].Last) {
 		s.hear(stream.Mark{Seq: m.Last, Due: m.End})
-		s.endings = append(s.endings[max(len(s.endings)+1-mostRuns, 0):], m)
+		s.endings = append(s.endings[max(len(s.endings)+1-mostRuns, 0):], ending{m, s.now()})
 	}
 }
 
@@ -53,8 +68,21 @@ func (s *Server) Lacks() (numbers []uint32) {
 	return numbers
 }
 
+// horizon returns the last segment that can be listed, and the timeline that has it. The caller holds the lock.
+func (s *Server) horizon() (_ timeline, last uint32, _ finality) {
+	last = s.timeline.due(s.now())
+	switch _, ended := s.endings.around(last); {
+	case last == 0 || ended.Last == 0:
+	case last == ended.Last, s.empty.Seq >= ended.Last && s.empty.Seq-s.empty.Run.Vacant == s.timeline.upTo(last, 1)[0].index: // the rest have no video
+		return s.timeline, last, whole
+	case s.now() > max(ended.End, ended.heard)+span: // by which a television has played all that it had
+		return s.timeline.stretched(last, ended.Last), ended.Last, presumed
+	}
+	return s.timeline, last, running
+}
+
 // around returns the number that the match of a segment comes after, or 0, and that match if it has ended.
-func (e endings) around(seq uint32) (after uint32, ended programme.Match) {
+func (e endings) around(seq uint32) (after uint32, ended ending) {
 	for _, m := range slices.Backward(e) {
 		if m.Last < seq {
 			return m.Last, ended
@@ -68,7 +96,7 @@ func (e endings) around(seq uint32) (after uint32, ended programme.Match) {
 
 // lapsed reports whether the playlists end a match that another may have followed, unseen. They would end that one too. The caller holds the lock.
 func (s *Server) lapsed() bool {
-	return s.closed && (s.behind() || s.now() > max(s.endedAt, s.touched)+leastListed*s.format.Segment)
+	return s.closed != running && (s.behind() && s.made.Seq > s.closedBy || s.now() > max(s.endedAt, s.touched)+leastListed*s.format.Segment)
 }
 
 // excuse says why a playlist is not ready.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -88,14 +87,54 @@ func TestALaterRunReplacesOneWhoseNumbersItUsesAgain(t *testing.T) {
 }
 
 func TestAMatchEndsAtAServerThatCanNeverGetItsLastSegments(t *testing.T) {
-	if known.Bug(t, "relay-216", `never ends`) {
-		return
-	}
 	all := steady(10)
-	s := newSite(all[:8], nil)
-	s.Post(endedWith(all[9]))
-	if s.SetTime(all[9].Due+time.Hour, true); !strings.HasSuffix(s.ask("1.m3u8").Body.String(), endList) {
-		t.Error("the playlist never ends")
+	s, other := newSite(all[:8], nil), newSite(all, nil)
+	for _, s := range []site{s, other} {
+		s.Post(endedWith(all[9]))
+		s.SetTime(all[9].Due+time.Hour, true)
+	}
+	if got, want := s.ask("1.m3u8").Body.String(), other.ask("1.m3u8").Body.String(); got != want || !strings.HasSuffix(got, endList) {
+		t.Fatalf("the playlist is\n%s", got)
+	}
+	if s.joined(t, "1.m3u8"); s.asCache("1.m3u8").Code != 503 {
+		t.Error("a cache is not sent to a server that has the end")
+	}
+}
+
+func TestAPresumedEndGivesWayToWhatIsLearnt(t *testing.T) {
+	for _, story := range []string{"vvvvvvvvvv", "vvvvvvvvpv", "vvvvvvvvve", "vvvvvvvvee"} {
+		all := broadcast(0, story+"ppvvvvvvv")
+		presuming := func(t *testing.T) site {
+			s := newSite(all[:8], nil)
+			s.SetTime(all[9].Due+2*time.Second, false)
+			s.Post(endedWith(all[9]))
+			if s.SetTime(all[9].Due+span+2*time.Second, true); strings.Contains(s.ask("1.m3u8").Body.String(), endList) {
+				t.Errorf("%s: it had no time to fetch the end", story)
+			}
+			s.SetTime(all[9].Due+span+3*time.Second, true)
+			return s
+		}
+		synctest.Test(t, func(t *testing.T) {
+			s, other := presuming(t), newSite(all[:10], nil)
+			other.Post(endedWith(all[9]))
+			for _, seg := range all[8:10] {
+				must(0, s.Add(seg, 1))
+			}
+			if got, want := s.asCache("1.m3u8").Body.String(), other.asCache("1.m3u8").Body.String(); got != want {
+				t.Errorf("%s: once it has the end, the playlist is\n%s", story, got)
+			}
+			if s = presuming(t).play(all[10:12], nil); s.asCache("1.m3u8").Code != 503 {
+				t.Errorf("%s: a cache is given its guess as the next match begins", story)
+			}
+			if text := s.play(all[12:], nil).ask("1.m3u8").Body.String(); strings.Contains(text, endList) || strings.Count(text, "#EXTINF") != 9 {
+				t.Errorf("%s: the next match's playlist is\n%s", story, text)
+			}
+			s = presuming(t)
+			s.Hear(all[17].Mark())
+			if s.SetTime(all[18].Due, true); s.ask("1.m3u8").Code != 503 {
+				t.Errorf("%s: it ends a match that it has missed", story)
+			}
+		})
 	}
 }
 

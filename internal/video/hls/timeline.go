@@ -105,3 +105,11 @@ func (t timeline) upTo(last uint32, most int) (entries []entry) {
 	slices.Reverse(entries)
 	return entries
 }
+
+// stretched returns a timeline in which the run of one segment is the last, and goes on to a later number.
+func (t timeline) stretched(from, to uint32) timeline {
+	t = slices.DeleteFunc(slices.Clone(t), func(h stream.Heading) bool { return firstOf(h) > from })
+	h := &t[len(t)-1]
+	h.Seq, h.Run.Count = to, h.Run.Count+to-h.Seq
+	return t
+}
