@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/hls"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/output"
 	"layermesh/internal/video/timed"
@@ -146,7 +147,9 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	group.Go(func() error { return segments.Run(ctx) })
 	group.Go(func() error {
 		defer segments.Close()
+		var breaks hls.Reminder
 		return produce(ctx, func(layers [][]byte) error {
+			layers[0] = breaks.Append(layers[0], cfg.Segment)
 			segments.AddFrom(layers, c.placed)
 			return nil
 		})

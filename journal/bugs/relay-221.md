@@ -1,7 +1,9 @@
-# relay-221: a relay that is not listed cannot find an origin that has no tracker
+# relay-221: a relay that was not listed could not find an origin that had no tracker
 
-**Found by** reading the mend for listed relays. It is open, and no fix has been tried.
+**Found by** reading the mend for listed relays.
 
-**Cause.** With `own_tracker = false` the signed list names no member, and the origin visits only the relays that it lists. So one in `relay_keys` is not counted, and has no older video.
+**Cause.** With `own_tracker = false` the signed list gave no member's address, and the origin visits only the relays that it lists. So one in `relay_keys` was not counted, and had no older video.
 
-**To try.** Pass a signed invitation through the trackers. **Test.** `TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn`, which is expected to fail.
+**Mend.** Such a member now gives its address in the list, with no slot, so no viewer takes it for a tracker. **Cost.** Viewers can read that address. The origin's children have always known where it is.
+
+**Test.** `TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn`.

@@ -11,7 +11,7 @@ import (
 )
 
 // SCTE-35 and a source's date ranges become EXT-X-DATERANGE tags (RFC 8216, 4.3.2.7). They are in the
-// segments, so a server that has missed a segment lacks its tags, but never contradicts one that has them.
+// segments, and later segments repeat them for a server that missed those (reminder.go).
 
 const (
 	// mostRanges bounds a playlist's tags, since every television fetches it every second or two.
@@ -28,20 +28,24 @@ type dateRange struct {
 	start, end mesh.Time
 	closed     bool // a later tag of that name is of another range
 	attributes timed.Attributes
+
+	event   timed.Event
+	longest mesh.Time // the latest end that its range has ever been given
+	guessed bool      // its date is
 }
 
 type ranges []dateRange
 
-// add takes one of a segment's events.
-func (all *ranges) add(e entry, event timed.Event) {
+// add takes one of a segment's events, and returns its tag, if it has one.
+func (all *ranges) add(e entry, event timed.Event) (added *dateRange) {
 	at := (e.date + event.At).Round(time.Millisecond)
 	a := attributesOf(event)
-	r := dateRange{seq: e.seq, name: a.Get("ID"), start: at, closed: a.Get("SCTE35-IN")+a.Get("SCTE35-CMD") != ""}
+	r := dateRange{seq: e.seq, name: a.Get("ID"), start: at, event: event, closed: a.Get("SCTE35-IN")+a.Get("SCTE35-CMD") != ""}
 	if r.id = fmt.Sprint(r.name, "-", at.Milliseconds()); r.name == "" {
-		return
+		return nil
 	}
 	if first, amends := all.amended(r.name, a); amends {
-		if r.id, r.start = first.id, first.start; event.Kind == timed.SCTE35 {
+		if r.id, r.start, r.longest, r.guessed = first.id, first.start, first.longest, first.guessed; event.Kind == timed.SCTE35 {
 			a = a.WithSeconds("DURATION", max(at-r.start, 0))
 		}
 	} else if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" { // its start was missed
@@ -52,16 +56,25 @@ func (all *ranges) add(e entry, event timed.Event) {
 		length = longestOpen
 	}
 	r.end, r.attributes = max(r.start+length, at), a.With("ID", "").With("START-DATE", "").With("END-DATE", "")
-	for i, old := range *all {
-		if old.id == r.id && (length > 0 || old.end < r.end) {
-			(*all)[i].end = r.end
+	r.longest = max(r.longest, r.end)
+	for i := range *all {
+		if old := &(*all)[i]; old.id == r.id {
+			if old.longest = r.longest; length > 0 || old.end < r.end {
+				old.end = r.end
+			}
 		}
 	}
-	if len(*all) == mostRanges { // the one that ends first makes room, so an open break outlasts any number of short ranges
-		first := slices.MinFunc(*all, func(a, b dateRange) int { return cmp.Compare(a.end, b.end) })
-		*all = slices.DeleteFunc(*all, func(old dateRange) bool { return old.id == first.id })
+	if len(*all) == mostRanges {
+		all.makeRoom()
 	}
 	*all = append(*all, r)
+	return &(*all)[len(*all)-1]
+}
+
+// makeRoom forgets the range that ends first, so an open break outlasts any number of short ranges.
+func (all *ranges) makeRoom() {
+	first := slices.MinFunc(*all, func(a, b dateRange) int { return cmp.Compare(a.end, b.end) })
+	*all = slices.DeleteFunc(*all, func(old dateRange) bool { return old.id == first.id })
 }
 
 // amended returns the last tag of a name, and whether some attributes add to its range without changing any that it has.
@@ -100,12 +113,12 @@ func attributesOf(event timed.Event) (a timed.Attributes) {
 }
 
 // tags returns those for a playlist of some segments, whose match comes after a number.
-func (all ranges) tags(listed []entry, after uint32) (b []byte) {
-	for _, r := range all {
+func (all ranges) tags(listed []entry, after uint32) (b []byte, guessed bool) {
+	for _, r := range slices.SortedStableFunc(slices.Values(all), func(a, b dateRange) int { return cmp.Compare(a.seq, b.seq) }) {
 		if r.seq > after && r.seq <= listed[len(listed)-1].seq && r.end >= listed[0].date {
 			dated := timed.Attributes{{"ID", `"` + r.id + `"`}, {"START-DATE", `"` + formatDate(r.start) + `"`}}
-			b = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...))
+			b, guessed = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...)), guessed || r.guessed
 		}
 	}
-	return b
+	return b, guessed
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -17,7 +16,10 @@ import (
 
 // cued returns a broadcast with an event a quarter of a second into each of some segments.
 func cued(segments int, events map[int]timed.Event) []stream.Segment {
-	all := steady(segments)
+	return withEvents(steady(segments), events)
+}
+
+func withEvents(all []stream.Segment, events map[int]timed.Event) []stream.Segment {
 	for i, e := range events {
 		layers := media.Layers(all[i], len(all[i].Sizes))
 		e.At = time.Second / 4
@@ -79,17 +81,7 @@ func TestAnOpenBreakOutlastsAnyNumberOfShortRanges(t *testing.T) {
 		last.seq, last.date = last.seq+1, last.date+time.Second/2
 		all.add(last, timed.Event{Kind: timed.DateRange, Data: fmt.Appendf(nil, `ID="%d"`, i)})
 	}
-	if tags := string(all.tags([]entry{last}, 0)); !strings.Contains(tags, "SCTE35-OUT") || len(all) > mostRanges {
+	if tags, _ := all.tags([]entry{last}, 0); !strings.Contains(string(tags), "SCTE35-OUT") || len(all) > mostRanges {
 		t.Errorf("it keeps %d, and lists\n%s", len(all), tags)
-	}
-}
-
-func TestAServerThatStartsInABreakListsItAsTheOthersDo(t *testing.T) {
-	if known.Bug(t, "relay-217", `lacks the break`) {
-		return
-	}
-	all := cued(20, map[int]timed.Event{2: {Kind: timed.SCTE35, Data: mediatest.Splice(1, true, 0)}})
-	if !strings.Contains(newSite(all[10:], nil).ask("1.m3u8").Body.String(), "SCTE35-OUT") {
-		t.Error("its playlist lacks the break")
 	}
 }

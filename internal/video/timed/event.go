@@ -7,6 +7,7 @@ package timed
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"log/slog"
 	"math"
 	"slices"
@@ -92,22 +93,30 @@ func Events(base []byte) (events []Event) {
 	return events
 }
 
-// eachBox finds the emsg boxes of known kinds, up to any damage.
+// eachBox finds the emsg boxes of known kinds.
 func eachBox(boxes []byte, found func(Kind, *mp4.Emsg)) {
-	const headLen = 8
-	for len(boxes) >= headLen {
-		size := uint64(binary.BigEndian.Uint32(boxes))
-		if size < headLen || size > uint64(len(boxes)) {
-			return
-		}
-		if box := new(mp4.Emsg); string(boxes[4:headLen]) == "emsg" {
-			_, err := mp4.Unmarshal(bytes.NewReader(boxes[headLen:size]), size-headLen, box, mp4.Context{})
+	for name, body := range Boxes(boxes) {
+		if box := new(mp4.Emsg); name == "emsg" {
+			_, err := mp4.Unmarshal(bytes.NewReader(body), uint64(len(body)), box, mp4.Context{})
 			for kind, names := range schemes {
 				if err == nil && box.Timescale > 0 && len(box.MessageData) > 0 && slices.Contains(names, box.SchemeIdUri) {
 					found(kind, box)
 				}
 			}
 		}
-		boxes = boxes[size:]
+	}
+}
+
+// Boxes yields the type and the body of each of some MP4 boxes, up to any damage.
+func Boxes(all []byte) iter.Seq2[string, []byte] {
+	const headLen = 8
+	return func(yield func(string, []byte) bool) {
+		for rest := all; len(rest) >= headLen; {
+			size := uint64(binary.BigEndian.Uint32(rest))
+			if size < headLen || size > uint64(len(rest)) || !yield(string(rest[4:headLen]), rest[headLen:size]) {
+				return
+			}
+			rest = rest[size:]
+		}
 	}
 }
