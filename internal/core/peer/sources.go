@@ -20,7 +20,7 @@ type Sources struct {
 
 func (s *Sources) init(now mesh.Time, p *Peer, rng *rand.Rand) {
 	s.peer, s.parent = p, cdn.New(now, cdn.Config{
-		Driver: p.cfg.HTTPS, Verifier: p.cfg.Verifier, Rand: rng, Download: p.cfg.Download,
+		Self: p.cfg.Self, Driver: p.cfg.HTTPS, Verifier: p.cfg.Verifier, Rand: rng, Download: p.cfg.Download,
 		Clock: p.clock, Timetable: p.timetable, Window: p.window, AddManifest: p.addManifest, Read: s.read, Fetched: p.downlink.Fetched,
 		FromMesh: func() int64 {
 			t := p.fetcher.Totals()

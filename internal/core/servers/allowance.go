@@ -3,6 +3,9 @@ package servers
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
+
+	"layermesh/internal/core/mesh"
 )
 
 // Unlimited is an [Allowance.Upper] that no stream reaches.
@@ -13,7 +16,7 @@ const Unlimited = math.MaxUint32
 type Allowance struct {
 	// Upper is the bytes a second of layers above the base.
 	Upper float64
-	// Shut is the share of viewers, from 0 to 1, who may take nothing at all. Each draws a lot once to see if it is among them.
+	// Shut is the share of viewers, from 0 to 1, who may take nothing at all. They are those whose [Lot] is less.
 	Shut float64
 	// NoReplays is the share who may take no older video.
 	NoReplays float64
@@ -29,6 +32,14 @@ func (a Allowance) ShutIn(ward int) float64 {
 	}
 	return a.Shut
 }
+
+// Lot returns a viewer's, from 0 to 1. It follows from the address, so that the origin knows whom a share would shut out.
+func Lot(viewer mesh.Addr) float64 {
+	return (float64(rand.NewPCG(uint64(viewer), 0).Uint64()%math.MaxUint16) + 0.5) / math.MaxUint16
+}
+
+// Shutting returns the least share that a bulletin can carry, and that shuts out a lot.
+func Shutting(lot float64) float64 { return math.Ceil(lot*math.MaxUint16) / math.MaxUint16 }
 
 // Encode returns the body of the bulletin.
 func (a Allowance) Encode() []byte {

@@ -73,6 +73,7 @@ type seat struct {
 	room      float64
 	unreached bool
 	drawn     wire.Drawn
+	drawing   float64 // bytes a second of the live base, between its last two reports
 	told      wire.Experience
 	toldAt    mesh.Time
 }
@@ -96,7 +97,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		c.heads[t.rank]++
 		c.resize(now)
 	} else if floor := c.floor(now); t.rank >= floor {
-		c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
+		s.drawing = c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
 	s.drawn = m.Drawn
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached

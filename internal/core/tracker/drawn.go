@@ -3,6 +3,8 @@ package tracker
 import (
 	"time"
 
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -37,8 +39,8 @@ func (d Drawn) RateSince(earlier Drawn, elapsed time.Duration) Drawn {
 // wardOf returns the ward of a source, given its disguise.
 func wardOf(source uint32) int { return int(source % wire.Wards) }
 
-// add counts what one viewer has taken between two reports, for the viewers whom it stands for.
-func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed time.Duration, viewers float64) {
+// add counts what one viewer has taken between two reports, for the viewers whom it stands for. It returns its rate of the live base.
+func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed time.Duration, viewers float64) float64 {
 	video := mostDrawn * (elapsed + f.Delay).Seconds()
 	grown := func(before, after uint64, rate float64) float64 {
 		return viewers * min(float64(after-min(before, after)), rate*video)
@@ -47,6 +49,28 @@ func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed
 	d.Base, d.Live[ward], d.Replayed = d.Base+live+replayed, d.Live[ward]+live, d.Replayed+replayed
 	d.OneBase = f.Rate(1)
 	d.Upper += grown(before.Upper, after.Upper, f.Rate(stream.MaxLayers)-f.Rate(1))
+	return live / viewers / max(elapsed, reportEvery).Seconds()
+}
+
+// Claim is what one viewer on the panel asks of the CDN.
+type Claim struct {
+	Ward    int
+	Lot     float64
+	Rate    float64 // the bytes a second of the live base that it has lately taken
+	Waiting bool    // for a picture
+	Viewers float64 // for whom it stands
+}
+
+// Claims returns those of the panel.
+func (t *Tracker) Claims(now mesh.Time) (claims []Claim) {
+	c := t.census
+	floor := c.floor(now)
+	for i, s := range c.seats.values {
+		if s.rank >= floor {
+			claims = append(claims, Claim{wardOf(s.source), servers.Lot(c.seats.keys[i]), s.drawing, s.layers == 0 && s.state != mesh.OffAir, 1 / share(floor)})
+		}
+	}
+	return claims
 }
 
 // SetFormat gives the broadcast's, which bounds what a viewer can have taken from the CDN. Until then, nothing is counted.

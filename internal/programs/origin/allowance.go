@@ -1,7 +1,9 @@
 package origin
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/servers"
@@ -46,14 +48,14 @@ func (g *governor) first(standing servers.Allowance) servers.Allowance {
 
 // next returns the allowance that follows one under which an audience has taken so much, for so long.
 // whole is the rate of all the upper layers.
-func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time.Duration, audience int, whole float64) servers.Allowance {
+func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time.Duration, audience int, whole float64, panel ...tracker.Claim) servers.Allowance {
 	if g.cap == 0 {
 		return g.first(was)
 	}
 	g.debt = max(g.debt+(taken.All()-g.cap)*elapsed.Seconds(), 0)
-	next, bases := g.shareBase(was, taken)
+	next, bases := g.shareBase(was, taken, panel)
 	replays := wanted(taken.Replayed, was.NoReplays)
-	if bases > g.cap {
+	if bases > g.cap || next.Shut > 0 {
 		next.NoReplays = 1
 	} else if next.NoReplays = shut(replays, g.cap-bases); next.NoReplays == 0 && g.upper {
 		// An even share is always safe. Those who need less than theirs leave more for the rest.
@@ -61,7 +63,7 @@ func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time
 		scaled := min(was.Upper, mostGrowth*whole) * min(spare/max(taken.Upper, 1), mostGrowth)
 		next.Upper = math.Floor(min(max(scaled, spare/float64(max(audience, 1))), mostGrowth*whole))
 	}
-	if near(next.Upper, was.Upper) && next.Crowded == was.Crowded && shutAlike(next.Shut, was.Shut) && shutAlike(next.CrowdedShut, was.CrowdedShut) && shutAlike(next.NoReplays, was.NoReplays) {
+	if near(next.Upper, was.Upper) && next.Crowded == was.Crowded && next.Shut == was.Shut && next.CrowdedShut == was.CrowdedShut && shutAlike(next.NoReplays, was.NoReplays) {
 		return was
 	}
 	return next
@@ -69,26 +71,29 @@ func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time
 
 // shareBase returns who is to be shut out of the live base, and what everyone would take of it.
 // One machine can pose as any number of viewers, so the wards that claim much of the whole give way first.
-func (g *governor) shareBase(was servers.Allowance, taken tracker.Drawn) (next servers.Allowance, all float64) {
+func (g *governor) shareBase(was servers.Allowance, taken tracker.Drawn, panel claims) (next servers.Allowance, all float64) {
 	for ward, rate := range taken.Live {
 		if was.Crowded>>ward&1 != 0 { // one that is all shut out takes nothing, and must be let back by degrees
 			taken.Live[ward] = max(rate, taken.OneBase/2)
 		}
 		all += wanted(taken.Live[ward], was.ShutIn(ward))
 	}
-	if all <= g.cap {
-		return next, all
-	}
-	var crowded float64
+	var crowded, byCrowded, byOthers float64
 	for ward, rate := range taken.Live {
 		// One viewer who stands for many that are shut out makes no crowd.
 		wants := wanted(rate, was.ShutIn(ward))
-		if rate > max(crowdedPart*all, leastCrowd*taken.OneBase) || was.Crowded>>ward&1 != 0 && wants > crowdedPart*all {
-			next.Crowded, crowded = next.Crowded|1<<ward, crowded+wants
+		queueing := was.Crowded>>ward&1 != 0 && slices.ContainsFunc(panel, func(c tracker.Claim) bool { return c.Ward == ward && c.Waiting && c.Lot < was.CrowdedShut })
+		if queueing || all > g.cap && (rate > max(crowdedPart*all, leastCrowd*taken.OneBase) || was.Crowded>>ward&1 != 0 && wants > crowdedPart*all) {
+			next.Crowded, crowded, byCrowded = next.Crowded|1<<ward, crowded+wants, byCrowded+rate
+		} else {
+			byOthers += rate
 		}
 	}
-	next.CrowdedShut = shut(crowded, max(g.cap-(all-crowded), crowdedPart*g.cap))
-	next.Shut = shut(all-crowded, g.cap-min(crowded, crowdedPart*g.cap))
+	share := func(wards uint64, was, wants, mean, room float64) float64 {
+		return panel.in(wards).settle(was, shut(wants, room), mean, room, panel.wholeBase(taken.OneBase))
+	}
+	next.CrowdedShut = share(next.Crowded, cmp.Or(was.CrowdedShut, was.Shut), crowded, byCrowded, max(g.cap-(all-crowded), crowdedPart*g.cap))
+	next.Shut = share(^next.Crowded, was.Shut, all-crowded, byOthers, g.cap-min(crowded, crowdedPart*g.cap))
 	return next, all
 }
 

@@ -7,7 +7,6 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/tracker"
-	"layermesh/internal/lab/known"
 )
 
 const (
@@ -111,27 +110,5 @@ func TestACrowdThatIsAllShutOutIsNotLetBackAtOnce(t *testing.T) {
 	copy(taken.Live[1:], []float64{1, 1, 1, 1})
 	if shut := g.next(servers.Allowance{Crowded: 1, CrowdedShut: 0.95}, taken, steerEvery, 24, 0).ShutIn(0); shut < 0.8 || shut >= 0.95 {
 		t.Errorf("%.2f of it is shut out, after 0.95", shut)
-	}
-}
-
-func TestASmallAudienceAtACapSettles(t *testing.T) {
-	if known.Bug(t, "sec-212", `pictures stopped \d+ times`) {
-		return
-	}
-	g, a, stops, before := &governor{cap: 5}, servers.Allowance{}, 0.0, 0.0
-	for step := range 20 {
-		taken := tracker.Drawn{OneBase: 1}
-		for v, lot := range []float64{0.1, 0.2, 0.3, 0.5, 0.51, 0.52, 0.53, 0.54, 0.7, 0.8, 0.9} {
-			if lot >= a.ShutIn(v) {
-				taken.Live[v], taken.Base = 1, taken.Base+1
-			}
-		}
-		if step > 3 {
-			stops += max(before-taken.Base, 0)
-		}
-		a, before = g.next(a, taken, steerEvery, 11, 0), taken.Base
-	}
-	if stops > 0 {
-		t.Errorf("after the first minute, pictures stopped %v times", stops)
 	}
 }

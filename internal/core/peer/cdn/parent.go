@@ -37,6 +37,7 @@ const (
 
 // Config is what a [Parent] works with.
 type Config struct {
+	Self      mesh.Addr
 	Driver    Driver
 	Verifier  stream.Verifier
 	Rand      *rand.Rand
@@ -77,7 +78,7 @@ type Parent struct {
 	stats  Stats
 
 	joined             mesh.Time
-	lot                float64 // drawn once, from 0 to 1: it says whether a cap shuts this viewer out
+	lot                float64 // from 0 to 1: it says whether a cap shuts this viewer out
 	ward               int
 	allowance          servers.Allowance
 	named              uint32    // the number after the newest, by the news
@@ -119,10 +120,7 @@ func (p *Parent) Place(ward int) {
 
 // Allow sets what the viewer may take from a CDN.
 func (p *Parent) Allow(a servers.Allowance) {
-	if p.lot == 0 {
-		p.lot = p.Rand.Float64()
-	}
-	p.allowance = a
+	p.allowance, p.lot = a, servers.Lot(p.Self)
 	p.Place(p.ward)
 }
 
