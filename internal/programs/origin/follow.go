@@ -86,8 +86,9 @@ func (f *follower) step() {
 		return
 	}
 	shown, billed := g.follow(news, st, ahead, serving)
-	if billed.Version > f.bulletins[stream.Programme].Version {
-		s.keeper.WitnessProgramme(billed)
+	s.roster.hearsay.hear(billed[stream.Servers], news.Bulletins)
+	if b := billed[stream.Programme]; b.Version > f.bulletins[stream.Programme].Version {
+		s.keeper.WitnessProgramme(b)
 	}
 	for _, m := range shown {
 		s.keeper.Witness(m)

@@ -57,6 +57,7 @@ func (r *roster) relearn(ctx context.Context, b ledger.Config, log *slog.Logger)
 	} else if relays := named.Addresses(servers.Relay); latest.Version == 0 && len(relays) > 0 && st.Problem != nil {
 		log.Warn("the disk may be old, and no server has confirmed these relays; retire again any that you had retired", "relays", relays)
 	}
+	r.hearsay.doubt(r.wanted(st).Addresses(servers.Relay), max(own, latest.Version))
 }
 
 // recover redoes the commands that a forgotten list shows. A tracker that is only in the settings may be one for a new machine.

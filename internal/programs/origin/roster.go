@@ -42,6 +42,7 @@ type roster struct {
 	keeper   *keeper.Keeper // set once that is running
 
 	forgotten atomic.Pointer[forgotten]
+	hearsay   hearsay
 }
 
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
@@ -191,6 +192,7 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	}
 	d.recover(r.forgotten.Load(), r.settings)
 	d.apply(r.applied(d, st), r.settings)
+	r.hearsay.amend(&d, st)
 	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
 		return !has(members, servers.Server{Role: servers.Member, ID: id})
 	})
