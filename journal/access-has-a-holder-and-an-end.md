@@ -29,6 +29,6 @@ If it changed with the others, each retire would end every session, since a tele
 So the default stays closed: no televisions, until the operator gives the relays a secret or the ticket key. The flag stays because command lines use it. On Linux it is wiped from the process's arguments.
 
 **A proxy that hides addresses.** The tracker sees every visitor at one private address, under a public name. It sees just that in an office whose router turns packets back, where the viewers are neighbours and must probe each other.
-To refuse private candidates whenever `url` is public would cut those off from each other, and an intranet's names look public too. A native viewer does know where its tracker is, and believes no more than that allows ([K44](bugs/K44.md)).
+To refuse private candidates whenever `url` is public would cut those off from each other, and an intranet's names look public too. A proxy that ends TLS does show, and a viewer can tell where a standalone tracker is. Both are now safe by default ([K44](bugs/K44.md)).
 
 **A file in Compose.** The packaged service now plays a file once. Docker's `on-failure` does not bring a container back after a reboot, so the Compose example, which has no file in it, keeps `always`.

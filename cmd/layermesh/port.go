@@ -104,7 +104,7 @@ func (f *portFlags) open(ctx context.Context, plain string, limits httpd.Limits,
 	if l, err = net.Listen("tcp", f.address(plain)); err != nil {
 		return nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
-	limits.Proxies = f.Proxies
+	limits.Proxies, limits.Fronted = f.Proxies, secure == nil && strings.HasPrefix(f.Address, "https:")
 	gate := httpd.NewGate(l, limits, log)
 	if manager != nil {
 		go manager.Run(ctx)

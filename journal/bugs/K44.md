@@ -1,4 +1,4 @@
-# K44: any node was a reflector (partly open)
+# K44: any node was a reflector
 
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
@@ -11,10 +11,16 @@ a router's or printer's services are not (`TestAStrangerBehindTheSameCarrierCann
 A false tracker, or anyone behind a proxy that adds no header, could name any port, and loopback too. But a tracker on the internet can truly see only a viewer's public address. So a native node now believes no more
 of a tracker than the address at which it reached it allows (`TestATrackerCannotVouchForMoreThanItsOwnAddressAllows`). The cost is that a viewer which reaches a tracker on its own network by a public address probes no low private port either.
 
-**Open.** The high ports remain: `TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort`. A tracker cannot tell a carrier from a home, whose viewers need them to meet (`TestTwoInOneHouseMayProbeEachOther`).
-If their router does not turn packets back, one of the two must send a first packet into its own network, on nothing but the other's word, and a stranger can say the same.
-The only way round is for every viewer to call out on its network unasked, as by mDNS, and to probe only those whom it hears. That opens a second port on each, reaches no further than one subnet, and was not built.
-To allow such a sender only a browser's kind of name would be a mend of one line. But native viewers in an office whose router does not turn packets back could then not feed each other at all, which is worse than a few probes whose answers the stranger never sees.
-Nor would mDNS mend it for all. Take two viewers in two subnets of an office whose router passes no multicast, and turns no packet back. Before either has probed the other, each has heard only from outside, so a stranger who
-shares the public address can show it the very same bytes. Any rule therefore probes for both, or for neither, and then no two subnets there can share a block.
-A page is not told a socket's address, so a false tracker can still name any port to a browser, which probes as its maker sees fit. So can one on the viewer's own network, or one reached through a proxy there.
+**The high ports.** A tracker cannot tell a carrier from a home. If a home's router does not turn packets back, one of two viewers there must send a first packet into its own network on nothing but the other's word, and a stranger can say the same.
+Any rule therefore probes for both, or for neither. That was first decided for both, and is now decided for neither: sharing a public address lets a sender name no private address (`TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort`).
+It may still give a browser's kind of mDNS name, a UUID, which leads only to a browser that has published it for this purpose (`TestTwoBrowsersInOneHouseMayProbeEachOther`). A name such as `printer.local` had been allowed too.
+
+**Cost.** Behind such a router, with no IPv6 and a tracker on the internet, a native node and another viewer do not connect to each other. Each still has the rest of the mesh.
+
+**Browsers.** A page is not told a socket's address, so it believed any tracker. It now goes by a standalone tracker's URL, and takes a name on the internet for a tracker on the internet (`TestAFalseTrackerCannotAimABrowsersProbesAtItsHomeNetwork`).
+An intranet must list such a tracker by a private address or name. A member is still believed, since it has the key.
+
+**Proxies.** A server whose URL is https, and which has no certificate, must be behind a proxy. It no longer takes a private address for a visitor's own (`TestAProxyThatEndsTLSAndAddsNoHeaderIsNotTakenForANeighbour`).
+
+**What no server can see.** A port mapping that rewrites addresses, and passes the bytes on unchanged, gives a member's tracker the very packets that viewers on that one machine would send. Those must be able to meet.
+Behind such a mapping, strangers count as the neighbours of the origin and of browsers.

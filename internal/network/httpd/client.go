@@ -40,7 +40,7 @@ func Client(r *http.Request) netip.Addr {
 	if c == nil || !c.proxied {
 		// Anyone can send these headers, so a public address stands. But a proxy's own
 		// would make the whole internet pass for this machine's neighbours.
-		if (len(hops) > 0 || r.Header.Get("Forwarded") != "") && !fair.IsPublic(ip) {
+		if (len(hops) > 0 || r.Header.Get("Forwarded") != "" || c != nil && c.gate.limits.Fronted) && !fair.IsPublic(ip) {
 			return netip.Addr{}
 		}
 		return ip

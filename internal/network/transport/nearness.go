@@ -1,10 +1,14 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
+	"strings"
 
+	"layermesh/internal/core/servers"
 	"layermesh/internal/network/fair"
+	"layermesh/internal/network/streamlink"
 )
 
 // nearness is how close the sender of a signal is known to be. It decides which of
@@ -50,27 +54,43 @@ func between(a, b netip.Addr) nearness {
 	return min(reach(a), reach(b))
 }
 
-// credence returns the nearest that the tracker on a socket can truly have seen anyone to be. One on
-// the internet sees only this node's public address. A browser does not say where a tracker is.
-func credence(socket Pipe) nearness {
-	if inBrowser {
-		return sameMachine
-	}
-	if s, ok := socket.(Located); ok && s.RemoteIP().IsValid() {
+// credence returns the nearest that a line's tracker can truly have seen anyone to be. One on the internet sees only this node's public address.
+// A browser does not say where a tracker is, so it goes by the URL, unless that is a member's or the page's own. Those are trusted with everything.
+func (l *line) credence() nearness {
+	if s, ok := l.pipe.(Located); !inBrowser && ok && s.RemoteIP().IsValid() {
 		return max(reach(s.RemoteIP()), sameAddress)
 	}
-	return sameMachine
+	name, link, srv := streamlink.ServerName(l.url), l.e.site.link, l.e.site.serverAt(l.addr)
+	if srv != nil && srv.Role == servers.Member || name == streamlink.ServerName(cmp.Or(link.Page, cmp.Or(link.Trackers...))) {
+		return sameMachine
+	}
+	host := name[:max(strings.LastIndexByte(name, ':'), 0)]
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return max(reach(ip.Unmap()), sameAddress)
+	}
+	switch host[strings.LastIndexByte(host, '.')+1:] {
+	case "localhost":
+		return sameMachine
+	case host, "local", "internal", "lan", "arpa":
+		return sameNetwork
+	}
+	return sameAddress
 }
 
 // within returns the candidates that a node so near may name.
 func within(near nearness, candidates []Candidate) []Candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {
 		need := reach(c.IP)
-		if need == sameNetwork && c.Port >= firstPassingPort {
+		if isAlias(c.Name) && c.Port >= firstPassingPort {
 			need = sameAddress
 		}
 		return need > near
 	})
+}
+
+// isAlias reports whether a name in .local is a UUID, such as a browser makes up for itself. A stranger cannot guess one that any other device answers to.
+func isAlias(name string) bool {
+	return len(name) == len("00000000-0000-0000-0000-000000000000.local") && strings.Count(name, "-") == 4
 }
 
 // sharePublicAddress reports whether two nodes claim to be behind the same one.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/lab/known"
+	"layermesh/internal/core/servers"
 )
 
 // prying is an offer that names one address of each kind.
@@ -158,23 +158,36 @@ func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHomeNetwork(t *testing.T
 	}
 }
 
-var housemate = Candidate{IP: netip.MustParseAddr("192.168.1.7"), Port: 51000}
-
-func TestTwoInOneHouseMayProbeEachOther(t *testing.T) {
+func TestTwoBrowsersInOneHouseMayProbeEachOther(t *testing.T) {
 	home := netip.MustParseAddr("203.0.113.1")
-	if len(within(between(home, home), []Candidate{housemate})) == 0 {
+	if len(within(between(home, home), sample.Candidates[:1])) == 0 {
 		t.Error("they could meet only if their router turns packets back")
 	}
 }
 
-// The viewer is told the very same as in the test above, so both cannot pass.
 func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
-	if known.Bug(t, "K44", `would be probed`) {
-		return
+	carrier, devices := netip.MustParseAddr("203.0.113.1"), []Candidate{{IP: netip.MustParseAddr("192.168.1.7"), Port: 51000}, {Name: "printer.local", Port: 51000}}
+	if probed := within(between(carrier, carrier), devices); len(probed) > 0 {
+		t.Errorf("%v would be probed", probed)
 	}
-	carrier := netip.MustParseAddr("203.0.113.1")
-	if len(within(between(carrier, carrier), []Candidate{housemate})) > 0 {
-		t.Errorf("%v would be probed", housemate.IP)
+}
+
+// A browser's socket does not say where its far end is.
+func TestAFalseTrackerCannotAimABrowsersProbesAtItsHomeNetwork(t *testing.T) {
+	for host, want := range map[string]nearness{
+		"tracker.example.org": sameAddress, "203.0.113.1:8082": sameAddress, "[2001:db8::1]": sameAddress, "local.example.org.": sameAddress,
+		"10.0.0.1": sameNetwork, "[fd00::1]:8082": sameNetwork, "tracker:8082": sameNetwork, "tracker.internal": sameNetwork, "localhost:8082": sameMachine,
+	} {
+		r := newRig(t)
+		r.site.loop.Do(func(now mesh.Time) {
+			r.site.Follow(now, listing(t, 1, servers.Server{Role: servers.Tracker, Address: "http://" + host}))
+			l := r.lines[0]
+			l.pipe, l.ready = &pipe{}, true
+			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, sameMachine)))
+		})
+		if got := r.last().probed; len(got) != probes[want] {
+			t.Errorf("a tracker at %s had it probe %v", host, got)
+		}
 	}
 }
 

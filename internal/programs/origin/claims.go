@@ -62,15 +62,15 @@ func (all claims) settle(was, next, mean, room, wholeBase float64) float64 {
 		return next
 	}
 	excess := min(mean, lately) - room
-	if excess <= 0 {
-		return was
-	}
+	next = was
 	for _, c := range slices.Backward(all) {
-		if c.Lot >= was {
-			if excess -= c.Rate * c.Viewers; excess <= -leastChange*room {
-				return min(servers.Shutting(c.Lot), 1-leastOpen)
-			}
+		saved := c.Rate * c.Viewers
+		if c.Lot < was || saved == 0 {
+			continue
+		} else if excess <= 0 && (next == was || excess-saved < -leastChange*room) {
+			break
 		}
+		excess, next = excess-saved, servers.Shutting(c.Lot)
 	}
-	return next
+	return min(next, 1-leastOpen)
 }

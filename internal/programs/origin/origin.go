@@ -189,6 +189,7 @@ func (s *Server) start(o Options) error {
 func (s *Server) openPorts(secure *tls.Config) (err error) {
 	cfg := s.cfg
 	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP}
+	limits.Fronted = secure == nil && strings.HasPrefix(cfg.URL, "https:")
 	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err
 	}
