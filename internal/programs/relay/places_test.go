@@ -342,3 +342,20 @@ func TestAnEarlyViewerKeepsItsPlaceAtAStrainedRelayThroughAStumble(t *testing.T)
 		}
 	}
 }
+
+func TestAHouseholdGoesBeforeSourcesThatWasteTheirPlaces(t *testing.T) {
+	s := newScene(36)
+	s.rate = func(v int) float64 { return float64(v / 50_000 * 10) } // the strangers read nothing
+	strangers := numbers(100, 100, 100)
+	for second := range 30 {
+		for _, v := range strangers {
+			s.fetch(v, 1, 0)
+		}
+		if s.pass(time.Second); second == 8 {
+			s.come(50_000, 50_001)
+		}
+	}
+	if seated := s.seated(); !slices.Contains(seated, 50_000) || !slices.Contains(seated, 50_001) {
+		t.Errorf("%v have the places", seated)
+	}
+}

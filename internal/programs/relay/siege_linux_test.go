@@ -40,7 +40,7 @@ type siege struct {
 }
 
 // BenchmarkSiege reports what 200 strangers cost two viewers who were there before them,
-// two who come after, and a television. Each of those has an address of its own.
+// two who come after, and a television. Each of those has an address of its own, or each pair shares one.
 // No viewer may skip. From one address, the latecomers and the television must be served too.
 // "slow-from-100" fails when the latecomers are let in late, which is K42 of the README's known issues.
 func BenchmarkSiege(b *testing.B) {
@@ -51,10 +51,11 @@ func BenchmarkSiege(b *testing.B) {
 		"hls":     func(s *siege, c *http.Client) { s.get(c, s.newestSegment(c, 3)) },
 		"healthz": func(s *siege, c *http.Client) { s.get(c, s.address+"/healthz") },
 	} {
-		for _, sources := range []int{1, 100} {
-			b.Run(fmt.Sprint(name, "-from-", sources), func(b *testing.B) {
+		for _, c := range []struct{ sources, apart int }{{1, 1}, {100, 1}, {1, 0}, {100, 0}} {
+			sources := c.sources
+			b.Run(fmt.Sprint(name, "-from-", sources, []string{"-in-pairs", ""}[c.apart]), func(b *testing.B) {
 				s := newSiege(b)
-				viewers := []*firewalled{s.viewerAt(b, 1), s.viewerAt(b, 2)}
+				viewers := []*firewalled{s.viewerAt(b, 1), s.viewerAt(b, 1+c.apart)}
 				await(b, "a picture", func() bool { return len(viewers[0].played()) > 0 && len(viewers[1].played()) > 0 })
 				var strangers sync.WaitGroup
 				var stop func()
@@ -67,7 +68,7 @@ func BenchmarkSiege(b *testing.B) {
 					})
 				}
 				time.Sleep(8 * time.Second)
-				viewers = append(viewers, s.viewerAt(b, 3), s.viewerAt(b, 4))
+				viewers = append(viewers, s.viewerAt(b, 3), s.viewerAt(b, 3+c.apart))
 				television, got := &http.Client{Transport: from(0, 5)}, 0
 				for second, i := time.Tick(time.Second), 0; i < 30; i++ {
 					if s.get(television, s.newestSegment(television, 1)) != "" {

@@ -88,7 +88,7 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 		b := newTab(t)
 		b.limitDownload(0)
 		b.do(chromedp.Navigate(site + "/built/")) // any page of another site
-		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+forgiving+"true")
+		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+"true")
 		return b
 	}
 	plays := func(b tab, variant int) {
@@ -107,12 +107,18 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 	cramped.limitDownload(1000)
 	plays(cramped, 1)
 	c.relays[0].Process.Kill()
+	// nginx cannot take back an answer that it has begun. If the relay dies in one, this is relay-106, which has its own test.
+	plays(cramped, 1)
+	cut := strings.Contains(string(must(os.ReadFile(filepath.Join(c.dir, "error.log")))), "while reading upstream")
+	if cut {
+		eval[bool](steady, forgiving+"true")
+		eval[bool](cramped, forgiving+"true")
+	}
 	cramped.limitDownload(0)
 	plays(cramped, 3)
 	plays(steady, 3)
 	hits, faults := c.count(`\.ts 200 HIT`), eval[string](steady, "faults.join()")
-	// nginx cannot take back an answer that it has begun, so a relay that dies in the middle of one costs that request.
-	if cut := strings.Contains(string(must(os.ReadFile(filepath.Join(c.dir, "error.log")))), "while reading upstream"); cut && faults == "fragLoadError" {
+	if cut && faults == "fragLoadError" {
 		faults = ""
 	}
 	if t.Logf("segments: %d from the cache, %d from a relay", hits, c.count(`\.ts 200 MISS`)); hits == 0 || faults != "" {
