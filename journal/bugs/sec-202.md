@@ -5,7 +5,7 @@
 **Mend.** At each start it first asks the trackers and relays that it knows of for their list. If one has a later version, it redoes what commands had done, adds included.
 
 Viewers now show the origin their list too, as they do the programme, so a retired relay that is the only server cannot hide its retirement. Anyone can be a viewer, and can pick which of the forgotten lists to show.
-A viewer's list therefore only strikes out relays that the origin began with. If it could add one, a relay that was both added and retired since the backup could list itself.
+Once the origin has settled on a list, a viewer's therefore only strikes relays out. It can add one only in the first seconds, and only if no server has answered ([sec-221](sec-221.md)).
 
 **Cost.** A server that hangs holds up changes to the list for a second, or for 15 s if the disk is in doubt and no other answers. A relay that is new in the settings at a restore must be added by command.
 Each viewer that comes back to the origin sends it the list. Until the first does, a relay on the old disk is served.
@@ -13,6 +13,6 @@ Each viewer that comes back to the origin sends it the list. Until the first doe
 **What no origin can know.** Take two histories with the same backup, in only one of which relay R is retired afterwards. Lose the disk, and let no honest node that heard of the retirement speak to the origin.
 R shows the backup's list in both, as an honest relay would. The origin then has the same disk, settings and messages in both. In one it must serve R, whose viewers have no other source, so it serves R in the other.
 To drop only a relay that says nothing would pass the test below, and stop nobody, since R can always speak. With a blank disk, viewers who are first sent the origin's new list have also forgotten.
-A group has no such gap.
+A group has this gap only if all its disks are lost or restored at once. It then asks its servers, but not its viewers ([sec-220](sec-220.md)).
 
 **Tests.** `TestARestoreUndoesNoRetireThatAServerRemembers`, `TestARestoreUndoesNoRetireThatAViewerRemembers`, `TestAViewerCannotReplayAListToChangeTheRelays`; and `TestARestoreUndoesNoRetireThatNoServerRemembers`, which has no viewer either, and is expected to fail.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -12,8 +13,12 @@ import (
 	"layermesh/internal/ledger"
 )
 
-// relearnFor is how long a disk that is in doubt waits for any server to answer.
-const relearnFor = 15 * time.Second
+const (
+	// relearnFor is how long a disk that is in doubt waits for any server to answer.
+	relearnFor = 15 * time.Second
+	// It then waits listenFor for a viewer, and listenOn more after the first, whose list may not be the latest.
+	listenFor, listenOn = 10 * time.Second, 3 * time.Second
+)
 
 // forgotten is a list of servers that an origin signed, and that its disk does not have.
 type forgotten struct {
@@ -21,14 +26,17 @@ type forgotten struct {
 	replaces uint64 // the version that the disk has
 }
 
-// relearn asks the trackers and relays of an origin that is alone for the list that they hold.
-// Its disk may be blank or old, and so name a relay that has been retired.
-func (r *roster) relearn(ctx context.Context, b ledger.Config, log *slog.Logger) {
-	st, id := r.keeper.Status(), r.template.Stream
-	if b.New || max(len(b.Members), len(st.Members)) > 1 {
+// relearn asks the trackers and relays for the list that they hold.
+// The origin's disk, or every member's, may be blank or old, and so name a relay that has been retired.
+func (r *roster) relearn(server context.Context, b ledger.Config, log *slog.Logger) {
+	if b.New {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, relearnFor)
+	st, id := r.keeper.Status(), r.template.Stream
+	for ; errors.Is(st.Problem, ledger.ErrCatchingUp) && server.Err() == nil; st = r.keeper.Status() {
+		time.Sleep(followEvery)
+	}
+	ctx, cancel := context.WithTimeout(server, relearnFor)
 	defer cancel()
 	if st.Problem == nil {
 		time.AfterFunc(askTimeFor, cancel)
@@ -50,14 +58,43 @@ func (r *roster) relearn(ctx context.Context, b ledger.Config, log *slog.Logger)
 			}
 		}
 	}
-	_, own := r.current()
-	if list, err := servers.Decode(latest.Body); err == nil && latest.Version > own {
-		r.forgotten.Store(&forgotten{list, own})
-		log.Warn("the disk lacks the latest list of servers, so it was taken from one of them", "relays", list.Addresses(servers.Relay))
-	} else if relays := named.Addresses(servers.Relay); latest.Version == 0 && len(relays) > 0 && st.Problem != nil {
+	if _, own := r.current(); latest.Version > 0 || !st.Lost && !errors.Is(st.Problem, ledger.ErrDoubt) {
+		r.adopt(latest, own, log)
+	} else {
+		r.listening.Store(true)
+		go r.listen(server, own, log)
+	}
+}
+
+// listen gives viewers a moment to show the list, when no server has. Those that commands added are not in the settings.
+func (r *roster) listen(ctx context.Context, own uint64, log *slog.Logger) {
+	defer r.listening.Store(false)
+	for left := listenFor; left > 0; {
+		select {
+		case <-time.After(followEvery):
+		case <-ctx.Done():
+			return
+		}
+		if r.hearsay.latest().Version > 0 {
+			left = min(left, listenOn) - followEvery
+		} else if r.keeper.Status().Serving {
+			left -= followEvery
+		}
+	}
+	shown := r.hearsay.latest()
+	if relays := r.wanted(r.keeper.Status()).Addresses(servers.Relay); shown.Version == 0 && len(relays) > 0 {
 		log.Warn("the disk may be old, and no server has confirmed these relays; retire again any that you had retired", "relays", relays)
 	}
-	r.hearsay.doubt(r.wanted(st).Addresses(servers.Relay), max(own, latest.Version))
+	r.adopt(shown, own, log)
+}
+
+// adopt goes by the latest list that has been shown, if that is later than the version on the disk.
+func (r *roster) adopt(latest stream.Bulletin, own uint64, log *slog.Logger) {
+	if list, err := servers.Decode(latest.Body); err == nil && latest.Version > own {
+		r.forgotten.Store(&forgotten{list, own})
+		log.Warn("the disk lacks the latest list of servers, so it was taken from one of them, or from a viewer", "relays", list.Addresses(servers.Relay))
+	}
+	r.hearsay.doubt(r.wanted(r.keeper.Status()).Addresses(servers.Relay), max(own+1, latest.Version)-1)
 }
 
 // recover redoes the commands that a forgotten list shows. A tracker that is only in the settings may be one for a new machine.

@@ -10,7 +10,7 @@ import (
 )
 
 // hearsay is the latest list of servers that viewers have shown, and that the origin has forgotten. Anyone can be a viewer,
-// and show whichever old list suits them. So it can only strike out a relay that the origin began with, and never adds one.
+// and show whichever old list suits them. So once the origin has settled on its relays, this can only strike one of them out.
 type hearsay struct {
 	mu     sync.Mutex
 	relays []string // that the origin began with
@@ -23,6 +23,12 @@ func (h *hearsay) doubt(relays []string, known uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.relays, h.known = relays, known
+}
+
+func (h *hearsay) latest() stream.Bulletin {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.shown
 }
 
 // hear takes the latest list that has been shown, and what has been signed since the last call.

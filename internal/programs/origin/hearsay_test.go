@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/viewer"
@@ -25,6 +27,11 @@ func (unwatched) Play(mesh.Time, peer.Play)       {}
 func (unwatched) Status(mesh.Time, status.Reason) {}
 
 func TestARestoreUndoesNoRetireThatAViewerRemembers(t *testing.T) {
+	t.Run("though the relay shows the old list", func(t *testing.T) { restoreBeforeAViewer(t, false) })
+	t.Run("nor an add, after a lost disk", func(t *testing.T) { restoreBeforeAViewer(t, true) })
+}
+
+func restoreBeforeAViewer(t *testing.T, blank bool) {
 	cfg, retired, staying, backup := testConfig(t), newTenant(t), newTenant(t), t.TempDir()
 	cfg.Listen, cfg.Synthetic, cfg.Relays = ports.Loopback(), true, []string{retired.URL, staying.URL}
 	ledgers := filepath.Join(cfg.Data, broadcastsDir)
@@ -32,8 +39,14 @@ func TestARestoreUndoesNoRetireThatAViewerRemembers(t *testing.T) {
 	await(t, "the settings are noted", o.hasNotedSettings)
 	await(t, "the relays are listed", func() bool { return len(o.access().Relays) == 2 })
 	had := o.access()
-	o.stop()
-	must(0, os.CopyFS(backup, os.DirFS(ledgers)))
+	await(t, "the relay has the list", func() bool {
+		code, body := get(http.DefaultClient, o.public.url+o.objects.Folder()+objects.NowName)
+		retired.now.Store(body)
+		return code == http.StatusOK
+	})
+	if o.stop(); !blank {
+		must(0, os.CopyFS(backup, os.DirFS(ledgers)))
+	}
 
 	o = start(t, cfg, false)
 	stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
@@ -46,6 +59,9 @@ func TestARestoreUndoesNoRetireThatAViewerRemembers(t *testing.T) {
 	})
 	o.stop()
 	must(0, errors.Join(os.RemoveAll(ledgers), os.RemoveAll(filepath.Join(cfg.Data, commandedFile)), os.CopyFS(ledgers, os.DirFS(backup))))
+	if blank {
+		cfg.Relays = nil
+	}
 	o = start(t, cfg, false)
 	await(t, "the relay is shut out again", func() bool {
 		a := o.access()

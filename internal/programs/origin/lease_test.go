@@ -153,6 +153,31 @@ func TestARestoreUndoesNoRetireThatAServerRemembers(t *testing.T) {
 	}
 }
 
+func TestAGroupThatLosesEveryDiskUndoesNoRetireThatAServerRemembers(t *testing.T) {
+	g, cfg, old, added := &team{T: t}, testConfig(t), newTenant(t), newTenant(t).URL
+	cfg.Relays = []string{old.URL}
+	g.begin(cfg, 3, nil)
+	o := g.members[0]
+	o.changeRelays(t, old.URL, added)
+	await(t, "the relay hears of it", func() bool {
+		code, body := get(http.DefaultClient, o.public.url+o.objects.Folder()+objects.NowName)
+		old.now.Store(body)
+		return code == http.StatusOK
+	})
+	for i, cfg := range g.cfgs {
+		g.crash(i)
+		must(0, errors.Join(os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)), os.RemoveAll(filepath.Join(cfg.Data, commandedFile))))
+	}
+	for i := range g.cfgs {
+		g.start(i)
+	}
+	for _, m := range g.members {
+		await(t, "each member would list only the new relay", func() bool {
+			return slices.Equal(m.roster.wanted(m.keeper.Status()).Addresses(servers.Relay), []string{added})
+		})
+	}
+}
+
 func TestARestoreUndoesNoRetireThatNoServerRemembers(t *testing.T) {
 	if known.Bug(t, "sec-202", `it lists`) {
 		return

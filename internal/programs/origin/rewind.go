@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"net/http"
 	"os"
 	"sync"
@@ -40,6 +41,7 @@ type rewinder struct {
 	silent    func(context.Context) bool // any other member is
 	catalogue func() archive.Catalogue
 	status    func() ledger.Status
+	inFlight  iter.Seq2[*stream.Manifest, int]
 	furthest  time.Duration
 	upload    *rate.Limiter
 
@@ -57,7 +59,7 @@ func newRewinder(s *Server) *rewinder {
 		read: func(ctx context.Context, seq uint32) (stream.Segment, error) {
 			return l.Read(ctx, l.limits.Current, seq)
 		},
-		upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
+		inFlight: s.objects.Held, upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
 	}
 	p.silent = func(ctx context.Context) bool {
 		_, err := l.members.List(ctx)
@@ -92,6 +94,9 @@ func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
 	st := p.status()
 	st.Programme = stock.Merge(p.catalogue()).Programme() // a ledger that was lost has forgotten where the match began
 	span := reachable(st, p.furthest)
+	if span.First > 0 {
+		span.Last = max(span.Last, p.lastDue(st))
+	}
 	held := stock.Held.Within(span)
 	if since := st.Time - p.furthest; st.Format.Began <= since {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchWithin) // other requests share the answer
@@ -105,8 +110,21 @@ func (p *rewinder) current(ctx context.Context) (objects.Reach, error) {
 	}
 	// A member that is silent may have what should have come first.
 	missing := archive.Spans{span}.Within(archive.Span{First: p.tooOld + 1, Last: cmp.Or(p.reach.First, span.Last+1) - 1})
-	p.reach.Doubtful = len(missing.Without(stock.Dropped)) > 0 && p.silent(ctx)
+	// One that has been away knows how far the broadcast has got before it knows who has that.
+	unheard := archive.Spans{span}.Within(archive.Span{First: stock.Held.Last() + 1, Last: span.Last})
+	p.reach.Doubtful = len(unheard.Without(stock.Dropped)) > 0 || len(missing.Without(stock.Dropped)) > 0 && p.silent(ctx)
 	return p.reach, nil
+}
+
+// lastDue returns the number before the first that is yet to fall due. After a pause, that is not a delay's worth before the newest.
+func (p *rewinder) lastDue(st ledger.Status) uint32 {
+	last := st.Last.Seq
+	for m := range p.inFlight {
+		if m.Due > st.Time {
+			last = min(last, m.Seq-1)
+		}
+	}
+	return last
 }
 
 // dueAfter returns those of some segments that fell due after a time. Only their manifests tell, since a pause uses no numbers.

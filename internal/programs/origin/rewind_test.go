@@ -46,6 +46,7 @@ func TestAPauseBringsNoOlderVideoWithinReach(t *testing.T) {
 	c := archive.NewCatalogue(st.Format, st.Last, s, programme.Programme{})
 	held := archive.Spans{{First: 1, Last: 15}}
 	p := &rewinder{
+		inFlight: objectserver.New(objectserver.Config{}).Held,
 		silent:   func(context.Context) bool { return true },
 		furthest: 20 * s, status: func() ledger.Status { return st }, catalogue: func() archive.Catalogue { return c },
 		known: func() (archive.Stock, error) { return archive.Stock{Held: held}, nil },
@@ -125,5 +126,24 @@ func TestASummaryNeedsTheTokenAndAWellMadeRequest(t *testing.T) {
 	s.stop()
 	if stopped := must(Summarise(t.Context(), cfg, "", "", 0)); !stopped.Start.Equal(running.Start) {
 		t.Errorf("its folder says %+v", stopped)
+	}
+}
+
+func TestNeitherAReturningFeedNorAStaleInventoryDeniesOlderVideo(t *testing.T) {
+	const s = time.Second
+	st := ledger.Status{Format: stream.Format{Segment: s, Delay: 8 * s, Began: 100 * s}, Last: stream.Mark{Seq: 21, Due: 208 * s}, Time: 200 * s}
+	held := archive.Spans{{First: 1, Last: 21}}
+	p := &rewinder{
+		furthest: time.Hour, status: func() ledger.Status { return st }, known: func() (archive.Stock, error) { return archive.Stock{Held: held}, nil },
+		catalogue: func() archive.Catalogue { return archive.NewCatalogue(st.Format, st.Last, s, programme.Programme{}) },
+		inFlight: func(yield func(*stream.Manifest, int) bool) {
+			yield(&stream.Manifest{Heading: stream.Heading{Seq: st.Last.Seq, Due: st.Last.Due}}, 1)
+		},
+	}
+	if reach := p.Reach(t.Context()); reach.Last != 20 || reach.Doubtful {
+		t.Errorf("just after a pause that followed segment 20, the reach is %+v", reach)
+	}
+	if held[0].Last, p.expires = 10, (time.Time{}); !p.Reach(t.Context()).Doubtful {
+		t.Error("it is sure that nobody has what was made while it was away")
 	}
 }

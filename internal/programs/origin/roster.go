@@ -43,6 +43,7 @@ type roster struct {
 
 	forgotten atomic.Pointer[forgotten]
 	hearsay   hearsay
+	listening atomic.Bool // for viewers' lists, which a new one would replace
 }
 
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
@@ -270,7 +271,7 @@ func (d draft) amendment() (ledger.Amendment, error) {
 func (r *roster) settle() (overruled []string, err error) {
 	d := r.draft()
 	a, err := d.amendment()
-	if err != nil || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
+	if err != nil || r.listening.Load() || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
 		return nil, err
 	} else if err := r.keeper.Amend(a); err != nil {
 		return nil, err

@@ -19,8 +19,10 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"net/url"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,6 +57,7 @@ const (
 // Config says what to relay, and how.
 type Config struct {
 	Link    streamlink.Link
+	Address string // its own URL, if that is known
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 	Memory  int     // the bytes of older video that it keeps for viewers who rewind
@@ -116,6 +119,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.source = &source{
 		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
+	}
+	if own, err := url.Parse(cfg.Address); err == nil {
+		r.hls.Prefix = strings.TrimRight(own.EscapedPath(), "/")
 	}
 	r.visitors.came = map[string]time.Time{}
 	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.ration.allowReplay}

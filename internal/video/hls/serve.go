@@ -84,7 +84,7 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 		return
 	case list == nil || resortOf(r) < doubt:
 		w.Header().Set("Retry-After", "2")
-		passOn(w, r, evenStale, s.excuse(), http.StatusServiceUnavailable)
+		s.passOn(w, r, evenStale, s.excuse(), http.StatusServiceUnavailable)
 		return
 	case s.Admit != nil:
 		onward, err := s.Admit(r.URL.Query())
@@ -129,7 +129,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 	best, read := s.find(asked)
 	blank := best.Layer == 0 && asked.Layer > 0
 	if read == nil || blank && resortOf(r) < makeDo {
-		passOn(w, r, makeDo, "this relay does not have that segment", http.StatusNotFound)
+		s.passOn(w, r, makeDo, "this relay does not have that segment", http.StatusNotFound)
 		return
 	}
 	// With any query that it liked, a stranger could draw the same bytes past a cache again and again.
@@ -171,10 +171,10 @@ func resortOf(r *http.Request) resort {
 }
 
 // passOn sends a cache to the next server. If there is none, nginx obeys this header, and asks again, as far as the given resort.
-func passOn(w http.ResponseWriter, r *http.Request, last resort, why string, status int) {
+func (s *Server) passOn(w http.ResponseWriter, r *http.Request, last resort, why string, status int) {
 	if query, now := r.URL.Query(), resortOf(r); now < last {
 		query.Set(lastQuery, strconv.Itoa(int(now+1)))
-		w.Header().Set("X-Accel-Redirect", r.URL.EscapedPath()+"?"+query.Encode())
+		w.Header().Set("X-Accel-Redirect", s.Prefix+r.URL.EscapedPath()+"?"+query.Encode())
 	}
 	fail(w, why, status)
 }

@@ -87,7 +87,7 @@ func newOffice(t *testing.T) *office {
 }
 
 func (o *office) join(sources ...cdn.Source) *office {
-	cfg := peer.Config{Stream: id, Trackers: 1, Self: mesh.FirstViewer, HTTPS: o, Download: o.limit, Posted: func(b stream.Bulletin) { o.posted = append(o.posted, b) }}
+	cfg := peer.Config{Stream: id, Trackers: 1, Self: mesh.FirstViewer + mesh.Addr(o.seed), HTTPS: o, Download: o.limit, Posted: func(b stream.Bulletin) { o.posted = append(o.posted, b) }}
 	o.Peer = peer.New(o.now+o.skew, cfg, o, o, rand.New(rand.NewPCG(1+o.seed, 2)))
 	o.Sources.Use(o.now+o.skew, sources)
 	return o
