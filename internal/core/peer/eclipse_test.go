@@ -74,6 +74,10 @@ const hidesOne, refusesOne, sitsOnOne, hidesMost = "they hide one", "they refuse
 func surround(t *testing.T, outstay bool, trick string) {
 	w := newTown(t, []int{400, 500, 700}, 8*mesh.Mbps)
 	w.settle(30, 3.2)
+	w.surround(t, outstay, trick, wire.Report{Upload: 1e7, Share: 1e6, Supply: 4e5, Yield: 0.9, Aim: 3})
+}
+
+func (w *town) surround(t *testing.T, outstay bool, trick string, report wire.Report) {
 	victim := w.join(-1)
 	victim.unreachable = mesh.Origin
 	w.run(10 * time.Second)
@@ -112,7 +116,7 @@ func surround(t *testing.T, outstay bool, trick string) {
 				offer &^= seg.Upto(1) &^ stream.Only(stream.ManifestPiece) &^ stream.Only(refuserTarget)
 			}
 			a.say(victim.addr, &wire.Advert{
-				Sent: wire.StampAt(a.now), HasReport: true, Report: wire.Report{Upload: 1e7, Share: 1e6, Supply: 4e5, Yield: 0.9, Aim: 3},
+				Sent: wire.StampAt(a.now), HasReport: true, Report: report,
 				Holdings: []wire.Holding{{Seq: seg.Seq, Pieces: offer}},
 			})
 		})

@@ -81,9 +81,9 @@ func TestASteadyStreamOfNewcomersToALinkOfUnderAnEighthCostsTheFirstNothing(t *t
 }
 
 // rush has ten viewers a second come to an empty relay with a link of twelve bases. The queue's manifests take more and more of that.
-func rush() []*watcher {
-	c := newCrowd(1, 200, 12)
-	for range 160 {
+func rush(seed uint64, viewers int) []*watcher {
+	c := newCrowd(seed, 200, 12)
+	for range viewers {
 		c.join()
 		c.pass(100 * time.Millisecond)
 	}
@@ -93,14 +93,29 @@ func rush() []*watcher {
 
 // Less video drains than at the cut, but that is no sign of slow downloads.
 func TestAQueueThatGrowsOnASmallLinkDoesNotPutOutTheFirstViewer(t *testing.T) {
-	lostNothing(t, "at the end", rush()[:1])
+	lostNothing(t, "at the end", rush(1, 160)[:1])
 }
 
 func TestAQueueThatGrowsOnASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
-	if (known.Rate{Bug: "relay-104", Symptom: `viewer \d played \[[\d ]*\b0\b`, Failed: 3, Of: 40, Few: 2}).Holds(t) {
+	if (known.Rate{Of: 200, Few: 2}).Holds(t) {
 		return
 	}
-	lostNothing(t, "at the end", rush()[:7])
+	lostNothing(t, "at the end", rush(1, 160)[:7])
+}
+
+func TestAQueueOfThirtyTimesASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
+	if known.Bug(t, "relay-104", `viewer \d played`) {
+		return
+	}
+	lostNothing(t, "at the end", rush(1, 360)[:7])
+}
+
+func TestANewcomerToABusyRelayDoesNotStartWithNothingInHand(t *testing.T) {
+	for seed := range uint64(10) {
+		first := rush(seed, 40)[:7]
+		first[0].crowd.pass(format.Delay)
+		lostNothing(t, seed, first)
+	}
 }
 
 func TestALinkThatFallsUnderAnEighthForGoodStillServesItsFirstViewer(t *testing.T) {

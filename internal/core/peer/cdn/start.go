@@ -32,8 +32,11 @@ func (p *Parent) planStart(now mesh.Time) {
 func (p *Parent) Stocking(now mesh.Time) bool {
 	next, _ := p.Window.Span()
 	first, f := p.Window.Slot(next), p.Window.Format()
-	if first == nil || p.stockedAt == 0 || first.Due >= p.stockedAt+stock(f)/2 { // it does not wait for ever
+	if first == nil || p.stockedAt == 0 || first.Due >= p.stockedAt+2*f.Delay { // it does not wait for ever
 		return false
+	} else if first.Due >= p.stockedAt+stock(f)/2 { // a relay that was too busy to give it a stock must still give it one base to spare
+		second := p.Window.Slot(next + 1)
+		return p.pace > 0 && second != nil && second.Playable(second.Have) == 0
 	}
 	until := now + shortSilence + p.gauge.trip + p.gauge.longest(first.Sizes[0], f)
 	if p.pace > 0 { // a relay's viewers would all catch up at once
