@@ -26,7 +26,7 @@ A random salt is kept in the log beside the list of servers, and goes into both 
 
 **Handing out the HLS secret.** It signs televisions' sessions and names their segments. If the origin handed it out and never changed it, every relay that was ever listed could open paid video for good.
 If it changed with the others, each retire would end every session, since a television cannot renew one. To honour the old ones is to honour the retired relay's forgeries, which are the same bytes.
-So the default stays closed: no televisions, until the operator gives the relays a secret or the ticket key. The flag stays because command lines use it. On Linux it is wiped from the process's arguments.
+That was first taken as a reason to refuse televisions by default. But sessions that end at a retire are better than none, so the origin now hands out one that changes ([sec-222](bugs/sec-222.md)). The flag stays because command lines use it. On Linux it is wiped from the process's arguments.
 
 **A proxy that hides addresses.** The tracker sees every visitor at one private address, under a public name. It sees just that in an office whose router turns packets back, where the viewers are neighbours and must probe each other.
 To refuse private candidates whenever `url` is public would cut those off from each other, and an intranet's names look public too. A proxy that ends TLS does show, and a viewer can tell where a standalone tracker is. Both are now safe by default ([K44](bugs/K44.md)).

@@ -30,7 +30,7 @@ type relayCmd struct {
 	PublicIP   []netip.Addr `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
 
 	Tickets   ticketFlags `embed:""`
-	HLSSecret string      `name:"hls-secret" env:"LAYERMESH_HLS_SECRET" placeholder:"TEXT" help:"With tickets, what keeps televisions admitted. Give every relay the same (default: from --ticket-key)."`
+	HLSSecret string      `name:"hls-secret" env:"LAYERMESH_HLS_SECRET" placeholder:"TEXT" help:"With tickets, what keeps televisions admitted. Give every relay the same (default: from --ticket-key, or else from the origin)."`
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
@@ -42,9 +42,6 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(serverLog, nil))
-	if link.Issuer != nil && secret == nil {
-		log.Warn("televisions will be refused; give every relay the same --hls-secret")
-	}
 	key, err := relayKey(c.Port.Data, log)
 	if err != nil {
 		return err

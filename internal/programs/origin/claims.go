@@ -12,7 +12,7 @@ import (
 // claims is what some viewers ask of a capped CDN. A share of a small audience may be several viewers more or fewer than it seems, so the governor counts heads.
 type claims []tracker.Claim
 
-func (s *Server) claims() (all claims) {
+func claimsAt(s *Server) (all claims) {
 	if g := s.seeding.Load(); g != nil {
 		g.loop.Do(func(now mesh.Time) { all = g.Tracker.Claims(now) })
 	}

@@ -26,7 +26,7 @@ func (s *Server) steerCDN() {
 		if elapsed := time.Since(read); elapsed >= steerEvery {
 			before, f := last.Census.Drawn, ledger.WithLadder(st.Format)
 			s.measure(&last)
-			wanted = g.next(standing, last.Census.Drawn.RateSince(before, elapsed), elapsed, last.Census.Audience, f.Rate(stream.MaxLayers)-f.Rate(1), s.claims()...)
+			wanted = g.next(standing, last.Census.Drawn.RateSince(before, elapsed), elapsed, last.Census.Audience, f.Rate(stream.MaxLayers)-f.Rate(1), claimsAt(s)...)
 			read = time.Now()
 		}
 		if wanted != standing && st.Leads && st.Problem == nil {

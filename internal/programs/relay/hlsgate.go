@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -18,6 +19,7 @@ import (
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
+	"layermesh/internal/video/hls"
 )
 
 // A session is when it ends, then the start of its token's SHA-256, by which a
@@ -35,8 +37,8 @@ const (
 
 var (
 	errShared     = errors.New("too many are playing from this address; take one of your own from the broadcaster's site")
-	errNoSecret   = errors.New("this relay serves no HLS, since it was started without --hls-secret")
-	errNoTime     = errors.New("this relay has yet to join the broadcast; try again in a moment")
+	errNoSecret   = fmt.Errorf("the origin has not given this relay the secret for HLS; if the relay is listed, %w", hls.ErrUnsure)
+	errNoTime     = fmt.Errorf("this relay has yet to join the broadcast; %w", hls.ErrUnsure)
 	errBadSession = errors.New("this address was not given out here; start again from the broadcaster's site")
 	errEnded      = errors.New("the time that the ticket allowed is over")
 )
@@ -48,7 +50,8 @@ var (
 // so it holds after a restart, and at every relay that has the same secret.
 type hlsGate struct {
 	rule       ticket.Rule
-	secret     []byte
+	secret     []byte                 // the operator's, if any
+	lent       atomic.Pointer[[]byte] // the origin's
 	originTime func() (now mesh.Time, known bool)
 	ownTime    func() mesh.Time // which, unlike the origin's, never steps back
 
@@ -67,11 +70,25 @@ func namesOf(link streamlink.Link, secret []byte) objects.Names {
 	return names
 }
 
+// key returns the secret to go by, or nil. The origin's changes whenever a relay is retired, which ends every session.
+func (g *hlsGate) key() []byte {
+	if lent := g.lent.Load(); len(g.secret) == 0 && lent != nil {
+		return *lent
+	}
+	return g.secret
+}
+
+// lend takes the secret of the origin's objects, and returns the one to go by. Viewers' passes must open no HLS, so the two differ.
+func (g *hlsGate) lend(secret []byte) []byte {
+	g.lent.Store(new(append([]byte("hls\x00"), secret...)))
+	return g.key()
+}
+
 // admit implements [hls.Guards.Admit].
 func (g *hlsGate) admit(query url.Values) (onward string, err error) {
 	now, known := g.originTime()
 	switch {
-	case len(g.secret) == 0:
+	case len(g.key()) == 0:
 		return "", errNoSecret
 	case !known:
 		return "", errNoTime
@@ -119,7 +136,7 @@ func (g *hlsGate) count(now mesh.Time, token mesh.Source) error {
 }
 
 func (g *hlsGate) mac(body []byte) []byte {
-	mac := hmac.New(sha256.New, g.secret)
+	mac := hmac.New(sha256.New, g.key())
 	fmt.Fprintf(mac, "layermesh hls session\x00%s\x00%s", g.rule.Audience, body)
 	return mac.Sum(nil)[:sessionLen-sessionBody]
 }

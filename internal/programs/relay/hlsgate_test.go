@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"net/url"
 	"testing"
@@ -10,8 +12,12 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ports"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/video/hls"
 )
 
 func standing() mesh.Time { return 0 }
@@ -129,6 +135,29 @@ func TestATelevisionIsNotRefusedWhenTheOriginsTimeStepsBack(t *testing.T) {
 		now += step
 		if _, err := g.admit(token); err != nil {
 			t.Errorf("after a step of %v: %v", step, err)
+		}
+	}
+}
+
+func TestARelayWithNoSecretOfItsOwnAdmitsTelevisionsByTheOrigins(t *testing.T) {
+	link := streamlink.Link{Stream: archiveID, Trackers: []string{"http://" + ports.Loopback()}, Issuer: archiveID.Key}
+	given := func(own, lent string) (key, segment string) {
+		noTicket := func(ticket.Request) (string, error) { return "", errEnded }
+		r := must(Start(Config{Link: link, Upload: mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}, Tickets: noTicket, HLSSecret: []byte(own)}, quiet))
+		defer r.Close()
+		if _, err := r.hls.Admit(nil); !errors.Is(err, hls.ErrUnsure) {
+			t.Errorf("before it has joined, it says %v", err)
+		}
+		must(0, r.gainAccess(bytes.NewReader(must(json.Marshal(dashboard.Access{Secret: []byte(lent)})))))
+		return string(r.hlsGate.key()), r.hls.Names().Name(objects.Object{Kind: objects.HLS, Seq: 1, Layer: 1})
+	}
+	for _, c := range []struct {
+		own, lent string
+		same      bool
+	}{{"", "first", true}, {"", "after a retire", false}, {"its own", "after a retire", true}} {
+		key, segment := given(c.own, "first")
+		if k, s := given(c.own, c.lent); k == "" || k == c.lent || (k == key) != c.same || (s == segment) != c.same {
+			t.Errorf("%+v gives the keys %q and %q, and the segments %s and %s", c, key, k, segment, s)
 		}
 	}
 }

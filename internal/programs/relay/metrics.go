@@ -14,10 +14,10 @@ import (
 type televisions [stream.MaxLayers + 1]atomic.Int64
 
 // counting wraps an [hls.Guards.Allow]. A segment that is fetched in parts counts once.
-func (t *televisions) counting(names objects.Names, allow func(*http.Request, int) bool) func(*http.Request, int) bool {
+func (t *televisions) counting(names func() objects.Names, allow func(*http.Request, int) bool) func(*http.Request, int) bool {
 	return func(r *http.Request, bytes int) bool {
 		allowed, part := allow(r, bytes), r.Header.Get("Range")
-		if o, ok := names.Parse(r.URL.Path); ok && allowed && r.Method == http.MethodGet && (part == "" || strings.HasPrefix(part, "bytes=0-")) {
+		if o, ok := names().Parse(r.URL.Path); ok && allowed && r.Method == http.MethodGet && (part == "" || strings.HasPrefix(part, "bytes=0-")) {
 			t[o.Layer].Add(1)
 		}
 		return allowed

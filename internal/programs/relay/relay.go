@@ -85,6 +85,7 @@ type Relay struct {
 	viewer        *viewer.Viewer
 	began         time.Time
 	hls           *hls.Server
+	hlsGate       *hlsGate // with tickets
 	ration        ration
 	televisions   televisions
 	plays         chan peer.Play
@@ -125,7 +126,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	r.visitors.came = map[string]time.Time{}
 	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.ration.allowReplay}
-	r.hls.Allow, r.hls.Refund = r.televisions.counting(names, r.ration.allow), r.ration.refund
+	r.hls.Allow, r.hls.Refund = r.televisions.counting(r.hls.Names, r.ration.allow), r.ration.refund
 	own := peer.Config{
 		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,
 	}
@@ -137,7 +138,8 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.viewer = viewer.JoinAsRelay(stack, link, own, player{r})
 	if rule := ticket.RuleOf(link); rule.Issuer != nil {
 		r.viewer.KeepTicket(rule, logged(cfg.Tickets, log))
-		r.hls.Admit = (&hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}).admit
+		r.hlsGate = &hlsGate{rule: rule, secret: cfg.HLSSecret, originTime: r.viewer.OriginTime, ownTime: node.Now}
+		r.hls.Admit = r.hlsGate.admit
 	}
 	for path, handler := range r.routes(link) {
 		mux.Handle("GET "+path, handler)

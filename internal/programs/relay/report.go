@@ -144,6 +144,9 @@ func (r *Relay) gainAccess(answer io.Reader) error {
 	}
 	if len(access.Secret) > 0 { // so that one pass holds at every server behind a name or a CDN
 		r.source.objects.SetSecret(access.Secret)
+		if r.hlsGate != nil {
+			r.hls.SetSecret(r.hlsGate.lend(access.Secret))
+		}
 	}
 	var origins []string
 	for _, member := range r.origins() {

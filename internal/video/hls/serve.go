@@ -2,6 +2,7 @@ package hls
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"net/url"
 	"path"
@@ -47,6 +48,9 @@ var (
 	takesGzip = regexp.MustCompile(`(?i)\bgzip\s*($|,|;\s*q=(1|0\.0*[1-9]))`)
 )
 
+// ErrUnsure is wrapped by a [Guards.Admit] that cannot tell yet. Another server may.
+var ErrUnsure = errors.New("try again in a moment")
+
 // Guards decide who is served. Each is optional.
 type Guards struct {
 	// Admit is asked about the query of each request for a playlist, and returns the one for the variants'
@@ -88,7 +92,11 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 		return
 	case s.Admit != nil:
 		onward, err := s.Admit(r.URL.Query())
-		if err != nil {
+		if errors.Is(err, ErrUnsure) {
+			w.Header().Set("Retry-After", "2")
+			fail(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		} else if err != nil {
 			fail(w, err.Error(), http.StatusForbidden)
 			return
 		}
@@ -121,7 +129,8 @@ func (s *Server) playlist(name string) (list *playlist, doubt resort, exists boo
 
 // serveSegment gives an address its own bytes, or none. A stand-in has another address, to which the player is sent.
 func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
-	asked, ok := s.names.Parse(r.URL.Path)
+	names := s.Names()
+	asked, ok := names.Parse(r.URL.Path)
 	if !ok || r.URL.RawPath != "" {
 		fail(w, "there is no such segment", http.StatusNotFound)
 		return
@@ -137,7 +146,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 		if w.Header().Set("Cache-Control", briefly); blank { // or a stranger could have that cached for everyone
 			w.Header().Set("Cache-Control", never)
 		}
-		name := s.names.Name(best)
+		name := names.Name(best)
 		w.Header().Set("Location", strings.Repeat("../", strings.Count(name, "/"))+name) // relative, since a cache may have moved the folder
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return
