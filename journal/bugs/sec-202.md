@@ -8,7 +8,7 @@ Viewers now show the origin their list too, as they do the programme, so a retir
 Once the origin has settled on a list, a viewer's therefore only strikes relays out. It can add one only in the first seconds, and only if no server has answered ([sec-221](sec-221.md)).
 
 **Cost.** A server that hangs holds up changes to the list for a second, or for 15 s if the disk is in doubt and no other answers. A relay that is new in the settings at a restore must be added by command.
-Each viewer that comes back to the origin sends it the list. Until the first does, a relay on the old disk is served.
+A viewer that comes back to the origin sends it the list, unless that has only ever named members. Sending it always was tried first, and the extra bytes cost a viewer the base in one simulated crowd on poor uplinks. Until the first does, a relay on the old disk is served.
 
 **What no origin can know.** Take two histories with the same backup, in only one of which relay R is retired afterwards. Lose the disk, and let no honest node that heard of the retirement speak to the origin.
 R shows the backup's list in both, as an honest relay would. The origin then has the same disk, settings and messages in both. In one it must serve R, whose viewers have no other source, so it serves R in the other.

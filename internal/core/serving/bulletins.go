@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -26,7 +27,8 @@ type Bulletins struct {
 
 type posting struct {
 	wire.Bulletin
-	change int
+	change  int
+	revised bool // it replaced another here
 }
 
 // Post keeps a bulletin, and reports whether it is news. One that claims to be, but is not the broadcaster's, is an error.
@@ -43,7 +45,7 @@ func (b *Bulletins) Post(id stream.Identity, m stream.Bulletin) (news bool, err 
 		return false, stream.ErrForged
 	}
 	b.changes++
-	b.held = append(kept, posting{wire.Bulletin(m), b.changes})
+	b.held = append(kept, posting{wire.Bulletin(m), b.changes, len(kept) < len(b.held)})
 	var versions [8 * stream.Topics]byte
 	for _, p := range b.held {
 		binary.BigEndian.PutUint64(versions[8*p.Topic:], p.Version)
@@ -60,6 +62,22 @@ func (b *Bulletins) Of(topic stream.Topic) iter.Seq[*wire.Bulletin] {
 			if b.held[i].Topic == topic {
 				yield(&b.held[i].Bulletin)
 			}
+		}
+	}
+}
+
+// Evidence yields those that an origin with an old disk needs to see. A list of members alone is not worth a slow uplink's
+// time, unless it may be what a retire has left.
+func (b *Bulletins) Evidence(yield func(*wire.Bulletin) bool) {
+	for i := range b.held {
+		p := &b.held[i]
+		if p.Topic == stream.Servers {
+			if list, _ := servers.Decode(p.Body); !p.revised && len(list.Addresses(servers.Tracker, servers.Relay)) == 0 {
+				continue
+			}
+		}
+		if p.Topic <= stream.Programme && !yield(&p.Bulletin) {
+			return
 		}
 	}
 }
