@@ -71,11 +71,20 @@ func (s Source) since(other Source) (time.Duration, bool) {
 
 // covers reports whether the broadcast has already had the moment that another feed's segment shows. Hasty is as in [pace].
 func (s *state) covers(f stream.Format, other turn, hasty bool) bool {
-	if d, known := other.Source.since(s.Turn.Source); known {
-		return d <= f.Segment/10
+	own, theirs := s.Turn.Source.Making, other.Source.Making
+	dated := own > 0 && theirs > 0 && (own-theirs).Abs() <= furthestApart // or they could not be joined without a long pause
+	d, known := other.Source.since(s.Turn.Source)
+	// Whatever a take-over repeats puts the broadcast further behind its feed. Once that has added up, the next leaves some out instead.
+	lag := s.Last.Due + f.Segment - f.Delay - other.Handed
+	if dated && own > theirs+f.Segment/2 { // that much is the lead of its input
+		lag -= own - theirs
 	}
-	// Inputs that are further apart than that cannot be joined without a long pause.
-	if own, theirs := s.Turn.Source.Making, other.Source.Making; own > 0 && theirs > 0 && (own-theirs).Abs() <= furthestApart {
+	switch {
+	case s.Turn.Feed != "" && !hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
+		return true
+	case known:
+		return d <= f.Segment/10
+	case dated:
 		return other.Handed-theirs <= s.Turn.Handed-own+f.Segment/10
 	}
 	// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time

@@ -82,3 +82,24 @@ func TestTimestampsThatAreFarApartAreNotTakenForOneClock(t *testing.T) {
 		wantTakeOverAcrossClocks(t, ahead)
 	}
 }
+
+func TestTakeOversDoNotAddUpToALongerDelay(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		w := newWorld(1, 1, format)
+		w.startAll()
+		for i := range 6 { // each is restarted, and so cuts its segments 200 ms later than the last
+			first, e := w.now+sec, w.addEncoder(sec)
+			if dated {
+				e.began = w.now + ms
+			}
+			if w.run(5 * sec); i > 0 {
+				w.encoders[i-1].stopped = true
+			}
+			w.run(6200 * ms)
+			if lag := e.receipt.Due - e.ahead - format.Delay - first - time.Duration(e.kept[len(e.kept)-1].index)*sec; lag > format.Delay/4 {
+				t.Fatalf("after %d take-overs, the broadcast is %v further behind", i, lag)
+			}
+		}
+		w.wantKept(t, false)
+	}
+}

@@ -1,4 +1,4 @@
-# feed-256: six ordinary sources were refused, silent or miscoloured
+# feed-256: ordinary sources were refused, silent or miscoloured
 
 **Found by** an independent test of the feed.
 
@@ -8,5 +8,7 @@
 | ffmpeg's `.m2ts` with AAC was silent. | That track has a private type. | A disc's sound is known by its PID. | `TestSoundIsFoundInADiscsStreamAndBesideARadioService` |
 | `--sound-track` was refused if a radio service came first. | It was looked for there. | A service with no pictures is passed over, if there are others. | The same |
 | A playlist on disk called `Match #1` did not play. | Its segments' names were read as URLs. | They are tried as files first. | `TestAPlaylistOnDiskMayHaveAnyName` |
-| A comment made live DASH a film, or a film live. | The first kilobyte was searched for a word. | The root element is parsed. | `TestAManifestIsLiveOnlyIfItsRootSaysSo` |
+| A comment made live DASH a film, or a film live. | The first kilobyte was searched for a word. | The manifest is parsed. | `TestAManifestIsKnownByItsRoot` |
+| A film in DASH lost periods, took its first quality, and found nothing in another folder. | ffmpeg read it, through a port that knew only one folder. | It is followed as live DASH is. With one file for each track, ffmpeg is given those files. | `TestAFilmInDASHIsPlayedAtItsBest` |
+| Passthrough played a finished list in spite of `--live`. | It was not told. | It is. | `TestAFinishedLadderIsWaitedOnIfItIsSaidToBeLive` |
 | BT.601 was shown as BT.709 if only the container declared it. | The default for undeclared colours overrode the container. | A file is probed first. A stream that cannot be read twice still needs `-colorspace`. | `TestColoursThatOnlyTheContainerDeclaresAreBelieved` |

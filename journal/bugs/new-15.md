@@ -4,6 +4,6 @@
 
 **First fix.** On Linux, the encoder asked the kernel whose socket each caller was. Other systems stayed open. A secret in the address would be in the arguments too, and one in `http_proxy` would also catch a manifest's other hosts.
 
-**Fix.** The port has a password, which ffmpeg reads on its standard input: in a list for its `concatf` protocol, or in the `BaseURL` of a manifest. The code is the same on every system, and has been run only on Linux, with ffmpeg 5.1 and 9.
+**Fix.** The port has a password, which ffmpeg reads on its standard input, in a list for its `concatf` protocol. The code is the same on every system, and has been run only on Linux, with ffmpeg 5.1 and 9.
 
 **Test.** `TestAnotherUserCannotFetchWhatIsLentToFFmpeg`.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 )
 
@@ -76,6 +77,7 @@ type encoderView struct {
 
 // encoders follows those that call any member.
 type encoders struct {
+	between bool      // matches, so that what an encoder has dropped was of none
 	at      time.Time // to which the times below are relative
 	runs    map[string]*encoder
 	refusal *refusal
@@ -208,9 +210,12 @@ func (d *Dashboard) WatchIngest(next http.Handler) http.Handler {
 		s := sighting{Feed: shorten(feed), From: from, Taken: never, Skipped: never, flaws: parseHealth(r.Header.Get("Layermesh-Health"))}
 		if a.status == http.StatusOK {
 			s.Taken = 0
-			if skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped")); skipped > 0 {
+			if skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped")); skipped > 0 && !d.encoders.between {
 				s.Skipped = 0
 			}
+			d.encoders.between = false
+		} else if slices.Contains([]string{ledger.ErrOffAir.Error(), ledger.ErrBeforeStart.Error()}, strings.TrimSpace(string(a.text))) {
+			d.encoders.between = true
 		}
 		d.encoders.merge(time.Now(), s)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/ledger"
 )
 
 // put has an encoder at an address hand over a segment, and get an answer. Headers are given as names and values.
@@ -141,6 +142,16 @@ func TestSegmentsThatWerePassedOverAreShown(t *testing.T) {
 		o.pass(5, o.feeding("a", "10.0.0.1"))
 		o.want(t, Warn, FeedLate)
 		o.pass(30, o.feeding("a", "10.0.0.1"))
+		o.want(t, Good)
+	})
+}
+
+func TestWhatAnEncoderDroppedBeforeAMatchIsNotShownAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		o.put("a", "10.0.0.1", http.StatusGone, ledger.ErrBeforeStart.Error())
+		o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Skipped", "1")
+		o.pass(5, o.feeding("a", "10.0.0.1"))
 		o.want(t, Good)
 	})
 }

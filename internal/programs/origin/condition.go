@@ -72,7 +72,7 @@ func (s *Server) condition() condition {
 		}
 	case node.Now()-time.Duration(s.intake.overdue.Load()) < quiet:
 		c.cause, c.problem = "overdue", "segments are overdue by the time they arrive, so viewers have no picture; if this lasts, the disk or the encoder's line is too slow"
-	case st.Time-live.Start < quiet: // the match's first segment is on its way
+	case st.Time-live.Start < quiet, st.Programme.Between() && len(st.Feeds) > 0 && st.Time-st.Feeds[len(st.Feeds)-1].Heard < quiet: // the match's first segment is on its way
 		c.status = dashboard.OnAir
 	default:
 		c.status, c.problem = dashboard.NoFeed, "no segments are arriving; start the encoder, or see its log"

@@ -41,7 +41,7 @@ func (in *intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	}
 	got, err := in.Keeper.Submit(h)
 	switch took := node.Now() - began; {
-	case errors.Is(err, ledger.ErrOffAir):
+	case errors.Is(err, ledger.ErrOffAir), errors.Is(err, ledger.ErrBeforeStart):
 		in.preview.add(h.Feed, h.Layers[0], st.Format.Segment)
 	case errors.Is(err, ledger.ErrOverdue) && !h.Leftover && !h.Again:
 		in.overdue.Store(int64(node.Now()))

@@ -41,7 +41,7 @@ func TestAChangeOfCodecIsFollowedAfterASeek(t *testing.T) {
 
 func TestOnlyThePartThatIsAskedForIsPlayed(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"a.ts", "a.flv", "a.m3u8"} {
+	for _, name := range []string{"a.ts", "a.flv", "a.m3u8", "a.mpd"} {
 		c := config(filepath.Join(t.TempDir(), name))
 		mediatest.FFmpeg(t, nil, append(strings.Fields("-f lavfi -i color=s=128x72:r=5:d=40,geq=30+N:128:128[out0];sine=d=40[out1] -c:v libx264 -qp 0 -g 50 -c:a aac -hls_list_size 0"), c.Input)...)
 		for options, want := range map[string][2]int{"-ss 0:33": {195, 229}, "-ss 22 -t 4": {140, 159}, "-ss 2000ms -to 5": {40, 54}} {

@@ -3,12 +3,16 @@ package feed
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"layermesh/internal/video/media/mediatest"
 )
 
 // The server's clock runs only as it is asked, and its packager is late by more than a segment is usually tried for.
@@ -42,5 +46,24 @@ func TestLiveDASHWithNoTimelineIsWholeThroughAnOutage(t *testing.T) {
 				t.Error("it had no sound")
 			}
 		})
+	}
+}
+
+// Its best quality is listed last, and its segments are in a folder beside the manifest's.
+func TestAFilmInDASHIsPlayedAtItsBest(t *testing.T) {
+	t.Parallel()
+	for _, oneFile := range []string{"0", "1"} {
+		dir := t.TempDir()
+		mediatest.FFmpeg(t, nil, append(strings.Fields(`-f lavfi -i color=s=64x36:d=2[out0];color=s=128x72:d=2:c=white[out1];sine=d=2[out2] -map 0
+			-b:v:0 50k -b:v:1 500k -adaptation_sets`), "id=0,streams=v id=1,streams=a", "-single_file", oneFile, filepath.Join(dir, "a.mpd"))...)
+		manifest, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
+		manifest = regexp.MustCompile(`(?s)<SegmentList.*?</SegmentList>`).ReplaceAll(manifest, nil)
+		os.Mkdir(filepath.Join(dir, "lists"), 0o700)
+		os.WriteFile(filepath.Join(dir, "lists", "a.mpd"), regexp.MustCompile(`initialization="|media="|<BaseURL>`).ReplaceAll(manifest, []byte("$0../")), 0o600)
+		for _, at := range []string{dir, serve(t, http.FileServer(http.Dir(dir)).ServeHTTP)} {
+			if frames := allFrames(t, config(at+"/lists/a.mpd")); len(frames) != 50 || !bright(230)(frames) || !loud(frames[25]) {
+				t.Errorf("at %s with -single_file %s, it is silent, or shows %v", at, oneFile, brightness(frames))
+			}
+		}
 	}
 }

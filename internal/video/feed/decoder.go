@@ -122,14 +122,21 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, r.tell)
+			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, tell(r.Opening))
 		})
 	default:
 		stream, colours := r.list()
-		args := slices.Concat([]string{"-copyts"}, colours, r.Args)
+		sound := r.Opening
+		if i := r.choose(r.Tracks); i >= 0 {
+			sound, stream = r.Sounds[i], "a:0"
+		}
 		r.tracks[demux.Sound].decoded <- block{expected: true}
-		start(demux.Sound, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.soundOptions(stream)), nil, r.tell) })
-		start(demux.Picture, func() error { return r.ffmpeg(r.ctx, slices.Concat(args, r.pictureOptions("v:0")), nil, r.tell) })
+		start(demux.Sound, func() error {
+			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
+		})
+		start(demux.Picture, func() error {
+			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("v:0")), nil, tell(r.Opening))
+		})
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
 	why := context.Cause(r.call)
@@ -251,7 +258,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 }
 
 // tell writes the standard input of an ffmpeg that opens the source itself.
-func (r *run) tell(_ context.Context, to io.Writer) { to.Write(r.Opening.Input) }
+func tell(o source.Opening) func(context.Context, io.Writer) {
+	return func(_ context.Context, to io.Writer) { to.Write(o.Input) }
+}
 
 // ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
 func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
@@ -348,7 +357,7 @@ func (r *run) list() (stream string, colours []string) {
 	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
 		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
 		defer probe.Wait()
-		go func() { r.tell(r.ctx, probe.In); probe.In.Close() }()
+		go func() { tell(r.Opening)(r.ctx, probe.In); probe.In.Close() }()
 		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
 		for _, t := range all {
 			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {

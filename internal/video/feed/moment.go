@@ -27,13 +27,13 @@ func (r *run) place(b *block) bool {
 		m.Made = r.opened
 	}
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
-	r.reached = r.reached || !r.isCut.Load() || found && run >= r.part.From-time.Millisecond
+	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond
 	return r.reached
 }
 
 // cuts reports whether the part of a film that is wanted is found here. ffmpeg would seek with only its first decoder.
 func (r *run) cuts(c *demux.Coding) bool {
-	return r.Finite && r.part.From > 0 && (c.Format == "mpegts" || c.Format != "" && r.Pace == source.Film)
+	return r.Finite && r.part.From > 0 && (c.Format != "" || r.Pace == source.Playlist)
 }
 
 // skips reports whether a piece that has just been read need not be decoded.
@@ -41,7 +41,7 @@ func (r *run) skips(kind demux.Kind, c *demux.Coding) bool {
 	if !r.cuts(c) {
 		return false
 	}
-	early := r.came.Run() < r.part.From-runUp
+	early := r.Pace == source.Film && r.came.Run() < r.part.From-runUp
 	if kind == demux.Picture {
 		if r.isCut.Store(true); early {
 			r.came.Pass()

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -205,11 +206,13 @@ func TestLiveDASHThatHasEndedIsNotPlayedAgainAsAFilm(t *testing.T) {
 	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	s.Log = (&logbook{words: "the input is over", found: stop}).logger()
-	if o, err := s.Open(ctx); err != nil || o.Finite {
+	o, err := s.Open(ctx)
+	if err != nil || o.Finite {
 		t.Fatalf("while it was live: %+v, %v", o, err)
 	}
 	s.Played()
 	ended.Store(true)
+	o.Read(demux.Sink{Put: func(demux.Kind, *demux.Coding, []byte) {}, Choose: func([]demux.Track) int { return -1 }})
 	if o, err := s.Open(ctx); err == nil || ctx.Err() != context.Canceled {
 		t.Errorf("once it had ended: %+v, %v", o, err)
 	}

@@ -207,3 +207,15 @@ func TestALadderThatStopsFittingEndsWithTheReason(t *testing.T) {
 		t.Error(b.err)
 	}
 }
+
+func TestAFinishedLadderIsWaitedOnIfItIsSaidToBeLive(t *testing.T) {
+	t.Parallel()
+	master := recipe{video: "-g 50", hls: "-hls_time 2"}.make(t)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer stop()
+		if _, err := Open(ctx, Config{Input: master, Live: true}, slog.New(slog.DiscardHandler)); ctx.Err() == nil {
+			t.Error("it did not wait:", err)
+		}
+	})
+}

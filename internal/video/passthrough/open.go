@@ -40,6 +40,8 @@ const (
 type Config struct {
 	Client playlist.Client
 	Input  string // the address or path of a master playlist, or of one rendition's
+	// Live says that a playlist which has already ended is not a film.
+	Live bool
 	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is all.
 	Renditions []int
 	// Sound chooses among separate sound playlists, by language, name or number. The default is the playlist's.
@@ -114,7 +116,7 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
-		l.renditions = append(l.renditions, l.follow(ctx, c.Client, offered[n-1].Address, fmt.Sprint("rendition ", n)))
+		l.renditions = append(l.renditions, l.follow(ctx, c, offered[n-1].Address, fmt.Sprint("rendition ", n)))
 		base := l.renditions[0]
 		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
 	}
@@ -247,7 +249,7 @@ func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Va
 				continue
 			}
 			tried[r.Address.String()] = true
-			s := l.follow(ctx, c.Client, r.Address, "the sound")
+			s := l.follow(ctx, c, r.Address, "the sound")
 			if err := l.sample(ctx, s); err != nil {
 				s.stop()
 				unfit = cmp.Or(unfit, fmt.Errorf("its sound: %w", err))

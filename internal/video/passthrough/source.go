@@ -52,7 +52,7 @@ type source struct {
 }
 
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
-func (l *Ladder) follow(ctx context.Context, client playlist.Client, address *url.URL, name string) *source {
+func (l *Ladder) follow(ctx context.Context, c Config, address *url.URL, name string) *source {
 	running := len(l.renditions) > 0 && l.renditions[0].running
 	ctx, stop := context.WithCancel(ctx)
 	out, d := make(chan fetched, readAhead), new(demuxer)
@@ -64,7 +64,7 @@ func (l *Ladder) follow(ctx context.Context, client playlist.Client, address *ur
 	}
 	go func() {
 		defer close(out)
-		follower := playlist.Follower{Client: client, Address: address, Moved: client.Moved(l.master, l.variants, address), Warn: func(err error) { send(fetched{err: err}) }}
+		follower := playlist.Follower{Client: c.Client, Live: c.Live, Address: address, Moved: c.Client.Moved(l.master, l.variants, address), Warn: func(err error) { send(fetched{err: err}) }}
 		follower.Trust(running)
 		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)

@@ -81,17 +81,38 @@ func (e element) best() element {
 	return slices.MaxFunc(e.Representation, func(a, b element) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 }
 
+// variant returns a manifest's best, given where it was asked for and where it came from.
+func (e element) variant(address, from *url.URL) (v Variant, err error) {
+	period := e.Period[0]
+	find := func(fragment string) *url.URL {
+		if set, found := period.track(fragment); found {
+			t, failure := newTrack(from, e, period, set, set.best())
+			if v.Whole = v.Whole || fragment == dashPictures && failure == errOneFile && e.Type != "dynamic"; v.Whole {
+				return t.base
+			} else if fragment == dashPictures {
+				err = failure
+			}
+		}
+		return withFragment(address, fragment)
+	}
+	v.Address = find(dashPictures)
+	for i, set := range period.sets("audio") {
+		v.Sound = append(v.Sound, Rendition{find(fmt.Sprint(dashSound, i)), set.Label, set.Language, set.Role.Value == "main"})
+	}
+	if v.Whole && len(e.Period) > 1 {
+		err = errors.New("its manifest has several periods, and no list or template of segments; join them into one file")
+	}
+	return v, err
+}
+
 func parseDASH(text []byte, address *url.URL, from provenance) (l list, err error) {
 	var manifest element
 	decoder := xml.NewDecoder(bytes.NewReader(text))
 	if decoder.CharsetReader = charset.NewReaderLabel; decoder.Decode(&manifest) != nil || len(manifest.Period) == 0 {
 		return l, errors.New("it is not a DASH manifest")
 	} else if address.Fragment == dashVariants {
-		v := Variant{Address: withFragment(address, dashPictures)}
-		for i, set := range manifest.Period[0].sets("audio") {
-			v.Sound = append(v.Sound, Rendition{withFragment(address, fmt.Sprint(dashSound, i)), set.Label, set.Language, set.Role.Value == "main"})
-		}
-		return list{variants: []Variant{v}}, nil
+		v, err := manifest.variant(address, from.address)
+		return list{variants: []Variant{v}}, err
 	}
 	l.provenance, l.ended, l.unnumbered = from, manifest.Type != "dynamic", true
 	began, now := parseDate(manifest.Available), manifest.Total

@@ -51,6 +51,8 @@ type window struct {
 	closed   bool
 }
 
+var errOneFile = errors.New("its manifest has neither a list nor a template of segments")
+
 func newTrack(base *url.URL, levels ...element) (t dashTrack, err error) {
 	t.base, t.Scale, t.First = base, 1, new(int64(1))
 	for _, e := range levels {
@@ -68,7 +70,7 @@ func newTrack(base *url.URL, levels ...element) (t dashTrack, err error) {
 		}
 	}
 	if t.Media == "" && t.SegmentURL == nil {
-		err = errors.New("its manifest has neither a list nor a template of segments")
+		err = errOneFile
 	}
 	return t, err
 }

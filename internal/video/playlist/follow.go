@@ -33,6 +33,7 @@ type Segment struct {
 	Number  int64 // its media sequence number
 	Period  int64 // its discontinuity sequence number; timestamps are comparable only within one
 	Length  time.Duration
+	Into    time.Duration // a film, at its start
 	Longest time.Duration // that any in its list may be
 	Header  []byte        // what EXT-X-MAP names, if anything
 	Data    []byte
@@ -49,9 +50,10 @@ type Segment struct {
 // Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
 type Follower struct {
 	Client  Client
-	Address *url.URL    // may be changed between calls
-	Live    bool        // a list that has ended before it is first read is not a film
-	Warn    func(error) // if set, is told of what is left out, and of the first of a run of failures to read the list
+	Address *url.URL      // may be changed between calls
+	Live    bool          // a list that has ended before it is first read is not a film
+	From    time.Duration // a film is begun a segment before this
+	Warn    func(error)   // if set, is told of what is left out, and of the first of a run of failures to read the list
 	// Moved, if set, is asked for the list's new address whenever its server refuses it. It returns nil if it knows of none.
 	Moved func(context.Context) *url.URL
 
@@ -118,9 +120,10 @@ func (f *Follower) Next(ctx context.Context) (Segment, error) {
 	}
 }
 
-// date gives a live segment, which has just been fetched, its time and its clock.
+// date gives a segment that has just been fetched its time and, if it is live, its clock.
 func (f *Follower) date(s *Segment) {
 	if !f.wasLive {
+		s.Into = f.list.length() - f.list.from(s.Number)
 		return
 	} else if s.Break {
 		f.clock = nil

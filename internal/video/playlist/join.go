@@ -61,7 +61,14 @@ func (f *Follower) begin(l list) {
 	case listed:
 		v.running = !v.stopped
 		f.move(l, max(join, n+1-fromEnd))
-	case l.foreseen, l.ended && (watching || !f.Live), watching && n < l.first:
+	case l.ended && (watching || !f.Live):
+		for passed := l.entries[0].length; join+1 < l.end() && f.From > 0; join++ {
+			if passed += l.entries[join+1-l.first].length; passed > f.From {
+				break
+			}
+		}
+		f.move(l, join)
+	case l.foreseen, watching && n < l.first:
 		f.move(l, join)
 	case !l.ended && (v.running || fresh && !l.written.IsZero()):
 		v.running = !watching

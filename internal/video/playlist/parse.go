@@ -22,6 +22,7 @@ type Variant struct {
 	Codecs     string // as "avc1.64001f,mp4a.40.2", if given
 	Resolution string // as "1280x720", if given
 	Sound      []Rendition
+	Whole      bool // it and its sound are each one file, with no list
 	group      string
 }
 

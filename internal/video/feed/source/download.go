@@ -15,9 +15,6 @@ import (
 	"layermesh/internal/video/playlist"
 )
 
-// partTries is how often a part of a film is asked for in vain, while its server answers for the manifest, before it is left out.
-const partTries = 30
-
 var errReplaced = errors.New("another film has taken its place")
 
 // edition tells one film from the next at the same address. Mirrors may differ in its date.
@@ -28,14 +25,13 @@ func edition(answer *http.Response) string {
 
 // download reads an answer. If that is a film's, it goes on after any break from the byte that it had reached.
 type download struct {
-	ctx      context.Context
-	source   *Source
-	address  *url.URL
-	manifest *url.URL // if it is only a part, which may not exist
-	isFilm   bool
-	edition  string // once that is known
-	body     io.ReadCloser
-	at       int64
+	ctx     context.Context
+	source  *Source
+	address *url.URL
+	isFilm  bool
+	edition string // once that is known
+	body    io.ReadCloser
+	at      int64
 }
 
 // Waiting reports whether a server is keeping the source waiting.
@@ -46,37 +42,19 @@ func (d *download) open(byteRange string) (*http.Response, error) {
 	d.source.waiting.Add(1)
 	defer d.source.waiting.Add(-1)
 	fmt.Sscanf(byteRange, "bytes=%d", &d.at) // or it is from the start
-	for tried, inVain := 0, 0; ; tried++ {
+	for tried := 0; ; tried++ {
 		answer, err := d.try(byteRange)
 		status, _ := errors.AsType[playlist.StatusError](err)
 		switch {
 		case err == nil, !d.isFilm, err == errReplaced, d.ctx.Err() != nil, status == http.StatusRequestedRangeNotSatisfiable:
 			return answer, err
-		case status == http.StatusNotFound && inVain > 0: // ffmpeg asks for the part after the last
-			return nil, err
-		case inVain >= partTries:
-			d.source.Log.Error("a part of the film is left out", "why", err)
-			return nil, err
 		case tried == 1:
 			d.source.Log.Warn("the film's server is failing, and is waited for", "why", err)
-		}
-		if d.hasManifest() {
-			inVain++
 		}
 		if tried > 0 {
 			Pause(d.ctx, askEvery)
 		}
 	}
-}
-
-func (d *download) hasManifest() bool {
-	if d.manifest == nil {
-		return false
-	}
-	ctx, stop := context.WithCancel(d.ctx)
-	defer stop()
-	_, err := (&download{ctx: ctx, source: d.source, address: d.manifest}).try("")
-	return err == nil
 }
 
 func (d *download) try(byteRange string) (answer *http.Response, err error) {

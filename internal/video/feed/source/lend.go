@@ -4,7 +4,6 @@ package source
 // a password. Other users can read ffmpeg's arguments, so it is told the password on its standard input.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -15,55 +14,22 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"path"
-	"regexp"
 	"slices"
 
 	"layermesh/internal/video/playlist"
 )
 
-// longestManifest is far more than a film's takes. One that is cut short does not parse.
-const longestManifest = 16 << 20
-
-// lendFilm lets ffmpeg seek in the edition of a film that has just been opened.
-func (s *Source) lendFilm(ctx context.Context, address *url.URL) (Opening, error) {
-	film := download{address: address, edition: s.place.edition}
-	own, err := s.lend(ctx, func(*url.URL) download { return film })
-	return s.lent("concatf:pipe:0", []byte(own+"feed")), err
+// seeking returns an opening of a film that ffmpeg reads by itself.
+func (s *Source) seeking(protocols, name string) Opening {
+	return Opening{Pace: Film, Finite: true, Args: slices.Concat([]string{"-protocol_whitelist", protocols}, slices.Concat(s.options...), []string{"-i", name})}
 }
 
-// firstBase finds a manifest's own BaseURL, or else where that would be. It finds comments too, so that they can be passed over.
-var firstBase = regexp.MustCompile(`(?s)<!--.*?-->|<Period\b|(<BaseURL\b(?:[^>]*[^/>])?>)\s*(https?:)?`)
-
-// lendDASH lets it fetch what is beside a manifest.
-func (s *Source) lendDASH(ctx context.Context, address *url.URL, text io.Reader) (Opening, error) {
-	manifest, readErr := io.ReadAll(io.LimitReader(text, longestManifest))
-	own, err := s.lend(ctx, func(asked *url.URL) download {
-		return download{manifest: address, address: address.ResolveReference(&url.URL{Path: "." + path.Clean(asked.Path), RawQuery: asked.RawQuery})}
-	})
-	for _, at := range firstBase.FindAllSubmatchIndex(manifest, -1) {
-		if bytes.HasPrefix(manifest[at[0]:], []byte("<!--")) {
-			continue
-		} else if at[2] < 0 {
-			manifest = slices.Insert(manifest, at[0], []byte("<BaseURL>"+own+"</BaseURL>")...)
-		} else if at[4] < 0 {
-			manifest = slices.Replace(manifest, at[3], at[1], []byte(own)...)
-		}
-		break
-	}
-	return s.lent("pipe:0", manifest), cmp.Or(readErr, err)
-}
-
-func (s *Source) lent(name string, input []byte) Opening {
-	args := slices.Concat([]string{"-protocol_whitelist", "concatf,pipe,http,https,tcp,tls"}, slices.Concat(s.options...), []string{"-i", name})
-	return Opening{Pace: Film, Finite: true, Args: args, Input: input}
-}
-
-// lend starts the server, and returns its address. It keeps a film's decoders waiting through any outage, since they would leave out what they could not get.
-func (s *Source) lend(ctx context.Context, find func(asked *url.URL) download) (string, error) {
+// lend lets ffmpeg seek in a film, and only in one edition if that is known. It keeps the decoders waiting through any outage, since they would leave out what they could not get.
+func (s *Source) lend(ctx context.Context, address *url.URL, edition string) (Opening, error) {
+	o := s.seeking("concatf,pipe,http,tcp", "concatf:pipe:0")
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
-		return "", err
+		return o, err
 	}
 	password := rand.Text()
 	go closing(ctx, &http.Server{ReadHeaderTimeout: silenceLimit, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -72,8 +38,7 @@ func (s *Source) lend(ctx context.Context, find func(asked *url.URL) download) (
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
-		d := find(r.URL)
-		d.ctx, d.source, d.isFilm = r.Context(), s, true
+		d := download{ctx: r.Context(), source: s, address: address, isFilm: true, edition: edition}
 		answer, err := d.open(r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))
@@ -83,5 +48,6 @@ func (s *Source) lend(ctx context.Context, find func(asked *url.URL) download) (
 		w.WriteHeader(answer.StatusCode)
 		io.Copy(w, &d)
 	})}).Serve(l)
-	return fmt.Sprintf("http://feed:%s@%s/", password, l.Addr()), nil
+	o.Input = fmt.Appendf(nil, "http://feed:%s@%s/feed", password, l.Addr())
+	return o, nil
 }

@@ -113,13 +113,13 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 	}
 	r := bufio.NewReaderSize(io.MultiReader(files...), longestHead)
 	head, err := peek(r)
-	switch _, isLiveDASH := manifestKind(head); {
+	switch {
 	case len(head) == 0 && err == io.EOF:
 		return Opening{}, errors.New("it is empty")
 	case isPlaylist(head):
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, address)
-	case isLiveDASH:
+	case isDASH(head):
 		address, _ := playlist.Address(names[0])
 		return s.openPlaylist(ctx, playlist.DASH(address))
 	case demux.IsTS(head) || demux.IsFLV(head):

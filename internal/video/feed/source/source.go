@@ -67,6 +67,10 @@ type Opening struct {
 	Stride time.Duration          // of a playlist: how long a segment may be
 	Args   []string               // with which it does so,
 	Input  []byte                 // and its standard input then
+	Into   time.Duration          // a film, at which it begins
+	// If ffmpeg opens each sound track apart, these are the tracks, and their openings.
+	Tracks []demux.Track
+	Sounds []Opening
 }
 
 // Refusal is a failure that another try would not mend.

@@ -75,30 +75,25 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 		}
 	}()
 	seeks := answer.StatusCode == http.StatusPartialContent
-	isDASH, isLive := manifestKind(head)
 	switch {
 	case len(head) == 0:
 		return o, fmt.Errorf("its server sent nothing: %w", err)
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
-	case !isDASH && playlist.IsPage(head):
-		return o, errors.New("that is a web page; give the address of the video or playlist itself")
-	case isLive:
-		s.place.edition = "live" // so that the film which it becomes when it ends is taken as played
+	case isDASH(head):
 		return s.openPlaylist(ctx, playlist.DASH(address))
-	case !isDASH && (s.Live || !s.Film && answer.ContentLength < 0 && !seeks):
+	case playlist.IsPage(head):
+		return o, errors.New("that is a web page; give the address of the video or playlist itself")
+	case s.Live || !s.Film && answer.ContentLength < 0 && !seeks:
 		return stream(Pulled, r), nil
-	case !isDASH && !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
+	case !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
 		return o, Refusal{errors.New("its server does not say whether it is a film or live; add --film or --live")}
 	}
-	if s.place.edition = edition(answer); s.place.played == s.place.edition || isDASH && s.place.played == "live" {
+	if s.place.edition = edition(answer); s.place.played == s.place.edition {
 		s.Played()
 		return o, io.EOF
-	} else if isDASH {
-		defer closeSoon(answer.Body).Stop()
-		return s.lendDASH(ctx, answer.Request.URL, r)
 	} else if seeks && !demux.IsTS(head) {
-		return s.lendFilm(ctx, address)
+		return s.lend(ctx, address, s.place.edition)
 	}
 	body.isFilm, body.edition = true, s.place.edition
 	return stream(Film, r), nil
@@ -115,14 +110,12 @@ func peek(r *bufio.Reader) ([]byte, error) {
 	return r.Peek(longestHead)
 }
 
-// manifestKind reports whether an input is a DASH manifest, and whether a live one.
-func manifestKind(head []byte) (isDASH, isLive bool) {
+func isDASH(head []byte) bool {
 	d := xml.NewDecoder(bytes.NewReader(head))
 	for d.Strict, d.CharsetReader = false, charset.NewReaderLabel; ; {
 		token, err := d.Token()
 		if root, found := token.(xml.StartElement); found || err != nil {
-			isDASH = root.Name.Local == "MPD"
-			return isDASH, isDASH && slices.Contains(root.Attr, xml.Attr{Name: xml.Name{Local: "type"}, Value: "dynamic"})
+			return root.Name.Local == "MPD"
 		}
 	}
 }
@@ -144,6 +137,9 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 		}
 	}
 	best := slices.MaxFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
+	if best.Whole {
+		return s.openTracks(ctx, best)
+	}
 	limited, stop := context.WithTimeoutCause(ctx, firstLimit, errors.New("its playlist has no new segment"))
 	defer stop()
 	first, err := s.follower(demux.Picture, best.Address).Resume(limited)
@@ -153,12 +149,8 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	if err != nil {
 		return Opening{}, cmp.Or(context.Cause(limited), err)
 	}
-	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Read: func(to demux.Sink) error {
-		var tracks []demux.Track
-		for _, r := range best.Sound {
-			tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
-		}
-		segments := demux.Together()
+	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Read: func(to demux.Sink) error {
+		tracks, segments := tracksOf(best), demux.Together()
 		var apart sync.WaitGroup
 		defer apart.Wait()
 		if i := to.Choose(tracks); i >= 0 && best.Sound[i].Address != nil {
@@ -177,8 +169,35 @@ func (s *Source) openPlaylist(ctx context.Context, address *url.URL) (Opening, e
 	}}, nil
 }
 
+func tracksOf(v playlist.Variant) (tracks []demux.Track) {
+	for _, r := range v.Sound {
+		tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
+	}
+	return tracks
+}
+
+// openTracks is for a film that has a file for each track.
+func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, error) {
+	if s.place.edition = v.Address.Path; s.place.played == s.place.edition {
+		return Opening{}, io.EOF
+	}
+	open := func(address *url.URL) (Opening, error) {
+		if address.Scheme == "file" {
+			return s.seeking("file", "file:"+address.Host+address.Path), nil
+		}
+		return s.lend(ctx, address, "")
+	}
+	o, err := open(v.Address)
+	for _, r := range v.Sound {
+		sound, failure := open(r.Address)
+		o.Sounds, err = append(o.Sounds, sound), cmp.Or(err, failure)
+	}
+	o.Tracks = tracksOf(v)
+	return o, err
+}
+
 func (s *Source) follower(kind demux.Kind, address *url.URL) *playlist.Follower {
-	f := cmp.Or(s.place.followers[kind], &playlist.Follower{Client: s.Web, Live: s.Live, Warn: func(err error) { s.Log.Warn(err.Error()) }})
+	f := cmp.Or(s.place.followers[kind], &playlist.Follower{Client: s.Web, Live: s.Live, From: s.Part().From, Warn: func(err error) { s.Log.Warn(err.Error()) }})
 	s.place.followers[kind], f.Address = f, address
 	return f
 }

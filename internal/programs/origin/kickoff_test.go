@@ -1,0 +1,28 @@
+package origin
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/dashboard"
+)
+
+// The encoder's playlist is so far behind that it keeps giving video from before the start.
+func TestAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
+	cfg := testConfig(t)
+	s := start(t, cfg, false)
+	client := must(NewClient(cfg, s.admin.url))
+	for _, o := range []Order{{Action: programme.Start, Title: "Rehearsal"}, {Action: programme.End}, {Action: programme.Start, Title: "Final"}} {
+		must(client.Order(t.Context(), o))
+	}
+	format := ledger.WithLadder(s.keeper.Status().Format)
+	settled := time.Now().Add(ledger.QuietSegments * format.Segment)
+	await(t, "it is on air", func() bool {
+		_, err := s.intake.Submit(ledger.Handover{Feed: "playlist", Index: "0", Layers: ingest.Synthetic(format, 1), Source: ledger.Source{Making: time.Hour}})
+		return errors.Is(err, ledger.ErrBeforeStart) && time.Now().After(settled) && s.condition().status == dashboard.OnAir
+	})
+}
