@@ -80,7 +80,7 @@ func (s *state) covers(f stream.Format, other turn, hasty bool) bool {
 		lag -= own - theirs
 	}
 	switch {
-	case s.Turn.Feed != "" && !hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
+	case s.Turn.Feed != "" && other.Index != 0 && !hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
 		return true
 	case known:
 		return d <= f.Segment/10

@@ -99,7 +99,9 @@ func (e element) variant(address, from *url.URL) (v Variant, err error) {
 	for i, set := range period.sets("audio") {
 		v.Sound = append(v.Sound, Rendition{find(fmt.Sprint(dashSound, i)), set.Label, set.Language, set.Role.Value == "main"})
 	}
-	if v.Whole && len(e.Period) > 1 {
+	if len(period.sets("video")) == 0 && len(e.Period) == 1 && len(v.Sound) > 0 {
+		err = errors.New("it has sound but no picture")
+	} else if v.Whole && len(e.Period) > 1 {
 		err = errors.New("its manifest has several periods, and no list or template of segments; join them into one file")
 	}
 	return v, err
@@ -130,6 +132,9 @@ func parseDASH(text []byte, address *url.URL, from provenance) (l list, err erro
 		} else if i+1 < len(manifest.Period) {
 			end = manifest.Period[i+1].Start
 		}
+		if l.ended && manifest.Total == 0 && !math.IsInf(float64(end), 1) {
+			now = end
+		}
 		set, found := period.track(address.Fragment)
 		if !found {
 			continue
@@ -138,9 +143,9 @@ func parseDASH(text []byte, address *url.URL, from provenance) (l list, err erro
 		if err != nil {
 			return l, err
 		}
-		w := window{from: now - start - max(manifest.Depth, span(mostLag.Seconds())), to: min(now, end) - start, closed: l.ended || end <= now}
+		w := window{from: now - start - max(manifest.Depth, span(mostLag.Seconds())), to: min(now, end) - start, closed: l.ended || end <= now, most: mostRemembered}
 		if l.ended {
-			w.from = 0
+			w.from, w.most = 0, longestFilm
 		}
 		for _, e := range t.entries(w) {
 			if e.period, e.at = start.duration().Milliseconds(), e.at+start.duration(); !began.IsZero() {
@@ -148,7 +153,7 @@ func parseDASH(text []byte, address *url.URL, from provenance) (l list, err erro
 			}
 			l.entries, l.target = append(l.entries, e), e.length
 		}
-		l.entries, l.foreseen = l.entries[max(len(l.entries)-mostRemembered, 0):], t.isForeseen() && !l.ended
+		l.entries, l.foreseen = l.entries[max(len(l.entries)-w.most, 0):], t.isForeseen() && !l.ended
 	}
 	l.entries = slices.CompactFunc(l.entries, func(a, b entry) bool { return a.data == b.data })
 	return l, nil

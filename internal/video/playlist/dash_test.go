@@ -45,6 +45,14 @@ func TestEachSegmentOfDASHComesOnceAndInOrder(t *testing.T) {
 	}
 }
 
+func TestALongFilmBeginsAtItsStartThoughOnlyItsPeriodHasALength(t *testing.T) {
+	f := follow(t, nil, `<MPD>`+strings.Replace(periodOf(0, `<SegmentTemplate duration="1" media="$Number$"/>`), "start=", `duration="PT3H" start=`, 1)+`</MPD>`)
+	f.Address = withFragment(f.Address, dashPictures)
+	if s, err := f.Next(t.Context()); string(s.Data) != "1" {
+		t.Errorf("it begins with %q (%v)", s.Data, err)
+	}
+}
+
 func FuzzParseDASH(f *testing.F) {
 	f.Add(manifestOf("dynamic", periodOf(0, timelineOf("file:///$Time$", `<S d="10" r="-1"/><S t="90" d="5" r="3"/>`))))
 	f.Add(manifestOf("static", periodOf(1, `<BaseURL>file:///a</BaseURL><SegmentList duration="1"><SegmentURL mediaRange="3-4"/></SegmentList>`)))
@@ -53,7 +61,7 @@ func FuzzParseDASH(f *testing.F) {
 		l, _ := parseDASH([]byte(text), address, provenance{address: address})
 		l.number(l)
 		for _, e := range l.entries {
-			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > mostRemembered {
+			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm {
 				t.Fatalf("got %+v", e)
 			}
 		}

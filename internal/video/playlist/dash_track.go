@@ -45,10 +45,14 @@ type dashTrack struct {
 	bandwidth int64
 }
 
+// longestFilm is in segments, and is 18 hours of the shortest usual ones.
+const longestFilm = 1 << 16
+
 // window is the part of a period for which there are segments by now. Unless it is closed, the last is still being made.
 type window struct {
 	from, to span
 	closed   bool
+	most     int // of its segments that are listed
 }
 
 var errOneFile = errors.New("its manifest has neither a list nor a template of segments")
@@ -129,8 +133,8 @@ func (t dashTrack) entries(w window) (entries []entry) {
 				count = int64(math.Ceil(made - 1e-6))
 			}
 		}
-		for n := max(skip, max(count, 0)-mostRemembered, 0); n < count; n++ {
-			slots = append(slots[max(len(slots)-mostRemembered, 0):], slot{index + n, at + n*s.Length, s.Length})
+		for n := max(skip, max(count, 0)-int64(w.most), 0); n < count; n++ {
+			slots = append(slots[max(len(slots)-w.most, 0):], slot{index + n, at + n*s.Length, s.Length})
 		}
 		index, at = index+max(count, 0), at+max(count, 0)*s.Length
 	}

@@ -16,10 +16,19 @@ const (
 
 // vigil is the wait for a sign that a list's packager is running. What one left when it stopped may be a rehearsal.
 type vigil struct {
-	last  label     // the list's last segment
-	since time.Time // by when that had been made
+	last    label     // the list's last segment
+	since   time.Time // when that was first seen,
+	written time.Time // and what its server said
 	// A packager is running once its list has grown in time. One that is back from a stop may not have rewritten its other lists yet.
 	running, stopped bool
+}
+
+// lasted returns for how long the list had not grown, until this one.
+func (v vigil) lasted(l list) time.Duration {
+	if v.written.IsZero() {
+		return time.Since(v.since)
+	}
+	return max(time.Since(v.since), l.written.Sub(v.written))
 }
 
 // join returns the number at which to begin a list.
@@ -56,7 +65,7 @@ func (f *Follower) begin(l list) {
 	join := max(l.join(), l.lastPeriod())
 	switch fresh := age <= l.target+lateBy; {
 	case listed && n == l.end()-1:
-	case listed && now.Sub(v.since) > l.from(n+1)+l.target/2+lateBy:
+	case listed && v.lasted(l) > l.from(n+1)+l.target/2+lateBy:
 		f.move(l, max(join, n+1))
 	case listed:
 		v.running = !v.stopped
@@ -69,13 +78,14 @@ func (f *Follower) begin(l list) {
 		}
 		f.move(l, join)
 	case l.foreseen, watching && n < l.first:
+		v.running = !v.stopped && len(l.entries) >= fromEnd // as when a cache is refreshed
 		f.move(l, join)
 	case !l.ended && (v.running || fresh && !l.written.IsZero()):
 		v.running = !watching
 		f.move(l, join)
 		f.grew = now.Add(-max(min(age, l.target)-time.Second, 0))
 	default:
-		*v = vigil{last: at(l.end() - 1), since: now.Add(-age), stopped: watching}
+		*v = vigil{last: at(l.end() - 1), since: now, written: l.written, stopped: watching}
 	}
 }
 

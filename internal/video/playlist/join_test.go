@@ -64,9 +64,11 @@ func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
 }
 
 func TestAnUndatedListIsJoinedOnceItGrows(t *testing.T) {
+	const slow = "#Last-Modified: Fri, 31 Dec 1999 23:59:00 GMT"
 	const appended = "#EXT-X-DISCONTINUITY\n#EXTINF:1,\n24\n"
 	for want, lists := range map[string][3]string{
 		"22 23 24 25": {listOf(20, 24, ""), listOf(20, 25, ""), listOf(20, 26, ended)},
+		"2 3 4 5":     {listOf(0, 4, slow), listOf(0, 5, slow), listOf(0, 6, ended)},
 		"| 24":        {listOf(20, 24, ""), listOf(20, 24, appended), listOf(20, 24, appended+ended)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -75,6 +77,17 @@ func TestAnUndatedListIsJoinedOnceItGrows(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAListBesideOneThatACacheHasRefreshedIsNotWaitedOnToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cached := func(s int) string { return listOf(s/20*20, s/20*20+6, "") }
+		pictures, sound := followTimed(cached), followTimed(cached)
+		seen, _ := pictures.Next(t.Context())
+		if heard, _ := sound.Beside(t.Context(), pictures); heard.Number != seen.Number {
+			t.Errorf("the pictures begin at %d, and the sound at %d", seen.Number, heard.Number)
+		}
+	})
 }
 
 func TestOnlyABacklogThatWouldStandIsSkipped(t *testing.T) {

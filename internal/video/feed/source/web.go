@@ -81,6 +81,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
 	case isDASH(head):
+		s.place.edition = edition(answer)
 		return s.openPlaylist(ctx, playlist.DASH(address))
 	case playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
@@ -178,7 +179,7 @@ func tracksOf(v playlist.Variant) (tracks []demux.Track) {
 
 // openTracks is for a film that has a file for each track.
 func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, error) {
-	if s.place.edition = v.Address.Path; s.place.played == s.place.edition {
+	if s.place.edition != "" && s.place.played == s.place.edition {
 		return Opening{}, io.EOF
 	}
 	open := func(address *url.URL) (Opening, error) {
