@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"cmp"
+	"encoding/json"
 	"log/slog"
 	"maps"
 	"net"
@@ -208,7 +209,7 @@ func (d *Dashboard) WatchIngest(next http.Handler) http.Handler {
 			return
 		}
 		s := sighting{Feed: shorten(feed), From: from, Taken: never, Skipped: never, flaws: parseHealth(r.Header.Get("Layermesh-Health"))}
-		if a.status == http.StatusOK {
+		if a.status == http.StatusOK && !a.precedes(d.facts.Seq) {
 			s.Taken = 0
 			if skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped")); skipped > 0 && !d.encoders.between {
 				s.Skipped = 0
@@ -235,7 +236,7 @@ func parseHealth(header string) flaws {
 
 func shorten(s string) string { return strings.ToValidUTF8(s[:min(len(s), longestText)], "") }
 
-// answer notes the status of a response, and the start of an error's text.
+// answer notes the status of a response, and its acknowledgement or the start of an error's text.
 type answer struct {
 	http.ResponseWriter
 	status int
@@ -248,7 +249,7 @@ func (a *answer) WriteHeader(status int) {
 }
 
 func (a *answer) Write(b []byte) (int, error) {
-	if a.status != http.StatusOK && len(a.text) < longestText {
+	if a.status == http.StatusOK || len(a.text) < longestText {
 		a.text = append(a.text, b...)
 	}
 	return a.ResponseWriter.Write(b)
@@ -256,3 +257,9 @@ func (a *answer) Write(b []byte) (int, error) {
 
 // Unwrap is for [http.ResponseController].
 func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+// precedes reports whether it acknowledges a segment before that one, and so answers a repeat.
+func (a *answer) precedes(seq uint32) bool {
+	var ack ingest.Ack
+	return json.Unmarshal(a.text, &ack) == nil && ack.Seq < seq
+}

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 )
@@ -16,5 +17,17 @@ func TestTheRestartOfTheOnlyEncoderIsNoTakeOver(t *testing.T) {
 		o.want(t, Warn, FeedStalling)
 		o.pass(30, o.feeding("b", "10.0.0.1"))
 		o.want(t, Good)
+	})
+}
+
+func TestARepeatOfAnOlderSegmentIsNoTakeOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		o.pass(30, o.feeding("a", "10.0.0.1"))
+		o.pass(5, o.feeding("b", "10.0.0.2"))
+		o.pass(1, func() { o.put("a", "10.0.0.1", http.StatusOK, `{"seq":3}`) })
+		if o.encoders.main != "b" {
+			t.Errorf("%s is shown as the main encoder", o.encoders.main)
+		}
 	})
 }
