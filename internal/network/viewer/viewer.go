@@ -165,6 +165,16 @@ func (v *Viewer) Diagnosis() (h transport.Diagnosis) {
 	return h
 }
 
+// ReachesOrigin reports whether the viewer has a path to the origin itself. If not, it tries for one, through its first tracker.
+func (v *Viewer) ReachesOrigin() (found bool) {
+	v.loop.Do(func(mesh.Time) {
+		if found = v.endpoint.SourceOf(mesh.Origin) != 0; !found {
+			v.endpoint.Dial(mesh.Origin, mesh.FirstTracker)
+		}
+	})
+	return found
+}
+
 // SetUpload replaces [peer.Config.Upload].
 func (v *Viewer) SetUpload(limit float64) {
 	v.loop.Do(func(now mesh.Time) {

@@ -62,7 +62,7 @@ func checkSaved(ctx context.Context, cfg origin.Config, roots *x509.CertPool, cl
 	case errors.Is(err, os.ErrPermission):
 		return fail("%v", err).so("Run this with sudo.")
 	case cfg.Host != "" && (err != nil || time.Now().After(httpd.RenewalTime(pair.Leaf))):
-		if err := expect(ctx, client, cfg.ACMEDirectory); err != nil {
+		if _, err := expect(ctx, client, cfg.ACMEDirectory); err != nil {
 			return fail("one must be ordered, and the authority cannot be reached: %v", err).so("Let this machine make https requests, and check acme_directory.")
 		}
 		return ok("the origin will order one for %s when it starts", cfg.Host)

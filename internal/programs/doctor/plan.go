@@ -107,7 +107,7 @@ func ForLink(link streamlink.Link, tickets ticket.Source) []Check {
 		checks = append(checks, Check{"page", func(ctx context.Context) Finding { return checkPage(ctx, link.Page) }})
 	}
 	if link.CDN != "" {
-		checks = append(checks, Check{"relay", func(ctx context.Context) Finding { return checkCDN(ctx, link.CDN) }})
+		checks = append(checks, Check{"relay", func(ctx context.Context) Finding { return checkCDN(ctx, link) }})
 	}
 	for i := range link.Trackers {
 		checks = append(checks, Check{"tracker", func(ctx context.Context) Finding { return checkTracker(ctx, link, i, tickets) }})

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,7 +10,10 @@ import (
 	"testing/fstest"
 
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/web"
 )
 
@@ -31,7 +35,7 @@ func TestAnArchiveOnRootsDiskIsFound(t *testing.T) {
 }
 
 func TestACDNThatCannotReachTheOriginIsFound(t *testing.T) {
-	for status, fails := range map[int]bool{http.StatusNotFound: false, http.StatusBadGateway: true} {
+	for status, fails := range map[int]bool{http.StatusOK: false, http.StatusNotFound: true, http.StatusBadGateway: true} {
 		link := streamlink.Link{CDN: serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))}
 		if slices.ContainsFunc(ForLink(link, nil), func(c Check) bool { return c.Topic == "relay" && c.Run(t.Context()).Verdict == Fail }) != fails {
 			t.Errorf("one that answers %d is misjudged", status)
@@ -48,4 +52,26 @@ func TestAnotherReleasesPageIsFound(t *testing.T) {
 	if f := hosting([]byte("older")); (f.Verdict == Fail) != web.Built() {
 		t.Errorf("got %+v", f)
 	}
+}
+
+func TestAnExportThatLacksAFileIsFound(t *testing.T) {
+	html := must(os.ReadFile("../web/static/index.html"))
+	core, ours := web.Core()
+	whole := fstest.MapFS{"index.html": {Data: html}, "page.js": {}, "built/layermesh-player.js": {}, core: {Data: ours}}
+	want(t, checkPage(t.Context(), serve(t, http.FileServerFS(whole))), OK, "is there")
+	for _, name := range []string{"page.js", "built/layermesh-player.js", core} {
+		site := maps.Clone(whole)
+		delete(site, name)
+		want(t, checkPage(t.Context(), serve(t, http.FileServerFS(site))), Fail, "lacks "+name)
+	}
+}
+
+func TestARelayThatIsNotInTheMeshIsFound(t *testing.T) {
+	var link streamlink.Link
+	h := relay.Health{Relay: dashboard.Relay{OK: true, Tag: dashboard.Veil(link.TagText())}, Places: 9, Diagnosis: transport.NoPath.String()}
+	want(t, judgeRelay("it", link, h), Fail, "UDP port")
+}
+
+func TestVideoFromARelayIsNoSignThatTheOriginCanBeReached(t *testing.T) {
+	want(t, joining{connected: true, fed: true}.judge("it"), Fail, "does not reach the origin")
 }
