@@ -27,12 +27,14 @@ func SourceOf(ip netip.Addr) mesh.Source {
 
 // inside holds what netip calls global, and is not: this network, carriers' NATs,
 // translators and tunnels that embed any IPv4 address, and ranges retired or reserved.
-var inside = func() (all []netip.Prefix) {
-	for _, p := range []string{"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "240.0.0.0/4", "::/96", "64:ff9b::/32", "2002::/16", "fec0::/10"} {
-		all = append(all, netip.MustParsePrefix(p))
-	}
-	return all
-}()
+var inside = []netip.Prefix{
+	block("0.0.0.0", 8), block("100.64.0.0", 10), block("192.0.0.0", 24), block("240.0.0.0", 4), block("::", 96), block("64:ff9b::", 32), block("2002::", 16), block("fec0::", 10),
+}
+
+// block keeps the parser of prefixes out of the page.
+func block(first string, bits int) netip.Prefix {
+	return netip.PrefixFrom(netip.MustParseAddr(first), bits)
+}
 
 // IsPublic reports whether an address is one that the whole internet can reach.
 func IsPublic(ip netip.Addr) bool {
