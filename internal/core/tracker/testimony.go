@@ -30,20 +30,30 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 		return false
 	}
 	repeated := s.told.Number == 0 && c.predates(now, m.Previous)
-	if repeated {
-		s.told, s.toldAt = m.Previous, now
-		c.testify(now, s, Testimony{Until: now - s.told.Age, Viewers: 1, ID: s.id(s.told.Number), Repeated: true})
-		s.told.Age, s.toldAt = 0, now-s.told.Age // so that it does not hold up the next
+	// The last may have gone to a tracker that could not pass it on.
+	recovered := repeated || s.told.Number != 0 && s.awaits(now-testifyEvery, m.Previous)
+	if recovered {
+		c.take(now, s, m.Previous, repeated)
+		s.told.Age, s.toldAt = s.told.Age-testifyEvery, now-testifyEvery // so that it does not hold up the next
 	}
-	if e.Number == 0 || s.told.Number != 0 && (int8(e.Number-s.told.Number) <= 0 || now < s.toldAt+testifyEvery) { // an earlier one was held up, so its age is wrong
-		return repeated
+	if !s.awaits(now, e) {
+		return recovered
 	}
+	c.take(now, s, e, false)
+	return true
+}
+
+// awaits reports whether an experience is new, and may be heard now. An earlier one was held up, so its age is wrong.
+func (s *seat) awaits(now mesh.Time, e wire.Experience) bool {
+	return e.Number != 0 && (s.told.Number == 0 || int8(e.Number-s.told.Number) > 0 && now >= s.toldAt+testifyEvery)
+}
+
+func (c *census) take(now mesh.Time, s *seat, e wire.Experience, repeated bool) {
 	if s.told.Number != 0 {
 		e.Span = max(min(e.Span, now-e.Age-(s.toldAt-s.told.Age)+testifyEvery), 0)
 	}
 	s.told, s.toldAt = e, now
-	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number)})
-	return true
+	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number), Repeated: repeated})
 }
 
 // predates reports whether an experience may have gone to this census's predecessor, which may have crashed before it was saved.

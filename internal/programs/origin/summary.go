@@ -72,6 +72,7 @@ func openClerk(s *Server) *summary.Clerk {
 	c := summary.NewClerk(summariesIn(s.cfg), countsOf(s.cfg, s.broadcast.Identity()), func() summary.Air { return airNow(s) })
 	s.dashboard.OnRelay(func(before, after dashboard.Relay, heard time.Time) {
 		sent := summary.Relayed{
+			Run: after.Server, Uptime: time.Duration(before.UptimeMS) * time.Millisecond,
 			Span: time.Duration(after.UptimeMS-before.UptimeMS) * time.Millisecond, Age: time.Since(heard),
 			HLS: max(after.HLSBytes-before.HLSBytes, 0), Mesh: max(after.MeshBytes-before.MeshBytes, 0),
 		}

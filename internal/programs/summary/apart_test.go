@@ -137,9 +137,9 @@ func late(c *Clerk, body []byte) {
 	c.Late().ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, LatePath, bytes.NewReader(body)))
 }
 
-func encoded(reports ...tracker.Testimony) []byte {
+func encoded(t tracker.Testimony) []byte {
 	var body bytes.Buffer
-	must(0, gob.NewEncoder(&body).Encode(reports))
+	must(0, gob.NewEncoder(&body).Encode([]report{{Testimony: t}}))
 	return body.Bytes()
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -72,6 +71,7 @@ type entry struct {
 	viewers  float64 // for whom each of its own stands
 	most     float64 // of its own, at once
 	relayed  float64
+	stint    stint // of a relay
 }
 
 // Clerk keeps one member's count. It is safe for concurrent use.
@@ -88,8 +88,9 @@ type Clerk struct {
 	own   map[sheet]*minute
 	dirty map[sheet]bool
 	// counted has the recent reports, so that none is counted again when another member hands it over.
-	counted      map[uint64]receipt
-	began, swept mesh.Time
+	counted map[uint64]receipt
+	stints  stints // likewise
+	swept   mesh.Time
 }
 
 // NewClerk returns one that keeps a broadcast's counts in a folder under root, beside those of earlier broadcasts. It saves nothing until it is run.
@@ -109,34 +110,45 @@ func (c *Clerk) post(report func(Air) entry) {
 
 // Hear takes a testimony. It never waits.
 func (c *Clerk) Hear(t tracker.Testimony) {
-	c.post(func(a Air) entry { return entryOf(t, a) })
-	if !t.Guessed && c.inGroup.Load() {
-		c.backlog.add(t)
+	r := report{Testimony: t}
+	if c.post(r.entry); !t.Guessed && c.inGroup.Load() {
+		c.backlog.add(r)
 	}
 }
 
-func entryOf(t tracker.Testimony, a Air) entry {
-	return entry{span: span{t.Until - t.Span, t.Until}, figures: believed(t.Experience, a.Format), id: t.ID, guessed: t.Guessed, repeated: t.Repeated, kind: t.Kind, viewers: t.Viewers, most: 1}
+func (r report) entry(a Air) entry {
+	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, repeated: r.Repeated, kind: r.Kind, viewers: r.Viewers, most: 1}
+	sent := r.Relay
+	if sent == nil {
+		e.figures = believed(r.Experience, a.Format)
+		return e
+	}
+	e.kind, e.most, e.relayed, e.stint = diary.Kind("television", "", "hls"), 1e9, float64(sent.Mesh), stintOf(sent)
+	e.Dark, e.Bytes[wire.ByRelays] = float64(sent.Segments[0])*a.Format.Segment.Seconds(), float64(sent.HLS)
+	for j := range e.Watched {
+		e.Watched[j] = float64(sent.Segments[j+1]) * a.Format.Segment.Seconds()
+	}
+	return e
 }
 
 // Relayed is what a relay has sent between two of its reports.
 type Relayed struct {
+	Run       string                      // names its process
+	Uptime    time.Duration               // of that, at the first of the two
 	Span, Age time.Duration               // as in [wire.Experience]
 	Segments  [stream.MaxLayers + 1]int64 // of HLS: blanks, then those of each layer
 	HLS, Mesh int64                       // bytes
 }
 
 // HearRelay takes that. It never waits.
-func (c *Clerk) HearRelay(r Relayed) {
+func (c *Clerk) HearRelay(sent Relayed) {
 	heard := time.Now()
 	c.post(func(a Air) entry {
-		until := a.Now - r.Age - time.Since(heard)
-		e := entry{span: span{until - min(r.Span, wire.LongestExperience), until}, kind: diary.Kind("television", "", "hls"), viewers: 1, most: 1e9, relayed: float64(r.Mesh)}
-		e.Dark, e.Bytes[wire.ByRelays] = float64(r.Segments[0])*a.Format.Segment.Seconds(), float64(r.HLS)
-		for j := range e.Watched {
-			e.Watched[j] = float64(r.Segments[j+1]) * a.Format.Segment.Seconds()
+		r := report{tracker.Testimony{Until: a.Now - sent.Age - time.Since(heard), Viewers: 1}, &sent}
+		if r.Span = min(sent.Span, wire.LongestExperience); c.inGroup.Load() {
+			c.backlog.add(r)
 		}
-		return e
+		return r.entry(a)
 	})
 }
 
@@ -182,23 +194,32 @@ func (c *Clerk) shelve() {
 func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 	a := c.air()
 	matches := a.Matches()
-	c.began = cmp.Or(c.began, a.Now)
 	for range len(c.inbox) {
 		c.file(a, matches, (<-c.inbox)(a))
 	}
 	return a, matches
 }
 
-// file divides an entry among the matches that were on screen in its time, since nothing is played live between them.
-// If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
+// file counts an entry, unless it has been. It takes the place of any guess at it.
 func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
-	if was, came := c.counted[e.id]; came && e.id != 0 && (e.guessed || math.IsInf(was.seconds, 1)) {
+	was, came := c.counted[e.id]
+	if came && e.id != 0 && (e.guessed || was.guess == nil) {
 		return
-	} else if e.guessed {
-		c.counted[e.id] = receipt{a.Now, e.viewers * e.seconds()}
-	} else {
-		c.counted[e.id] = receipt{a.Now, math.Inf(1)}
+	} else if was.guess != nil && e.id != 0 {
+		was.guess.viewers *= -1
+		c.divide(a, matches, *was.guess)
 	}
+	if c.counted[e.id] = (receipt{at: a.Now}); e.guessed {
+		c.counted[e.id] = receipt{a.Now, &e}
+	}
+	e.stint = e.stint.without(c.stints)
+	c.stints.add(e.stint)
+	c.divide(a, matches, e)
+}
+
+// divide shares an entry among the matches that were on screen in its time, since nothing is played live between them.
+// If none was, it is of the match that had begun last: that is the first seconds being fetched, or a replay after full time.
+func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 	onScreen := 0.0
 	for _, m := range matches {
 		onScreen += e.within(a.onScreen(m)).seconds()
@@ -222,7 +243,7 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 func (c *Clerk) open(s sheet) *minute {
 	if c.own[s] == nil {
 		m := cmp.Or(c.shelf.get(s), &minute{Groups: map[string]*group{}})
-		c.own[s], m.resumed = m, edge{m.Edge.From, maps.Clone(m.Edge.Since)}
+		c.own[s], m.resumed = m, edge{m.Edge.From, maps.Clone(m.Edge.Since), maps.Clone(m.Edge.Relays)}
 	}
 	return c.own[s]
 }
@@ -231,7 +252,8 @@ func (c *Clerk) open(s sheet) *minute {
 func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share, audience float64) {
 	s := sheet{book{c.broadcast, match.First}, int64(at / time.Minute)}
 	m := c.open(s)
-	if m.resumed.has(e) {
+	lacking := m.resumed.lacks(e)
+	if share, audience = share*lacking, audience*lacking; lacking == 0 {
 		return
 	} else if m.Ladder == nil {
 		m.Ladder = a.Format.Ladder
@@ -245,7 +267,7 @@ func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share
 	for _, name := range []string{device, network, route} {
 		g := cmp.Or(m.Groups[name], new(group))
 		g.add(e.figures, share*e.viewers)
-		g.Audience[at%time.Minute/slotLength] += audience * e.viewers
+		grow(&g.Audience[at%time.Minute/slotLength], audience*e.viewers)
 		m.Groups[name] = g
 	}
 }

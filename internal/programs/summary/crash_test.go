@@ -89,8 +89,9 @@ func TestARelaysReportsAreNotTakenForRepeatsAfterARestart(t *testing.T) {
 	m, folder := match(1, 0, 60*s), t.TempDir()
 	for run := range 2 {
 		c := clerkOf(folder, m)
-		c.HearRelay(Relayed{Span: 5 * s, Segments: [9]int64{1: 5}})
-		c.HearRelay(Relayed{Span: 5 * s, Segments: [9]int64{1: 5}})
+		for i := range 2 {
+			c.HearRelay(Relayed{Uptime: time.Duration(2*run+i) * 5 * s, Span: 5 * s, Segments: [9]int64{1: 5}})
+		}
 		near(t, "seconds", 60*must(c.Sum(m)).Minutes, float64(10*(run+1)), 1e-6)
 	}
 }

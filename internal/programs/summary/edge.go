@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger/archive"
 )
 
 // underway is how long a report may take to reach a member, by way of another tracker. Its times are uncertain by as much.
@@ -15,17 +16,23 @@ const underway = 2 * time.Second
 
 // edge says which reports are in a count: all that ended before From, and of the later ones, those in Since.
 type edge struct {
-	From  mesh.Time            `json:"from"`
-	Since map[uint64]mesh.Time `json:"since,omitempty"` // when each ended, by its ID
+	From   mesh.Time            `json:"from"`
+	Since  map[uint64]mesh.Time `json:"since,omitempty"` // when each ended, by its ID
+	Relays stints               `json:"relays,omitempty"`
 }
 
-// has reports whether an entry is in the count already. One that is sent for the first time may be of any age.
-func (g edge) has(e entry) bool {
-	_, listed := g.Since[e.id]
-	return listed && e.id != 0 || e.repeated && e.to < g.From
+// lacks returns the share of an entry that is not in the count yet. One that is sent for the first time may be of any age.
+func (g edge) lacks(e entry) float64 {
+	if e.stint.length > 0 {
+		return float64(e.stint.without(g.Relays).left.Len()) / float64(e.stint.length)
+	} else if _, listed := g.Since[e.id]; listed && e.id != 0 || e.repeated && e.to < g.From {
+		return 0
+	}
+	return 1
 }
 
 func (g *edge) add(e entry) {
+	g.Relays.add(e.stint)
 	if g.Since == nil {
 		g.Since = map[uint64]mesh.Time{}
 	}
@@ -41,4 +48,36 @@ func (g *edge) advance(now mesh.Time) bool {
 }
 
 // closed returns one that has no IDs, and so claims every report that the count may have.
-func (g edge) closed() edge { return edge{From: g.From + 2*underway} }
+func (g edge) closed() edge { return edge{From: g.From + 2*underway, Relays: g.Relays} }
+
+// Members hear different reports of a relay, whose totals only rise. So what they have counted goes by its uptime, in ticks.
+const tick = 100 * time.Millisecond
+
+// stint is the ticks that a relay's entry covers.
+type stint struct {
+	run    string
+	length int
+	left   archive.Spans // to be counted
+}
+
+// stints has those that have been counted, for each run of a relay.
+type stints map[string]archive.Spans
+
+func stintOf(r *Relayed) stint {
+	all := archive.Spans{}.With(archive.Spans{{First: uint32(r.Uptime/tick) + 1, Last: uint32((r.Uptime + r.Span) / tick)}})
+	return stint{r.Run, all.Len(), all}
+}
+
+func (s stint) without(counted stints) stint {
+	s.left = s.left.Without(counted[s.run])
+	return s
+}
+
+func (all *stints) add(s stint) {
+	if len(s.left) == 0 {
+		return
+	} else if *all == nil {
+		*all = stints{}
+	}
+	(*all)[s.run] = (*all)[s.run].With(s.left)
+}

@@ -39,19 +39,23 @@ func binOf(wait time.Duration) int {
 
 func (f *figures) add(other figures, times float64) {
 	for j, seconds := range other.Watched {
-		f.Watched[j] += times * seconds
+		grow(&f.Watched[j], times*seconds)
 	}
 	for by, n := range other.Bytes {
-		f.Bytes[by] += times * n
+		grow(&f.Bytes[by], times*n)
 	}
 	for bin, viewers := range other.Starts {
 		if f.Starts == nil {
 			f.Starts = map[int]float64{}
 		}
-		f.Starts[bin] += times * viewers
+		f.Starts[bin] = max(f.Starts[bin]+times*viewers, 0)
 	}
-	f.Replayed, f.Dark = f.Replayed+times*other.Replayed, f.Dark+times*other.Dark
+	grow(&f.Replayed, times*other.Replayed)
+	grow(&f.Dark, times*other.Dark)
 }
+
+// grow adds to a sum. When a guess is taken back, rounding could otherwise leave that below zero.
+func grow(sum *float64, by float64) { *sum = max(*sum+by, 0) }
 
 // present returns the time for which the viewers had a picture, or wanted one.
 func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark }

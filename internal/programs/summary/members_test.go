@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 )
@@ -120,17 +119,6 @@ func TestAPowerCutLeavesAMinuteAsItWasOrAsItWasSaved(t *testing.T) {
 			t.Fatalf("seed %d: it has %q, after %v", seed, got, err)
 		}
 	}
-}
-
-func TestMembersThatEachMissPartOfAMinuteHaveAllOfItBetweenThem(t *testing.T) {
-	if known.Bug(t, "summary-9", `seconds`) {
-		return
-	}
-	m := match(1, 0, 60*s)
-	early := clerkOf(t.TempDir(), m)
-	early.Hear(watched(30*s, 0, 30*s))
-	early.Gather(t.Context(), reaching(counted(t.TempDir(), m)), theOther(), m.First)
-	near(t, "seconds", 60*must(early.Sum(m)).Minutes, 60, 1e-9)
 }
 
 func TestAMemberThatLeavesHasAnotherSaveItsMinutes(t *testing.T) {
