@@ -170,7 +170,7 @@ func (a *Archive) known() (all Inventory, scanned bool) {
 	defer a.mu.Unlock()
 	all = Inventory{}
 	for label, s := range a.shelves {
-		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped}
+		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0}
 	}
 	return all, a.scanned
 }

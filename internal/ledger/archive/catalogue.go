@@ -133,6 +133,9 @@ func (c Catalogue) Programme() programme.Programme {
 // InDoubt reports whether the broadcast may have gone further than any ledger can tell.
 func (c Catalogue) InDoubt() bool { return c.Witnessed.Has(c.Last.Seq) }
 
+// AfterJump reports whether a segment is the first since a lost disk. The ledger then counts a break for every number.
+func AfterJump(m *stream.Manifest) bool { return m.Breaks == m.Seq }
+
 // Skipped returns the numbers that are known to have been passed over after a lost disk.
 func (c Catalogue) Skipped() Spans {
 	var all []Span

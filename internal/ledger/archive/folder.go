@@ -235,6 +235,14 @@ func (f Folder) readCatalogue(files Spans) (c Catalogue) {
 	if line, sum, _ := bytes.Cut(data, []byte{'\n'}); !bytes.Equal(sum, digestLine(line)) || json.Unmarshal(line, &c) != nil {
 		c = Catalogue{}
 	}
+	for i := 1; i < len(files); i++ { // release 0.3 recorded no jumps
+		if gap := (Span{files[i-1].Last, files[i].First - 1}); len(c.Witnessed.Within(gap)) == 0 {
+			if seg, err := f.Read(gap.Last + 1); err == nil && AfterJump(seg.Manifest) {
+				c.Witnessed.Add(gap.First)
+				c.Jumped.Add(gap.Last + 1)
+			}
+		}
+	}
 	for i := files.Len() - 1; i >= 0 && files.At(i) > c.Last.Seq; i-- {
 		if seg, err := f.Read(files.At(i)); err == nil {
 			return c.reaching(seg.Manifest)

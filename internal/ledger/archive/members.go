@@ -122,13 +122,23 @@ func (m *Members) remembered(which func(Member) bool) (all Inventory, err error)
 }
 
 // outdated fails while what is remembered of any member is from before this one was frozen, or cut off from it.
-func (m *Members) outdated() error {
+func (m *Members) outdated() error { return m.outdatedBeyond(0) }
+
+// mostlyOutdated fails unless the rest, with this member, are a majority, one of whom has each segment.
+func (m *Members) mostlyOutdated() error { return m.outdatedBeyond(len(m.Now()) / 2) }
+
+func (m *Members) outdatedBeyond(spare int) (err error) {
 	for _, member := range m.Now() {
-		if a := m.last(member.Address); member.InTouch && (!a.answers && a.awaited() || time.Since(a.asked) > surveyEvery+2*surveyWithin) {
-			return fmt.Errorf("%s has yet to say what its archive holds now", member.Address)
+		if a := m.last(member.Address); !member.InTouch {
+			spare--
+		} else if !a.answers && a.awaited() || time.Since(a.asked) > surveyEvery+2*surveyWithin {
+			spare, err = spare-1, fmt.Errorf("%s has yet to say what its archive holds now", member.Address)
 		}
 	}
-	return nil
+	if spare >= 0 {
+		return nil
+	}
+	return err
 }
 
 func (a answer) awaited() bool { return a.inTouch.IsZero() || time.Since(a.inTouch) < scanWithin }
@@ -154,7 +164,8 @@ func (m *Members) Read(ctx context.Context, label Label, seq uint32) (stream.Seg
 	slices.SortStableFunc(members, func(a, b Member) int { return m.last(a.Address).failed.Compare(m.last(b.Address).failed) })
 	for _, member := range members {
 		a := m.last(member.Address)
-		if a.holds != nil && !a.holds[label].Held.Has(seq) {
+		newer := member.InTouch && seq > a.holds[label].Last.Seq && (a.answers || a.awaited()) // than anything that it has told of
+		if a.holds != nil && !a.holds[label].Held.Has(seq) && !newer {
 			continue
 		} else if !a.answers {
 			worst = ErrAway

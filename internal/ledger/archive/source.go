@@ -45,11 +45,12 @@ type Stock struct {
 	Held    Spans
 	Dropped Spans `json:",omitzero"` // what an archive's limit leaves no room for
 	Fresh   bool  `json:",omitzero"` // the group has just confirmed that the catalogue is up to date
+	Lasting bool  `json:",omitzero"` // the source has an archive of it, and not only a ledger's history
 }
 
 // With returns what two sources have together.
 func (s Stock) With(t Stock) Stock {
-	return Stock{s.Merge(t.Catalogue), s.Held.With(t.Held), s.Dropped.With(t.Dropped), s.Fresh || t.Fresh}
+	return Stock{s.Merge(t.Catalogue), s.Held.With(t.Held), s.Dropped.With(t.Dropped), s.Fresh || t.Fresh, s.Lasting || t.Lasting}
 }
 
 // Inventory is what a source has. It is never changed once it has been returned.
@@ -72,6 +73,16 @@ func (v Inventory) without(segments func(Label) Spans) Inventory {
 		rest[label] = stock
 	}
 	return rest
+}
+
+// lasting leaves out the segments that no archive is going to keep.
+func (v Inventory) lasting() Inventory {
+	return v.without(func(label Label) Spans {
+		if v[label].Lasting {
+			return nil
+		}
+		return Spans{All}
+	})
 }
 
 // Union has whatever any of its sources has. They are asked in order.

@@ -88,7 +88,7 @@ func (a *Archive) Catalogue() Catalogue {
 func (k *Archivist) Known() (Stock, error) {
 	own, err := k.own()
 	others, unheard := k.from.Members.remembered(func(Member) bool { return true })
-	return own[k.cfg.Current].With(others[k.cfg.Current]), cmp.Or(err, unheard)
+	return own[k.cfg.Current].With(others[k.cfg.Current]), cmp.Or(err, unheard, k.from.Members.mostlyOutdated())
 }
 
 // own returns what this member was last found to have.
@@ -149,15 +149,21 @@ func (k *Archivist) settled(held, other Inventory) Inventory {
 // OnlyAt says what would be lost with a member that is in touch, or returns nil. This member's address is "".
 func (k *Archivist) OnlyAt(address string) error {
 	own, err := k.own()
-	if err != nil || k.cfg.Limit == 0 {
+	if err != nil {
 		return err
 	}
-	going, _ := k.from.Members.remembered(func(m Member) bool { return m.InTouch && m.Address == address })
-	staying, _ := k.from.Members.remembered(func(m Member) bool { return m.InTouch && m.Address != address })
-	if address == "" {
-		going = own
-	} else {
-		staying = staying.With(own)
+	holdings := map[string]Inventory{"": own}
+	for _, m := range k.from.Members.Now() {
+		if a := k.from.Members.last(m.Address); m.InTouch && a.answers {
+			holdings[m.Address] = a.holds
+		} else if m.InTouch && m.Address == address {
+			return fmt.Errorf("%w: it has not said what its archive holds; try again, or stop it first to give that up", ErrAway)
+		}
+	}
+	going, staying := holdings[address].lasting(), Inventory{}
+	delete(holdings, address)
+	for _, holds := range holdings {
+		staying = staying.With(holds.lasting())
 	}
 	var lots []lot
 	for label, stock := range k.settled(going, staying) {

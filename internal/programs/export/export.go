@@ -231,7 +231,7 @@ func (s *Selection) before(first *stream.Manifest) []Hole {
 	for _, m := range s.known.Matches {
 		switch gap := first.Due - first.Format.Delay - first.Length() - m.Start; {
 		case m.First != first.Seq:
-		case afterJump(first) && gap > first.Format.Delay: // a ledger that was lost in mid-match takes its next segment for the match's first
+		case archive.AfterJump(first) && gap > first.Format.Delay: // a ledger that was lost in mid-match takes its next segment for the match's first
 			return []Hole{{Length: gap, Cause: NotKept}}
 		case gap > 2*first.Length(): // the segment that was being made at the start is no part of the match
 			return []Hole{{Length: gap, Cause: Pause}}
@@ -254,9 +254,6 @@ func (s *Selection) after(last *stream.Manifest) time.Duration {
 	}
 	return 0
 }
-
-// afterJump reports whether a segment is the first of a ledger that had lost count, which takes every number before it for a break.
-func afterJump(m *stream.Manifest) bool { return m.Breaks == m.Seq }
 
 type writer struct {
 	Result
@@ -298,7 +295,7 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 	allBut := func(why Cause) {
 		w.Holes, w.next = append(w.Holes, Hole{w.Length, max(rest(), 0), archive.Span{First: w.next, Last: next.Seq - 1}, why}), next.Seq
 	}
-	if afterJump(next) {
+	if archive.AfterJump(next) {
 		if w.skipTo(w.witnessed.Within(archive.Span{First: w.next, Last: next.Seq - 1}).Last()+1, NotKept); w.next < next.Seq {
 			allBut(Skipped)
 			return

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -220,7 +221,11 @@ func (l *library) onlyAt(member string) error {
 	if l.members.Survey(l.server.ctx); member == l.server.cfg.Member {
 		member = ""
 	}
-	return l.kept.OnlyAt(member)
+	err := l.kept.OnlyAt(member)
+	if err != nil && !errors.Is(err, archive.ErrAway) {
+		return invalid("%v", err)
+	}
+	return err
 }
 
 // exports serves the operator whatever any member has.
@@ -238,7 +243,13 @@ func (l *library) List(ctx context.Context) (archive.Inventory, error) {
 	return all, cmp.Or(stale, err)
 }
 
-// Read implements [archive.Source] for the whole group.
+// Read implements [archive.Source] for the whole group. Only a member that is up to date says that there is no such segment.
 func (l *library) Read(ctx context.Context, label archive.Label, seq uint32) (stream.Segment, error) {
-	return archive.Union{l.kept.Own(), l.members}.Read(ctx, label, seq)
+	all := archive.Union{l.kept.Own(), l.members}
+	if seg, err := all.Read(ctx, label, seq); !errors.Is(err, os.ErrNotExist) {
+		return seg, err
+	} else if stale := l.server.keeper.Confirm(); stale != nil {
+		return seg, fmt.Errorf("%w: %w", archive.ErrAway, stale)
+	}
+	return all.Read(ctx, label, seq)
 }

@@ -208,9 +208,9 @@ func (o orders) changeMember(e *errand, c Change) error {
 		}
 	}
 	if c.Retire != "" {
-		if err := s.library.onlyAt(c.Retire); err != nil {
-			return invalid("%v", err)
-		} else if err := e.insist(func() error { return saveSummariesOf(s, c.Retire) }); err != nil { // it may have died just now
+		if err := e.insist(func() error { return s.library.onlyAt(c.Retire) }); err != nil { // it may have died just now
+			return err
+		} else if err := e.insist(func() error { return saveSummariesOf(s, c.Retire) }); err != nil {
 			return invalid("%v", err)
 		}
 	}

@@ -4,11 +4,11 @@ import (
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
@@ -53,15 +53,12 @@ func doubtsOf(t *testing.T, c archive.Catalogue) []string {
 }
 
 func TestASummaryIsDoubtedIfTheListOfMatchesIsLost(t *testing.T) {
-	if doubts := doubtsOf(t, archive.Catalogue{}); len(doubts) != 1 {
+	if doubts := doubtsOf(t, archive.Catalogue{}); !strings.Contains(strings.Join(doubts, " "), "matches has been lost") {
 		t.Errorf("its doubts are %q", doubts)
 	}
 }
 
 func TestASummaryIsDoubtedThoughOnlyTheManifestsShowARestore(t *testing.T) {
-	if known.Bug(t, "summary-42", `no doubt`) {
-		return
-	}
 	if len(doubtsOf(t, archive.Catalogue{At: time.Hour, Last: stream.Mark{Seq: 1}, Unplanned: true})) == 0 {
 		t.Error("it has no doubt")
 	}

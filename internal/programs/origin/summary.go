@@ -62,7 +62,12 @@ func airOf(now mesh.Time, c archive.Catalogue) summary.Air {
 	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Witnessed}
 }
 
-func airNow(s *Server) summary.Air { return airOf(s.keeper.Status().Time, s.library.catalogue()) }
+func airNow(s *Server) summary.Air {
+	st, c := s.keeper.Status(), s.library.catalogue()
+	a := airOf(st.Time, c)
+	a.Stale = !s.isAlone(st) && st.Time > c.At+st.Format.Delay
+	return a
+}
 
 // openClerk starts counting, once the ledger and the library are open.
 func openClerk(s *Server) *summary.Clerk {

@@ -169,3 +169,17 @@ func (g *trio) play() {
 		}
 	}
 }
+
+func TestAMemberThatIsOutOfDateFilesNothingUnderTheMatchThatItLastKnew(t *testing.T) {
+	first, second := match(1, 0, 60*s), match(2, 60*s, 120*s)
+	live := programme.Match{ID: 1, State: programme.Live, Start: first.Start, First: first.First}
+	air := Air{Now: second.End, Format: format, Programme: programme.Programme{Matches: []programme.Match{live}, Count: 1}, Stale: true}
+	c := NewClerk(t.TempDir(), final, func() Air { return air })
+	c.Hear(watched(7*s, 100*s, 107*s))
+	late(c, encoded(watched(7*s, 110*s, 117*s)))
+	must(0, c.save(time.Minute))
+	air.Programme.Matches, air.Stale = []programme.Match{first, second}, false
+	if a, b := must(c.Sum(first)).Minutes, must(c.Sum(second)).Minutes; a != 0 || b == 0 {
+		t.Errorf("the matches have %v and %v minutes", a, b)
+	}
+}

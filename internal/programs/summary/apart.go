@@ -164,6 +164,10 @@ func (c *Clerk) Late() http.Handler {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		a, matches := c.fileWaiting()
+		if a.Stale {
+			http.Error(w, "this member has yet to catch up", http.StatusServiceUnavailable)
+			return
+		}
 		for _, r := range reports {
 			if r.Repeated = true; r.Viewers > 0 && r.heardAt() >= a.Now-keptFor {
 				c.file(a, matches, r.entry(a))

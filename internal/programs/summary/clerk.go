@@ -39,6 +39,7 @@ type Air struct {
 	Programme programme.Programme
 	Skipped   archive.Spans // the numbers that were passed over
 	Doubted   archive.Spans // those at which a lost or restored disk took up the broadcast
+	Stale     bool          // the other members may have changed what is on screen by now
 }
 
 // Matches returns those that have had video, oldest first. A broadcast with no programme is one match, with no number.
@@ -190,10 +191,13 @@ func (c *Clerk) shelve() {
 	clear(c.dirty)
 }
 
-// fileWaiting adds up the reports that are waiting, and returns what it went by.
+// fileWaiting adds up the reports that are waiting, if it knows their matches, and returns what it went by.
 func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 	a := c.air()
 	matches := a.Matches()
+	if a.Stale {
+		return a, matches
+	}
 	for range len(c.inbox) {
 		c.file(a, matches, (<-c.inbox)(a))
 	}

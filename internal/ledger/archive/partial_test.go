@@ -1,0 +1,55 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestASegmentThatIsNewerThanTheLastSurveyIsAskedFor(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		other := record(t, config(t.TempDir(), "final", 100), told(3), Span{1, 3})
+		members := &Members{Now: func() []Member { return []Member{{"other", true, other}} }}
+		members.Survey(t.Context())
+		must(0, other.Put(final, segment("final", 4)))
+		if _, err := members.Read(t.Context(), final, 4); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAMemberThatWakesDoesNotGoByItsLastSurvey(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		other := record(t, config(t.TempDir(), "final", 100), told(3), Span{1, 3})
+		members := &Members{Now: func() []Member { return []Member{{"a", true, other}, {"b", true, other}} }}
+		k := NewArchivist(fill(t, config(t.TempDir(), "final", 100)), Sources{Members: members})
+		k.inLedgers = Inventory{}
+		members.Survey(t.Context())
+		must(k.Known())
+		time.Sleep(20 * time.Second)
+		if known, err := k.Known(); err == nil {
+			t.Errorf("it knows only of %v", known.Held)
+		}
+	})
+}
+
+// history is a ledger's.
+func history(t *testing.T, held Span) Source {
+	return record(t, config(t.TempDir(), "final", 100), told(held.Last), held).disk()
+}
+
+func TestAMemberWithNoArchiveRetiresNoneThatHasTheOnlyOne(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		keeps := &fickle{Source: record(t, config(t.TempDir(), "final", 100), told(30), Span{11, 30})}
+		k := run(t, config(t.TempDir(), "final", 0), history(t, Span{11, 30}), keeps, history(t, Span{1, 30}))
+		time.Sleep(5 * time.Second)
+		if k.OnlyAt("member0") == nil || k.OnlyAt("member1") != nil {
+			t.Errorf("it says %v of the one with an archive, and %v of the other", k.OnlyAt("member0"), k.OnlyAt("member1"))
+		}
+		keeps.silent.Store(true)
+		time.Sleep(5 * time.Second)
+		if err := k.OnlyAt("member0"); !errors.Is(err, ErrAway) {
+			t.Errorf("of one that does not answer, it says %v", err)
+		}
+	})
+}
