@@ -182,6 +182,9 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 		if seq <= before || int(seq-before-1) > dropped || dropped > 0 && took[i] < format.Delay/2 {
 			t.Fatalf("after %d came %d, with %d segments dropped between, and %v after it was ready", before, seq, dropped, took[i])
 		}
+		if seq > before+1 && o.announced[seq-1] > acks[i].NowMs {
+			t.Fatalf("number %d has no video, though it was not yet due", seq-1)
+		}
 		before, index = seq, sent[i].Index
 		// A repeat is answered from what was saved.
 		if got, err := disk.Submit(ledger.Handover{Feed: sent[i].Feed, Index: fmt.Sprint(sent[i].Index), Layers: sent[i].Layers}); got.Seq != seq || got.Due.Milliseconds() != acks[i].DueMs {

@@ -21,7 +21,6 @@ type audit struct {
 	first     map[uint32]time.Duration // when each was first announced
 	numbers   map[string]uint32        // by the base's bytes
 	video     map[uint32]string        // and the other way round
-	forgotten uint32                   // the last number before an origin that is alone lost its disk
 	notices   []stream.Notice
 	last      uint32
 	acked     []acked
@@ -83,13 +82,6 @@ func (a *audit) notify(n stream.Notice) {
 func (a *audit) keeps(n stream.Notice, m *stream.Manifest) {
 	if m.Seq > n.Newest.Seq && m.Due < n.Until {
 		a.fail("segment %d is due %v before the end of a pause that was promised", m.Seq, n.Until-m.Due)
-	}
-}
-
-// heldUp notes a request whose age has gone stale. An origin that has lost its disk cannot tell that it has had the segment before.
-func (a *audit) heldUp(h ledger.Handover) {
-	if base := string(h.Layers[0]); !h.Leftover && a.numbers[base] <= a.forgotten {
-		delete(a.numbers, base)
 	}
 }
 

@@ -164,7 +164,7 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
 		next.Index = int64(n)
 	}
-	l.noteFeed(t, next.Feed)
+	l.noteFeed(t, next.Feed, next.Index)
 	p := l.paces[next.Feed].after(f, next.Index, r.ready)
 	// A new leader has only the log to tell it of the segment before.
 	if last := m.book.now.Turn; l.paces[next.Feed] == (pace{}) && last.Feed == next.Feed && last.Index+1 == next.Index {
@@ -187,8 +187,8 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		// The feed that the disk knows has a receipt by which an image would be found out. Another must wait for viewers to redial.
 		l.nextLook = min(l.nextLook, heard)
 		return nil, errWait
-	case s.Doubt && next.Index >= 0 && next.Index < p.index: // it was held up, and may have gone out from the disk that was lost
-		err = fmt.Errorf("%w: a later one of its feed has been offered", ErrOverdue)
+	case s.Doubt && l.mayHaveGoneOut(h, next, p):
+		err = fmt.Errorf("%w: it may have gone out before the disk was lost", ErrOverdue)
 	case s.Doubt:
 		// A feed that is faster than real time would otherwise spend all that it has in the moment that it must wait.
 		if at, err = s.jump(m.clock.time(l.opened), natural); err != nil && p.hasty && now < r.ready+f.Segment {
@@ -248,9 +248,24 @@ func feedName(name string) string {
 	return name
 }
 
-func (l *Ledger) noteFeed(t mesh.Time, name string) {
+// mayHaveGoneOut reports whether a segment may have been offered to the origin before this one. Its age does not tell, since its request may have been held up.
+// But a feed goes in order, so none after the first that was heard here can have been, unless it was sent ahead, by an encoder that keeps the time.
+func (l *Ledger) mayHaveGoneOut(h *Handover, next turn, p pace) bool {
+	first := l.feeds[l.findFeed(next.Feed)].first
+	sentAhead := next.Index <= first+MostAhead && h.Clock != 0 && h.Clock-h.Age < l.member.clock.time(l.opened)
+	return !h.Noise && next.Index >= 0 && (next.Index <= first || next.Index < p.index || sentAhead)
+}
+
+func (l *Ledger) findFeed(name string) int {
+	return slices.IndexFunc(l.feeds, func(f Feed) bool { return f.Name == name })
+}
+
+func (l *Ledger) noteFeed(t mesh.Time, name string, index int64) {
+	if i := l.findFeed(name); i >= 0 {
+		index = l.feeds[i].first
+	}
 	others := slices.DeleteFunc(slices.Clone(l.feeds), func(f Feed) bool { return f.Name == name || f.Heard < t-feedMemory })
-	l.feeds = append(others[max(len(others)+1-mostFeeds, 0):], Feed{Name: name, Heard: t})
+	l.feeds = append(others[max(len(others)+1-mostFeeds, 0):], Feed{Name: name, Heard: t, first: index})
 	maps.DeleteFunc(l.paces, func(name string, _ pace) bool {
 		return !slices.ContainsFunc(l.feeds, func(f Feed) bool { return f.Name == name })
 	})
@@ -270,8 +285,8 @@ func (l *Ledger) pause(now mesh.Time) *entry {
 		at = max(s.Turn.Taken-m.clock.offset, l.turnSeen) + f.NoticeAfter() // a slow disk is no silence of the feed's
 	}
 	// The silence may have been the group's own, unless a promise is still running.
-	if s.Paused == 0 || !m.clock.set || s.Floor < m.clock.time(m.raft.ledSince) {
-		at = max(at, m.raft.ledSince+min(Patience(f), longestBacklogWait))
+	if listening := max(m.raft.ledSince, l.woke); s.Paused == 0 || !m.clock.set || s.Floor < m.clock.time(listening) {
+		at = max(at, listening+min(Patience(f), longestBacklogWait))
 	}
 	if now < at {
 		l.nextLook = min(l.nextLook, at)

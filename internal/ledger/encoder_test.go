@@ -108,9 +108,6 @@ func (e *encoder) ask(h ledger.Handover, then func(ledger.Receipt, error)) {
 			return // its connection was to one that has died
 		}
 		n.call(func(now mesh.Time) {
-			if w.now > sent+w.format.Segment {
-				w.audit.heldUp(h)
-			}
 			n.ledger.Submit(now, h, func(r ledger.Receipt, err error) {
 				if err == nil {
 					w.audit.acknowledge(h, r)

@@ -27,6 +27,7 @@ type Ledger struct {
 	paces     map[string]pace // of those
 	turnSeen  mesh.Time       // when the one whose turn it is last had a segment committed, or held back as early
 	called    mesh.Time       // last
+	woke      mesh.Time       // last, from a freeze
 	wary      mesh.Time       // until when it decides nothing, since it may have missed something
 	nextHaste mesh.Time       // see [hasteEvery]
 	nextLook  mesh.Time       // when the leader may have something to decide
@@ -34,6 +35,7 @@ type Ledger struct {
 	shown       evidence  // the furthest that the log could not account for, when it was shown
 	billed      *Bulletin // the latest programme that has been shown
 	watched     mesh.Time // when the latest manifest that a viewer has shown was due
+	trial       trial     // of an encoder, as a witness
 	nextShowing mesh.Time // of those to the leader
 	firstMade   uint32    // the first number that was given since the start, or the last jump
 	reused      uint32    // one that has been found, since the start, to have been signed twice
@@ -198,8 +200,10 @@ func (l *Ledger) Resign(now mesh.Time) {
 func (l *Ledger) settle(now mesh.Time) {
 	m := &l.member
 	// Either it has been frozen, or its steady count has leapt. The others must have time to say which.
-	if now > l.called+answerLife && !m.alone() {
-		l.wary = now + outOfTouch
+	if now > l.called+answerLife {
+		if l.woke = now; !m.alone() {
+			l.wary = now + outOfTouch
+		}
 	}
 	l.called = now
 	for again := true; again; {
@@ -218,6 +222,7 @@ func (l *Ledger) applied(now mesh.Time, e *entry) {
 	isNew := e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond) // and not one that a start has replayed
 	switch {
 	case e.Doubt != nil:
+		l.trial = trial{}
 		l.firstMade, l.reused, l.rival = 0, cmp.Or(e.Doubt.Reused, l.reused), l.rival || e.Doubt.Rival && isNew
 	case e.Turn != nil && isNew:
 		l.firstMade, l.turnSeen = cmp.Or(l.firstMade, e.Segment.Seq), now

@@ -143,9 +143,7 @@ func (t *trial) spoil(n *node) bool {
 	default:
 		n.swapDisk(old.Snapshot())
 	}
-	if t.diskLost = alone; alone {
-		t.audit.forgotten = t.audit.last
-	}
+	t.diskLost = alone
 	return true
 }
 

@@ -106,12 +106,15 @@ func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
 	switch ready := l.member.clock.time(r.ready); {
 	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-max(p.making, h.Source.Making) >= s.Started):
 		return nil, nil
-	case s.Programme.Held && (s.goesOn(h, ready) || s.hadNoProgramme(l.watched) || h.Noise && s.Doubt && s.Programme.Count == 0):
+	case s.Programme.Held && (s.goesOn(h, ready, h.Air == Unsure) || l.trial.passedBy(h) && s.Programme.Count == 0 || s.hadNoProgramme(l.watched) || h.Noise && s.Doubt && s.Programme.Count == 0):
 		resumed := s.Programme
 		resumed.Held = false
 		return &entry{Learned: &resumed}, errWait
 	case s.unclaimed():
 		return &entry{Claim: true}, errWait
+	case s.Programme.Held && s.goesOn(h, ready, true):
+		l.trial = trialOf(h)
+		return nil, ErrOffAir
 	case s.Programme.Held && s.Doubt:
 		return nil, ErrHeld
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -30,8 +31,9 @@ type Air uint8
 
 // An encoder may also say nothing.
 const (
-	OnAir  Air = iota + 1 // none was [ErrOffAir]
-	OffAir                // one was
+	OnAir  Air = iota + 1 // none said that no match is live, and it has never stopped asking
+	OffAir                // one did
+	Unsure                // it has not been running throughout, but counts no such segment as skipped
 )
 
 // Within names the match that a segment is in, if there is a programme.
@@ -125,18 +127,34 @@ func learned(p programme.Programme, after Bulletin) *entry {
 }
 
 // goesOn reports whether a segment, which was ready at a time, follows on from one of the live match, with none refused in between.
-func (s *state) goesOn(h *Handover, ready mesh.Time) bool {
+// An encoder that does not say must show it: the segments that it is believed to have skipped must account for the time since its receipt.
+func (s *state) goesOn(h *Handover, ready mesh.Time, believed bool) bool {
 	r, f := h.Receipt, s.Format
 	slack := f.Segment / 2
-	if h.Air == OnAir || s.Programme.Count == 0 { // in a programme, another encoder may count among those that it skipped the ones that were refused
+	if s.Programme.Count == 0 && believed {
 		slack = Patience(f) + time.Duration(h.Skipped)*f.Segment
+	} else if s.Programme.Count == 0 {
+		slack = Patience(f)
 	}
 	if h.Keeps && s.Programme.Count == 0 { // it has given back all that a viewer could show
 		slack = max(slack, f.Delay)
 	}
 	live, _ := s.Programme.Live()
-	return h.Air != OffAir && (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && ready+f.Delay <= r.Due+f.Segment+slack
+	return (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && (h.Air == OnAir || h.Air != OffAir && ready+f.Delay <= r.Due+f.Segment+slack)
 }
+
+// trial finds out whether an encoder counts among those that it has skipped the ones that were refused as off air. One is refused so, and the next shows.
+type trial struct {
+	feed   string
+	wanted int // the last index that it did not count
+}
+
+func trialOf(h *Handover) trial {
+	index, _ := strconv.Atoi(h.Index) // a feed that does not count its segments passes only by skipping fewer
+	return trial{h.Feed, index - h.Skipped}
+}
+
+func (t trial) passedBy(h *Handover) bool { return t.feed == h.Feed && trialOf(h).wanted > t.wanted }
 
 // hadNoProgramme reports whether a viewer, who has shown a manifest that was due at a time, was there to the last and knew of none. It would have shown that first.
 func (s *state) hadNoProgramme(watched mesh.Time) bool {

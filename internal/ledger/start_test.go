@@ -147,15 +147,3 @@ func TestARestoreDoesNotStretchAMatch(t *testing.T) {
 		t.Errorf("it was %+v, and is %+v", want, got)
 	}
 }
-
-func TestAnEncoderThatOnlyCountsWhatItSkippedBringsBackAChannelWithNoProgramme(t *testing.T) {
-	w, n := quietOrigin()
-	last, _ := n.submit(segment(0))
-	n.comeBack(&store.Mem{}, 17*sec)
-	w.run(3 * sec)
-	next := segment(20)
-	next.Receipt, next.Skipped = last, 19
-	if n.submit(next); !n.status().Programme.OnAir() {
-		t.Error("it is held")
-	}
-}

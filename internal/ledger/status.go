@@ -49,6 +49,7 @@ type Status struct {
 type Feed struct {
 	Name  string
 	Heard mesh.Time
+	first int64 // the index that was heard first
 }
 
 // Member is what one member knows of another, or of itself.

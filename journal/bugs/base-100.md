@@ -1,6 +1,6 @@
 # base-100: newcomers miss what the origin's disk has damaged, though others hold it
 
-**Open. Found by** an independent model, on the real programs.
+**Found by** an independent model, on the real programs.
 
 **How it shows.** The origin is killed, three segments that are not yet due are damaged on its disk, and it starts again. Two viewers join at that moment. Each skips up to three of those segments, in three runs of four, and so may have under 99% of the base.
 The earlier viewers play them all, and the encoder still has them. With no damage nobody skips, in two runs of two. The skips are reported, and no wrong byte is played.
@@ -18,4 +18,6 @@ The earlier viewers play them all, and the encoder still has them. With no damag
 
 The slow lines had one run each. The whole delay's video goes ahead of the live segment, which is too much to pay for a few newcomers. A mend must ask for the damaged ones alone, and the ingest has no way to say that.
 
-**Test.** `TestAnEncoderIsAskedOnceForWhatTheDiskHasDamaged`, which is expected to fail. It shows only that the origin does not ask.
+**Fix.** [The ledger](../the-ledger.md) answers `412` while it lacks any such video, and the encoder hands it over again.
+
+**Test.** `TestAnEncoderMendsWhatTheDiskHasDamaged`.

@@ -10,6 +10,9 @@ At first any strange manifest held it, so a replay of an old one could stop a fe
 
 An origin's own synthetic noise is not held, since it shows nothing. On a slow clock, its numbers can be reused.
 
-**Cost.** An encoder that does not send `Layermesh-Air` is believed about what it has skipped, so one that counts refused segments there can still air a rehearsal. After a restore with a new encoder or a break in the feed, and nobody watching, the operator must give one command.
+**Then.** An encoder that sends no `Layermesh-Air` was believed about what it had skipped, so one that counted refused segments there could still air a rehearsal.
+To hold every such encoder would have held that of 0.3 too. So the origin now tries it: it refuses one segment as off air, and believes the encoder only if the next does not count that.
 
-**Test:** `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, `TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator`.
+**Cost.** After a restore with nobody watching, the operator must give one command if the encoder is new, or counts refusals.
+
+**Test:** `TestAnEncoderThatSaysOnlyWhatItSkippedIsAWitnessUnlessItCountsRefusals`, `TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness`, `TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator`.

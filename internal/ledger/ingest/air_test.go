@@ -38,7 +38,7 @@ func headersSent(t *testing.T, name string, status int, answer string) (sent []s
 }
 
 func TestAFeedSaysThatItWasOnAirOnlyOnceASegmentOfThisRunIsTaken(t *testing.T) {
-	if got := headersSent(t, airHeader, http.StatusOK, `{"seq": 1}`); !slices.Equal(got, []string{"", "on", "on"}) {
+	if got := headersSent(t, airHeader, http.StatusOK, `{"seq": 1}`); !slices.Equal(got, []string{"unsure", "on", "on"}) {
 		t.Errorf("it said %q", got)
 	}
 }

@@ -117,7 +117,10 @@ func (h *Handler) describe(r *http.Request) (description, error) {
 	}
 	st := h.Ledger.Status()
 	f := st.Format
-	return description{Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder, LastLayersKbps: st.Ladder}, nil
+	return description{
+		Name: h.Stream.Name, SegmentMs: f.Segment.Milliseconds(), DelayMs: f.Delay.Milliseconds(), LayersKbps: f.Ladder, LastLayersKbps: st.Ladder,
+		OffAir: !st.Programme.OnAir() && !st.Programme.Held,
+	}, nil
 }
 
 func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {

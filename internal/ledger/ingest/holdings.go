@@ -60,10 +60,10 @@ func (f *Feed) past() extras {
 	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
 		f.memory.post(f.holdings)
 	}
-	var air ledger.Air
+	air := ledger.Unsure
 	if f.offAir {
 		air = ledger.OffAir
-	} else if !f.taken.IsZero() { // it cannot speak for the time before this run
+	} else if f.attentive {
 		air = ledger.OnAir
 	}
 	return extras{air: air, keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
@@ -72,8 +72,17 @@ func (f *Feed) past() extras {
 // check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.
 // If that fails, it is tried again with the next segment, or after a while.
 func (f *Feed) check(ctx context.Context) {
-	if _, err := f.client.describe(ctx, f.receipt, f.past()); statusOf(err) == http.StatusPreconditionFailed {
+	if d, err := f.client.describe(ctx, f.receipt, f.past()); statusOf(err) == http.StatusPreconditionFailed {
 		_ = f.restore(ctx)
+	} else if d.OffAir {
+		f.noteOffAir()
+	}
+}
+
+func (f *Feed) noteOffAir() {
+	if !f.offAir {
+		f.offAir = true
+		f.memory.post(f.holdings)
 	}
 }
 

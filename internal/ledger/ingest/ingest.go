@@ -43,6 +43,7 @@ type description struct {
 	DelayMs        int64  `json:"delay_ms"`
 	LayersKbps     []int  `json:"layers_kbps,omitempty"`      // once it is fixed
 	LastLayersKbps []int  `json:"last_layers_kbps,omitempty"` // those of the last segment
+	OffAir         bool   `json:"off_air,omitempty"`          // no match is live
 }
 
 // Ack is the origin's word that a segment is on its disk, or a majority of its group's, and signed.

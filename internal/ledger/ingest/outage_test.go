@@ -153,3 +153,32 @@ func TestAFeedTellsABlankDiskWhetherItsMatchHadEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestAFeedWithNoVideoStillKnowsWhetherItIsOnAir(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		withStation(t, func(s *station) {
+			f := s.feed()
+			ctx, stop := context.WithCancel(s.Context())
+			defer stop()
+			go f.Run(ctx)
+			film := func() {
+				for i := range 5 {
+					f.Add([][]byte{{byte(i)}})
+					time.Sleep(usual.Segment)
+				}
+			}
+			if film(); ended {
+				s.with(func(l *ledger.Ledger) {
+					l.Amend(s.now(), ledger.Amendment{Order: &programme.Order{Action: programme.End}}, func(error) {})
+				})
+			}
+			time.Sleep(3 * time.Second)
+			s.stop()
+			time.Sleep(20 * time.Second)
+			s.boot("final", false, &store.Mem{})
+			if film(); (s.Status().Jumped == 0) != ended {
+				s.Errorf("if it had ended is %v, and it went on from %d", ended, s.Status().Jumped)
+			}
+		})
+	}
+}

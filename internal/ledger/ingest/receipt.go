@@ -30,7 +30,7 @@ func newReceipt(tag uint64, r ledger.Receipt, own uint64) receipt {
 }
 
 // airs are the values of the airHeader.
-var airs = []string{ledger.OnAir: "on", ledger.OffAir: "off"}
+var airs = []string{ledger.OnAir: "on", ledger.OffAir: "off", ledger.Unsure: "unsure"}
 
 // A receipt is its tag, number, due time, the broadcast's start, segment length and delay, and the digest; then
 // the clock's name, the breaks and the run; and the ladder. Times are in milliseconds.

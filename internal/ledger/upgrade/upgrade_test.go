@@ -220,8 +220,10 @@ func TestAFolderThatMayHaveMissedSomethingJumps(t *testing.T) {
 		o.now += time.Second
 		o.Amend(o.now, ledger.Amendment{Order: &programme.Order{Action: programme.Start}}, func(error) {})
 		o.settle()
-		o.now += 9 * time.Second
-		if got, refusal := o.put(13); err != nil || got.Seq <= 12+20 {
+		o.now += 8 * time.Second
+		o.put(13) // the first may have been held up
+		o.now += time.Second
+		if got, refusal := o.put(14); err != nil || got.Seq <= 12+20 {
 			t.Errorf("with %s, it went on after 20 segments' time with %d: %v", name, got.Seq, cmp.Or(err, refusal))
 		}
 	}

@@ -1,0 +1,80 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+)
+
+func TestAnEncoderThatSaysOnlyWhatItSkippedIsAWitnessUnlessItCountsRefusals(t *testing.T) {
+	for counts := range 2 {
+		w, n := quietOrigin()
+		last, _ := n.submit(segment(0))
+		n.comeBack(&store.Mem{}, 17*sec)
+		w.run(2 * sec)
+		for i := range 4 {
+			w.run(sec)
+			next := segment(20 + i)
+			next.Receipt, next.Skipped = last, 19+i*counts
+			n.submit(next)
+		}
+		if aired := w.audit.last > last.Seq; aired != (counts == 0) {
+			t.Errorf("it counts each refusal %d times, and aired is %v", counts, aired)
+		}
+	}
+}
+
+// The answer to a segment is lost with the disk, and its repeat lies for a while in a buffer.
+func TestTheFirstRequestAfterALostDiskIsNotAiredAgainIfItWasHeldUp(t *testing.T) {
+	w, n := quietOrigin()
+	again := segment(1)
+	again.Receipt, _ = n.submit(segment(0))
+	again.Air = ledger.OnAir
+	w.run(sec)
+	n.submit(again)
+	n.comeBack(&store.Mem{}, 0)
+	w.run(100 * ms)
+	n.submit(ledger.Handover{Receipt: again.Receipt})
+	n.release(t)
+	w.run(3 * sec)
+	if n.submit(again); w.audit.broken != nil {
+		t.Error(w.audit.broken)
+	}
+}
+
+func TestAnOriginThatWakesTakesItsBacklogBeforeItPromisesAPause(t *testing.T) {
+	w, n := quietOrigin()
+	n.submit(segment(0))
+	n.thaws = w.now + 7*sec
+	w.run(7*sec + 200*ms)
+	h := segment(1)
+	h.Age = 6*sec + 200*ms
+	if _, err := n.submit(h); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOriginKilledAtRandomTakesEverySegment(t *testing.T) {
+	for seed := range uint64(5) {
+		f := format
+		f.Segment = 250 * ms
+		w := newWorld(seed, 1, f)
+		w.startAll()
+		n, e := w.nodes[0], w.addEncoder(sec)
+		for range 40 {
+			w.run(w.between(300*ms, 1500*ms))
+			n.kill()
+			w.run(w.between(0, time.Duration(seed)*sec))
+			n.start()
+		}
+		w.wantKept(t, false)
+		for seq := range w.audit.last {
+			if got := w.audit.video[seq+1]; got != fmt.Sprint(e.name, "/", seq) {
+				t.Fatalf("on seed %d, number %d has %q", seed, seq+1, got)
+			}
+		}
+	}
+}
