@@ -20,6 +20,8 @@
 
 - **Numbers jump after a lost disk.** A witness shows that a number was used, and never that the next was not: it may have gone to one viewer who is now away. To go on with the next would sign it twice in that run.
 - **An image reuses numbers until a witness speaks.** An image is, byte for byte, the disk after a power cut at that moment, after which numbers must go on with no gap.
+- **An image accepts a name that has been used since.** It is the same disk as one on which that name is new, and there the operator is promised a link with just that name. A name that the origin draws is safe on both. See [new-9](bugs/new-9.md).
+- **A restore with no witness waits.** A match that was ended after the backup, and one that was not, leave the same backup. To go on would air the first one's test card.
 - **Two origins both sign.** While they share nothing, each sees what it would if the other did not exist.
 - **A slow clock, and the operator's word.** Restore one backup twice, with the clock reading the same and no witness. The second run sees just what the first did, so no rule can be sure to pass the numbers that the first used.
 - **A segment that is saved and not announced is skipped** after an outage longer than the delay. It is overdue, and nothing is played late.

@@ -21,7 +21,7 @@ type matchCmd struct {
 	originFlags `embed:""`
 
 	List     matchListCmd     `cmd:"" default:"1" help:"List the matches: past, live and scheduled."`
-	Schedule matchScheduleCmd `cmd:"" help:"Announce a match. Viewers see a countdown, and no video goes out until you start it."`
+	Schedule matchScheduleCmd `cmd:"" help:"Announce a match. Viewers see a countdown until you start it. Video that is already on air stays on air."`
 	Start    matchStartCmd    `cmd:"" help:"Put a match on air: the next that is scheduled, unless you name another."`
 	End      matchEndCmd      `cmd:"" help:"Take the live match off air. Viewers see it to its last picture, and then that it is over."`
 	Change   matchChangeCmd   `cmd:"" help:"Give a match another title or start time."`

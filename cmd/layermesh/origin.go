@@ -27,7 +27,7 @@ type originCmd struct {
 	Key        *string  `placeholder:"FILE" help:"The signing key (default: one kept in the folder)."`
 	Name       *string  `placeholder:"NAME" help:"The broadcast's name (default: the folder's last, or a new one)."`
 	Synthetic  *bool    `help:"Broadcast noise, with no encoder."`
-	UploadMbps *float64 `placeholder:"N" help:"The most that the origin sends (default: 60)."`
+	UploadMbps *float64 `placeholder:"N" help:"The most that the origin sends, apart from what a group's members send each other (default: 60)."`
 	Host       *string  `placeholder:"NAME" help:"Serve https under this name, with a certificate from Let's Encrypt, whose terms you thereby accept. The name's port 443 must lead here."`
 	Listen     *string  `placeholder:"ADDR" help:"The public address of the page and tracker (default: :443 with --host, or else :8080)."`
 	URL        *string  `placeholder:"URL" help:"That address as viewers see it, for the link."`

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -76,5 +77,30 @@ func TestAnOriginKilledAtRandomTakesEverySegment(t *testing.T) {
 				t.Fatalf("on seed %d, number %d has %q", seed, seq+1, got)
 			}
 		}
+	}
+}
+
+func TestAnOldDiskWithNoWitnessReusesNoNumber(t *testing.T) {
+	for name, slow := range map[string]time.Duration{"an image": 0, "a copy on a slow clock": 30 * sec} {
+		t.Run(name, func(t *testing.T) {
+			if known.Bug(t, "num-5", "was signed twice") {
+				return
+			}
+			w := onAir(1, 1)
+			n := w.nodes[0]
+			disk := n.disk.Snapshot()
+			w.run(40 * sec)
+			w.encoders[0].stopped, n.wall = true, -slow
+			if n.cutPower(); slow > 0 {
+				n.restartOn(disk.Copy())
+				w.run(sec)
+				n.release(t)
+			} else {
+				n.restartOn(disk)
+			}
+			w.addEncoder(0)
+			w.run(10 * sec)
+			w.wantKept(t, true)
+		})
 	}
 }

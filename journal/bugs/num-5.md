@@ -23,4 +23,4 @@ Four more ways in which a witness vouched for too much are mended. The check of 
 **Tests.** `TestAReplayHidesNoStandbysTurn`, `TestAViewerCannotVouchForAStandbyThatHasGone`, `TestStandbyTakesOverFromASilentFeed`, `TestOnlyATrackerThatRemembersSparesALostDiskItsGap`,
 `TestOldDiskReusesNoNumber`, `TestOldManifestBoundsNumbersAfterSeveralRecoveries`, `TestALateWitnessStopsTheHarmAtOnce`, `TestAReplayOfAConflictThatIsOverCostsNothing`.
 
-**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](../one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Two cases of `TestOldDiskReusesNoNumber` are expected to fail. So are two of `TestAReplayHidesNoStandbysTurn`: an image with no honest witness in time, and a lost disk whose lone tracker was cut off with the encoder. What was reused before the witness came is still played, and viewers who held the first video do not report the second. HLS gives the two contents [two addresses](relay-2.md).
+**Open.** An image, or an old disk on a clock that was set back, with no witness in time. [No rule can tell](../one-rule-for-signing.md#what-no-rule-can-mend) those from a crash. Both are cases of `TestAnOldDiskWithNoWitnessReusesNoNumber`, which is expected to fail. What was reused before the witness came is still played, and viewers who held the first video do not report the second. HLS gives the two contents [two addresses](relay-2.md).

@@ -4,8 +4,7 @@
 
 **Cause.** That release kept no record of them.
 
-**Fix.** A single origin finds them from how its list differs from its settings.
+**Fix.** They are the parts of its list that no member's settings explain. Each member strikes out what its own do, and what is left when all have spoken is taken for commands.
+A first version went by one member's settings alone, took another's for a command, and was undone.
 
-**Left.** In a group, that took another member's setting for a command, and was undone. So give those commands again after the upgrade.
-
-**Test:** `TestTheCommandsOfRelease03AreRemembered`.
+**Tests:** `TestTheCommandsOfRelease03AreRemembered`, `TestAGroupRemembersTheCommandsOfRelease03`.

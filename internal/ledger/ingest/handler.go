@@ -45,6 +45,9 @@ type Handler struct {
 	Stream stream.Identity
 	Token  string
 	Ledger Ledger
+	// Secret, if set, reports whether only the disk knows that the link is. Receipts then say so, and Recall, if set, is called when one that does is shown.
+	Secret func() bool
+	Recall func()
 
 	mu    sync.Mutex
 	heard mesh.Time // when a segment last arrived here
@@ -149,6 +152,7 @@ func (h *Handler) put(r *http.Request, feed, index string) (Ack, error) {
 		return Ack{}, err
 	}
 	given := newReceipt(h.Stream.Tag(), got, own)
+	given.secret = h.Secret != nil && h.Secret()
 	return Ack{got.Seq, got.Due.Milliseconds(), h.Ledger.Status().Time.Milliseconds(), given.String(), ledger.MostAhead}, nil
 }
 

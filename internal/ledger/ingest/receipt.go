@@ -23,10 +23,11 @@ type receipt struct {
 	run    stream.Run
 	own    uint64 // a digest of the segment's id and bytes
 	within ledger.Within
+	secret bool // as in [Handler]
 }
 
 func newReceipt(tag uint64, r ledger.Receipt, own uint64) receipt {
-	return receipt{tag, r.Mark, r.Format, r.Breaks, r.Run, own, r.Within}
+	return receipt{tag, r.Mark, r.Format, r.Breaks, r.Run, own, r.Within, false}
 }
 
 // airs are the values of the airHeader.
@@ -38,6 +39,8 @@ const (
 	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
 	// If the segment is in a match, its ID and its first segment follow. What comes before the space is a receipt too.
 	withinFormat = " %d-%d"
+	// That may be followed by this.
+	secretMark = " unlisted"
 	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
 	receiptFormat02 = "%x.%d.%d.%d.%d.%d.%x.%x.%x.%s"
 )
@@ -49,6 +52,9 @@ func (r receipt) String() string {
 	if r.within.Match != 0 {
 		text += fmt.Sprintf(withinFormat, r.within.Match, r.within.First)
 	}
+	if r.secret {
+		text += secretMark
+	}
 	return text
 }
 
@@ -57,6 +63,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	var segmentMs, delayMs uint32
 	var ladder string
 	var err error
+	text, r.secret = strings.CutSuffix(text, secretMark)
 	if i := strings.IndexByte(text, withinFormat[0]); i >= 0 {
 		if _, err := fmt.Sscanf(text[i:], withinFormat, &r.within.Match, &r.within.First); err != nil || r.within.Match == 0 {
 			return r, false
@@ -99,6 +106,9 @@ func (h *Handler) readPast(r *http.Request, out *ledger.Handover) (receipt, erro
 	}
 	for _, text := range append([]string{last}, strings.Fields(r.Header.Get(formerHeader))...) {
 		if given, ok := parseReceipt(text); ok && given.tag == h.Stream.Tag() {
+			if given.secret && h.Recall != nil {
+				h.Recall()
+			}
 			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run, Within: given.within}
 			if out.Former = text != last; !out.Former { // or else its segments and its clock are another broadcast's
 				out.Keeps, out.Clock = r.Header.Get(keepsHeader) != "", time.Duration(clock)*time.Millisecond

@@ -98,19 +98,27 @@ func (p Programme) at(i int) (Match, bool) {
 	return p.Matches[i], true
 }
 
-// Bill returns the part that viewers need: the match that ended last, the one that is live, and the next.
+// mostBilled bounds the matches that have ended in a [Programme.Bill].
+const mostBilled = 8
+
+// Bill returns the part that viewers need: the match that ended last, any that were still on screen when that was started, the one that is live, and the next.
 func (p Programme) Bill() Programme {
 	end := len(p.Matches)
 	if next := p.first(Scheduled); next >= 0 {
 		end = next + 1
 	}
-	return Programme{Matches: p.Matches[max(p.ended()-1, 0):end], Count: p.Count}
+	first := max(p.ended()-1, 0)
+	for latest, _ := p.Latest(); first > max(p.ended()-mostBilled, 0) && p.Matches[first-1].End > latest.Start; {
+		first--
+	}
+	return Programme{Matches: p.Matches[first:end], Count: p.Count}
 }
 
 // Seen returns the programme as it stands on viewers' screens at a time: a match is live there until its last picture has been shown.
 func (p Programme) Seen(now mesh.Time) Programme {
-	if i := p.ended() - 1; i >= 0 && now < p.Matches[i].End {
-		p.Matches = slices.DeleteFunc(slices.Clone(p.Matches), func(m Match) bool { return m.State == Live })
+	if i := slices.IndexFunc(p.Matches, func(m Match) bool { return m.State == Ended && now < m.End }); i >= 0 {
+		scheduled := slices.DeleteFunc(slices.Clone(p.Matches), func(m Match) bool { return m.State != Scheduled })
+		p.Matches = slices.Concat(p.Matches[:i+1], scheduled)
 		p.Matches[i].State = Live
 	}
 	return p

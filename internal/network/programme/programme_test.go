@@ -120,6 +120,15 @@ func TestViewersAreShownAMatchUntilItsLastPicture(t *testing.T) {
 	}
 }
 
+func TestAFalseStartDoesNotHideTheMatchThatIsStillOnScreen(t *testing.T) {
+	c := newChannel(t).obey(at("a", 0), at("wrong", time.Hour), at("right", 2*time.Hour), start).feed(60).obey(end, start).feed(2).obey(end, start)
+	for after, want := range map[time.Duration]string{0: "a", 8 * time.Second: "wrong", 10 * time.Second: "right"} {
+		if on := c.Bill().Showing(c.Now+after, false); on.Title != want || on.State != Live {
+			t.Errorf("after %v, viewers are shown %+v", after, on)
+		}
+	}
+}
+
 func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
 	c, longest := newChannel(t), strings.Repeat("🏆", MaxTitle)
 	for range MaxEnded + 20 {

@@ -61,6 +61,7 @@ type Server struct {
 	serving    atomic.Bool             // it has the broadcast as it stands
 	lost       atomic.Bool             // no member has a trace of it
 	copied     atomic.Bool             // it has had all of the others' archives, and has been well since
+	secrecy    secrecy
 	fresh      *freshness
 	objects    *objectserver.Server
 	leased     atomic.Pointer[dashboard.Access]
@@ -132,6 +133,8 @@ func (s *Server) start(o Options) error {
 	if s.roster, err = newRoster(cfg, s.broadcast, cmp.Or(cfg.URL, s.public.url), s.saved); err != nil {
 		return err
 	}
+	s.secrecy.folder, s.secrecy.forgotten = s.folder, s.roster.blank && !s.broadcast.New
+	s.secrecy.marked.Store(unlisted)
 	ingestToken, adminToken, err := s.folder.tokens()
 	if err != nil {
 		return err

@@ -48,16 +48,19 @@ type roster struct {
 
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
 type memo struct {
-	Commanded servers.List            // the servers that a command has added or retired
-	Settings  map[uint64]servers.List // each member's, by its ID, as they were last applied
-	Lease     lease
-	Carried   *commanded `json:",omitzero"` // the latest that any member has brought from the last broadcast, until all have had their say
+	Commanded   servers.List            // the servers that a command has added or retired
+	Settings    map[uint64]servers.List // each member's, by its ID, as they were last applied
+	Dropped     servers.List            `json:",omitzero"` // the servers and the CDN that an edit of one member's settings has taken out, while another's have them
+	Unexplained servers.List            `json:",omitzero"` // see [draft.recallCommands]
+	Lease       lease
+	Carried     *commanded `json:",omitzero"` // the latest that any member has brought from the last broadcast, until all have had their say
 }
 
 // commanded is the contents of the commandedFile. It counts only for a log's first list.
 type commanded struct {
 	Named, Added servers.List
-	Version      uint64 // of the list that it was taken from
+	Dropped      servers.List `json:",omitzero"` // of this member's settings
+	Version      uint64       // of the list that it was taken from
 }
 
 // newRoster checks all that goes into the link. The address is that of this origin's own page and tracker.
@@ -138,6 +141,14 @@ func without(l servers.List, gone func(servers.Server) bool) servers.List {
 	return l
 }
 
+// among returns what one list shares with another.
+func among(l, other servers.List) servers.List {
+	if l.CDN != other.CDN {
+		l.CDN = ""
+	}
+	return without(l, func(s servers.Server) bool { return !has(other, s) })
+}
+
 // current returns the signed list, and its version, which is 0 if there is none yet.
 func (r *roster) current() (servers.List, uint64) {
 	d := readDraft(r.keeper.Bulletin(stream.Servers))
@@ -182,7 +193,7 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		return d
 	}
 	d.list = with(d.list, r.own)
-	if b.Version != 0 && b.Memo == nil && r.listed != nil && len(st.Members) == 1 { // in a group, the difference may be another member's settings
+	if _, known := d.memo.Settings[r.own.ID]; b.Version != 0 && !known && r.listed != nil && (b.Memo == nil || len(st.Members) > 1) {
 		d.recallCommands(*r.listed)
 	}
 	if b.Version == 0 || d.memo.Carried != nil && r.carried.Version > d.memo.Carried.Version {
@@ -197,18 +208,46 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
 		return !has(members, servers.Server{Role: servers.Member, ID: id})
 	})
-	d.memo.Settings[r.own.ID] = r.settings
+	if d.memo.Settings[r.own.ID] = r.settings; len(d.memo.Settings) == len(members.Servers) {
+		d.conclude()
+	}
 	d.memo.Lease.name(members, r.own.ID, r.keys)
 	return d
 }
 
-// recallCommands finds those of release 0.3, which kept no memo, from how its list differs from the settings that it had applied.
+// recallCommands finds those of release 0.3, which kept no memo. They are the parts of its list that no member's settings explain.
 func (d *draft) recallCommands(settings servers.List) {
+	var differs servers.List
 	for _, s := range slices.Concat(d.list.Servers, settings.Servers) {
 		if s.Role != servers.Member && has(d.list, s) != has(settings, s) {
-			d.memo.Commanded = with(d.memo.Commanded, s)
+			differs = with(differs, s)
+			d.memo.Dropped = with(d.memo.Dropped, s)
 		}
 	}
+	if d.memo.Unexplained = among(d.memo.Unexplained, differs); d.from.Memo == nil {
+		d.memo.Unexplained = differs
+	}
+	if settings.CDN != d.list.CDN {
+		d.memo.Dropped.CDN = cmp.Or(d.memo.Dropped.CDN, settings.CDN)
+	}
+}
+
+// conclude tidies the memo, once it has every member's settings.
+func (d *draft) conclude() {
+	for _, s := range d.memo.Unexplained.Servers {
+		d.memo.Commanded = with(d.memo.Commanded, s)
+	}
+	var dropped servers.List
+	for _, id := range slices.Sorted(maps.Keys(d.memo.Settings)) {
+		own := among(d.memo.Settings[id], d.memo.Dropped)
+		for _, s := range without(own, func(s servers.Server) bool { return has(d.list, s) }).Servers {
+			dropped = with(dropped, s)
+		}
+		if own.CDN != d.list.CDN {
+			dropped.CDN = cmp.Or(dropped.CDN, own.CDN)
+		}
+	}
+	d.memo.Unexplained, d.memo.Dropped = servers.List{}, dropped
 }
 
 // inherit repeats the last broadcast's commands, except for the servers that one has named since.
@@ -227,14 +266,16 @@ func (d *draft) inherit() {
 func (r *roster) applied(d draft, st ledger.Status) servers.List {
 	was, known := d.memo.Settings[r.own.ID]
 	switch all := slices.Collect(maps.Values(d.memo.Settings)); {
-	case d.from.Version == 0, known && !r.blank:
+	case d.from.Version == 0:
+		return among(r.carried.Dropped, r.settings)
+	case known && !r.blank:
 		return was
 	case len(st.Members) == 1 && len(all) == 1: // an origin that is alone may change its address
 		return all[0]
 	case r.listed != nil:
 		return *r.listed
 	case st.Last.Seq == 0 && !known:
-		return servers.List{}
+		return among(r.carried.Dropped, r.settings)
 	}
 	return r.settings // once the broadcast has begun, a member that is new to it, or rebuilt, may have old settings, and so changes nothing
 }
@@ -249,11 +290,11 @@ func (d *draft) apply(was, is servers.List) {
 		case wanted:
 			d.list = with(d.list, s)
 		default:
-			d.list = without(d.list, same(s))
+			d.list, d.memo.Dropped = without(d.list, same(s)), with(d.memo.Dropped, s)
 		}
 	}
-	if was.CDN != is.CDN {
-		d.list.CDN = is.CDN
+	if was.CDN != is.CDN && d.list.CDN != is.CDN {
+		d.list.CDN, d.memo.Dropped.CDN = is.CDN, cmp.Or(d.memo.Dropped.CDN, d.list.CDN)
 	}
 }
 
@@ -279,14 +320,19 @@ func (r *roster) settle() (overruled []string, err error) {
 	return d.overruled, nil
 }
 
-// carry notes in the data folder what commands have done to the signed list.
+// carry notes in the data folder what commands, and other members' settings, have done to the signed list.
 func (r *roster) carry(f folder) error {
 	d := readDraft(r.keeper.Bulletin(stream.Servers))
-	if len(d.memo.Commanded.Servers) == 0 {
+	c := r.toCarry(d)
+	if d.from.Memo == nil || d.memo.Carried != nil || len(c.Named.Servers)+len(c.Dropped.Servers)+len(c.Dropped.CDN) == 0 && !f.has(commandedFile) {
 		return nil
 	}
-	text, err := json.Marshal(commanded{d.memo.Commanded, without(d.memo.Commanded, func(s servers.Server) bool { return !has(d.list, s) }), d.from.Version})
+	text, err := json.Marshal(c)
 	return cmp.Or(err, f.note(commandedFile, string(text)))
+}
+
+func (r *roster) toCarry(d draft) commanded {
+	return commanded{d.memo.Commanded, among(d.memo.Commanded, d.list), among(d.memo.Dropped, d.memo.Settings[r.own.ID]), d.from.Version}
 }
 
 var errNoTracker = errors.New("nobody could join a broadcast with no tracker")

@@ -2,10 +2,10 @@ package origin
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 
 	"layermesh/internal/core/servers"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 )
 
@@ -51,18 +51,54 @@ func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
 }
 
 func TestAGroupRemembersTheCommandsOfRelease03(t *testing.T) {
-	if known.Bug(t, "order-57", "it remembers") {
-		return
-	}
 	wantCommandsRecalled(t, 3)
 }
 
+// rosters returns those of a group whose members have these settings, and a function that has each in turn revise a list.
+func rosters(settings ...servers.List) (all []*roster, revise func(ledger.Bulletin) ledger.Bulletin) {
+	var st ledger.Status
+	for i, own := range settings {
+		st.Members = append(st.Members, ledger.Member{Address: string(rune('a' + i))})
+		r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: own}
+		r.own, all = r.member(st.Members[i].Address), append(all, r)
+	}
+	return all, func(b ledger.Bulletin) ledger.Bulletin {
+		for _, r := range all {
+			a := must(r.revise(b, st).amendment())
+			b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
+		}
+		return b
+	}
+}
+
 func wantCommandsRecalled(t *testing.T, members int) {
-	retired, added := servers.Server{Role: servers.Relay, Address: aRelay}, servers.Server{Role: servers.Relay, Address: aRelay + "/new"}
-	r := &roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: with(servers.List{}, retired)}
-	r.own, r.listed = r.member(""), &r.settings
-	d := r.revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(with(servers.List{}, added))).Encode()}, ledger.Status{Members: make([]ledger.Member, members)})
-	if got := d.memo.Commanded; !has(got, retired) || !has(got, added) {
+	relay := func(name string) servers.Server { return servers.Server{Role: servers.Relay, Address: aRelay + name} }
+	retired, added, set := relay("/old"), relay("/new"), relay("/set")
+	all, revise := rosters(slices.Repeat([]servers.List{with(servers.List{}, retired)}, members)...)
+	all[members-1].settings = with(all[members-1].settings, set)
+	for _, r := range all {
+		r.listed = &r.settings
+	}
+	b := revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(servers.List{Servers: []servers.Server{added, set}})).Encode()})
+	if got := readDraft(b).memo.Commanded; !has(got, retired) || !has(got, added) || has(got, set) {
 		t.Errorf("it remembers %+v", got)
+	}
+}
+
+func TestWhatOneMembersSettingsTookOutStaysOutOfTheNextBroadcast(t *testing.T) {
+	full := servers.List{Servers: []servers.Server{{Role: servers.Relay, Address: aRelay}}, CDN: aRelay + "/cdn"}
+	for _, undone := range []bool{false, true} {
+		all, revise := rosters(full, full, full)
+		b := revise(ledger.Bulletin{})
+		all[1].settings = servers.List{}
+		if b = revise(b); undone {
+			all[1].settings = full
+		}
+		for _, r := range all {
+			r.carried, r.blank = r.toCarry(readDraft(b)), true
+		}
+		if next := readDraft(revise(revise(ledger.Bulletin{}))).list; has(next, full.Servers[0]) != undone || (next.CDN != "") != undone {
+			t.Errorf("if the edit is undone is %v, and the list is %+v", undone, next)
+		}
 	}
 }
