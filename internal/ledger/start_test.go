@@ -147,3 +147,15 @@ func TestARestoreDoesNotStretchAMatch(t *testing.T) {
 		t.Errorf("it was %+v, and is %+v", want, got)
 	}
 }
+
+func TestAMatchThatStartsJustAfterTheLastHasTheWholeDelay(t *testing.T) {
+	for gap := 100 * ms; gap < 3*sec; gap += 400 * ms {
+		w, n := inMatch(t)
+		n.obey(t, w.order(programme.End, ""))
+		w.run(gap)
+		n.obey(t, w.order(programme.Start, "next"))
+		if w.run(4 * sec); w.audit.lead(w.audit.last) < format.Delay-100*ms {
+			t.Errorf("after a break of %v, a segment has %v to spread", gap, w.audit.lead(w.audit.last))
+		}
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,8 @@ func handInRun(t *testing.T, r running, feed string, from, n int) (acks []ingest
 			acks, receipt, index = append(acks, ack), ack.Receipt, index+1
 		case time.Now().After(limit):
 			t.Fatal(err)
+		case strings.Contains(err.Error(), "may have gone out"): // an encoder drops such a one
+			index++
 		}
 	}
 	return acks
