@@ -187,7 +187,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		// The feed that the disk knows has a receipt by which an image would be found out. Another must wait for viewers to redial.
 		l.nextLook = min(l.nextLook, heard)
 		return nil, errWait
-	case s.Doubt && l.mayHaveGoneOut(h, next, p):
+	case s.Doubt && l.feeds[findFeed(l.feeds, next.Feed)].mayHaveGoneOut(h, next.Index, p, m.clock.time(l.opened)):
 		err = fmt.Errorf("%w: it may have gone out before the disk was lost", ErrOverdue)
 	case s.Doubt:
 		// A feed that is faster than real time would otherwise spend all that it has in the moment that it must wait.
@@ -250,18 +250,17 @@ func feedName(name string) string {
 
 // mayHaveGoneOut reports whether a segment may have been offered to the origin before this one. Its age does not tell, since its request may have been held up.
 // But a feed goes in order, so none after the first that was heard here can have been, unless it was sent ahead, by an encoder that keeps the time.
-func (l *Ledger) mayHaveGoneOut(h *Handover, next turn, p pace) bool {
-	first := l.feeds[l.findFeed(next.Feed)].first
-	sentAhead := next.Index <= first+MostAhead && h.Clock != 0 && h.Clock-h.Age < l.member.clock.time(l.opened)
-	return !h.Noise && next.Index >= 0 && (next.Index <= first || next.Index < p.index || sentAhead)
+func (f Feed) mayHaveGoneOut(h *Handover, index int64, p pace, opened mesh.Time) bool {
+	sentAhead := index <= f.first+MostAhead && h.Clock != 0 && h.Clock-h.Age < opened
+	return !h.Noise && index >= 0 && (index <= f.first || index < p.index || sentAhead)
 }
 
-func (l *Ledger) findFeed(name string) int {
-	return slices.IndexFunc(l.feeds, func(f Feed) bool { return f.Name == name })
+func findFeed(feeds []Feed, name string) int {
+	return slices.IndexFunc(feeds, func(f Feed) bool { return f.Name == name })
 }
 
 func (l *Ledger) noteFeed(t mesh.Time, name string, index int64) {
-	if i := l.findFeed(name); i >= 0 {
+	if i := findFeed(l.feeds, name); i >= 0 {
 		index = l.feeds[i].first
 	}
 	others := slices.DeleteFunc(slices.Clone(l.feeds), func(f Feed) bool { return f.Name == name || f.Heard < t-feedMemory })
