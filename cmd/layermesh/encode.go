@@ -29,6 +29,9 @@ import (
 // previewSegment is the length of a segment when there is no origin to ask.
 const previewSegment = time.Second
 
+// restartPause keeps an ffmpeg that crashes at once from flooding the log.
+const restartPause = 200 * time.Millisecond
+
 type encodeCmd struct {
 	Input  string   `arg:"" help:"An address (srt://, rtmp://, udp://, ...), a playlist, a file, - for the standard input, a device, or \"test\" for a test pattern."`
 	FFArgs []string `arg:"" optional:"" name:"ffmpeg-options" help:"Input options for ffmpeg, after --, such as: -- -f v4l2"`
@@ -212,10 +215,11 @@ func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.C
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		for reel := (&encode.Reel{Frames: frames}); ; {
 			// A preview must lose nothing, but a broadcast must go on.
-			if err := reel.Run(ctx, cfg, cadence, log, emit); c.Preview != "" || !errors.Is(err, encode.ErrHung) {
+			if err := reel.Run(ctx, cfg, cadence, log, emit); c.Preview != "" || ctx.Err() != nil || !errors.Is(err, encode.ErrHung) && !errors.Is(err, ffmpeg.ErrKilled) {
 				return err
 			}
-			log.Error("an ffmpeg that encodes has hung, and is being replaced; if that happens again, choose another --codec")
+			log.Error("an ffmpeg that encodes has hung or been killed, and is being replaced; if that happens again, choose another --codec")
+			time.Sleep(restartPause)
 		}
 	})
 }

@@ -70,8 +70,8 @@ func TestEncoderOutlivesAnFFmpegThatHangs(t *testing.T) {
 func TestAFilmIsWholeThoughAnFFmpegThatEncodesHangs(t *testing.T) {
 	t.Parallel()
 	c, handed := encoding(t, 200)
-	// The first such ffmpeg only tries the codec. The second hangs.
-	script := "#!/bin/sh\ncase \"$*\" in *force_key_frames*) ! mkdir \"$0.tried\" && mkdir \"$0.once\" && kill -STOP $$;; esac\nexec '" + c.FFmpeg + "' \"$@\"\n"
+	// The first such ffmpeg only tries the codec. The second hangs, and the third is killed.
+	script := "#!/bin/sh\ncase \"$*\" in *force_key_frames*) ! mkdir \"$0.tried\" && { mkdir \"$0.once\" && kill -STOP $$; mkdir \"$0.twice\" && kill -KILL $$; };; esac\nexec '" + c.FFmpeg + "' \"$@\"\n"
 	c.Input, c.FFmpeg = filepath.Join(t.TempDir(), "film.mp4"), filepath.Join(t.TempDir(), "ffmpeg")
 	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2=d=12:r=30[out0];sine=d=12[out1]", c.Input)
 	if err := os.WriteFile(c.FFmpeg, []byte(script), 0o700); err != nil {

@@ -42,9 +42,19 @@ func (h Diagnosis) final() bool {
 	return h == WrongLink || h == NewerTracker || h == OlderTracker || h == NoTicket || h == BadTicket
 }
 
-// Diagnosis returns what the endpoint last ran into, if it has no connections.
+// An endpoint that has connections believes that it is shut out after so many refusals in a row. Fewer may be from one stray tracker.
+const sureRefusals = 3
+
+// shutOut takes a tracker's reason for knowing nothing of this node's broadcast, or its protocol.
+func (e *Endpoint) shutOut(why Diagnosis) {
+	e.diagnosis, e.refusal, e.refusals = why, why, e.refusals+1
+}
+
+// Diagnosis returns what the endpoint last ran into, if it has no connections. Viewers of a broadcast that has been replaced keep theirs to each other.
 func (e *Endpoint) Diagnosis() Diagnosis {
-	if len(e.conns) > 0 {
+	if e.refusals >= sureRefusals && len(e.conns) > 0 {
+		return e.refusal
+	} else if len(e.conns) > 0 {
 		return NoProblem
 	}
 	for _, l := range e.lines {

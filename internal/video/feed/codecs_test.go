@@ -1,10 +1,15 @@
 package feed
 
 import (
+	"bytes"
+	"context"
+	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"layermesh/internal/video/media/mediatest"
 )
@@ -84,5 +89,33 @@ func TestColoursThatOnlyTheContainerDeclaresAreBelieved(t *testing.T) {
 		-colorspace smpte170m -color_primaries smpte170m -color_trc smpte170m -movflags write_colr -c:v mpeg4`), c.Input)...)
 	if luma := allFrames(t, c)[0].Picture[0]; luma < 170 || luma > 176 {
 		t.Errorf("green has a luma of %d, and in BT.709 has 173", luma)
+	}
+}
+
+// The stream is joined just after the first service's table.
+func TestTheFirstListedOfTwoServicesIsTaken(t *testing.T) {
+	t.Parallel()
+	film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i color=s=128x72:d=3:c=white[out0];color=s=128x72:d=3[out1] -map 0 -g 10 -program st=0 -program st=1 -f mpegts -")...)
+	table := bytes.Index(film, []byte{0x47, 0x50, 0})
+	wantWhite(t, config(written(t, "film.ts", slices.Delete(film, table, table+188))))
+}
+
+func TestAFilmIsNotPlayedAgainForAMirrorsDate(t *testing.T) {
+	t.Parallel()
+	film, _ := inTwoCodecs(t, "matroska", "libx264")
+	var calls atomic.Int64
+	s, _ := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Unix(calls.Add(1), 0), bytes.NewReader(film))
+	})).Source()
+	ctx, stop := context.WithTimeout(t.Context(), patience)
+	defer stop()
+	s.Log = (&logbook{words: "the input is over", found: stop}).logger()
+	o, _ := s.Open(ctx)
+	if answer, err := http.Get(string(o.Input)); err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusOK {
+		t.Errorf("its decoder is refused a mirror's copy: %v", err)
+	}
+	s.Played()
+	if _, err := s.Open(ctx); err == nil {
+		t.Error("it is played again")
 	}
 }

@@ -122,7 +122,7 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("v:0"), r.soundOptions("a:0?")), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("V:0"), r.soundOptions("a:0?")), nil, tell(r.Opening))
 		})
 	default:
 		stream, colours := r.list()
@@ -135,7 +135,7 @@ func (r *run) decode(p *pacer) error {
 			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
 		})
 		start(demux.Picture, func() error {
-			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("v:0")), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("V:0")), nil, tell(r.Opening))
 		})
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
@@ -210,7 +210,7 @@ func (r *run) follow(kind demux.Kind) (err error) {
 	t := &r.tracks[kind]
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
 		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format, r.cuts(p.coding))...)
-		output := r.pictureOptions(cmp.Or(coding.Stream, "v:0"))
+		output := r.pictureOptions(cmp.Or(coding.Stream, "V:0"))
 		if kind == demux.Sound {
 			output = r.soundOptions(coding.Stream)
 			if coding.Format != "" { // so there is no other track to be found
@@ -355,7 +355,7 @@ func (r *run) soundOptions(stream string) []string {
 func (r *run) list() (stream string, colours []string) {
 	var sound []demux.Track
 	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
-		strings.Fields("-map 0:v:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
+		strings.Fields("-map 0:V:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
 		defer probe.Wait()
 		go func() { tell(r.Opening)(r.ctx, probe.In); probe.In.Close() }()
 		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})

@@ -46,7 +46,7 @@ type Track struct {
 // Append appends the track as a CMAF header and one fragment, the n'th of its
 // encoder. The header is repeated so that a segment needs no other.
 func (t Track) Append(layer []byte, n uint32) ([]byte, error) {
-	header, err := marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: t.Scale, Codec: t.Codec}}})
+	header, err := marshalHeader(fmp4.Init{Tracks: []*fmp4.InitTrack{{ID: 1, TimeScale: t.Scale, Codec: t.Codec}}})
 	if err != nil {
 		return nil, err
 	}

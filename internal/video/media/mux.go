@@ -104,7 +104,7 @@ func (m *Muxer) prepare(layers [][]byte) (video, sound Track, length time.Durati
 }
 
 func (m *Muxer) header(video, sound codecs.Codec) ([]byte, error) {
-	return marshal(fmp4.Init{Tracks: []*fmp4.InitTrack{
+	return marshalHeader(fmp4.Init{Tracks: []*fmp4.InitTrack{
 		{ID: videoTrack, TimeScale: VideoScale, Codec: video},
 		{ID: soundTrack, TimeScale: m.rate, Codec: sound},
 	}})

@@ -256,3 +256,11 @@ func FuzzDemux(f *testing.F) {
 		}
 	})
 }
+
+func TestPixelsThatAreNotSquareAreDeclaredToBrowsers(t *testing.T) {
+	t.Parallel()
+	b := pass(t, Config{Input: recipe{seconds: 6, video: "-g 50 -bsf:v h264_metadata=sample_aspect_ratio=64/45", hls: "-hls_time 2"}.make(t)})
+	if b.err != nil || !bytes.Contains(b.segments[0][0], []byte("pasp\x00\x00\x00\x40\x00\x00\x00\x2d")) || len(sums(t, "-", b.recording(2))) != 150 {
+		t.Error("the base has no such box, or does not play:", b.err)
+	}
+}

@@ -51,7 +51,9 @@ type transport struct {
 	index      []byte                  // the packets of the latest PAT
 	last       map[uint16]*ts.Packet   // since then
 	programme  uint16                  // the first that had pictures
-	programmes int                     // in all
+	programmes []uint16                // in the order that they are listed
+	seen       []uint16                // those whose tables have come, before any was taken,
+	radio      []uint16                // and had no pictures
 	sound      []*tsTrack
 	taken      [2]*tsTrack
 	gathered   [2][]byte
@@ -180,9 +182,11 @@ func (t *transport) readTable(id uint16, packets []byte) {
 			t.index = packets
 			clear(t.last) // it may begin another file, which counts its packets afresh
 			tables, listed := map[uint16]*ts.Sections{astits.PIDPAT: t.tables[astits.PIDPAT]}, false
-			t.programmes = 0
+			t.programmes = nil
 			for _, p := range data.PAT.Programs {
-				t.programmes += int(min(p.ProgramNumber, 1)) // 0 is the network's table
+				if p.ProgramNumber > 0 { // or else it is the network's table
+					t.programmes = append(t.programmes, p.ProgramNumber)
+				}
 				tables[p.ProgramMapID], listed = cmp.Or(t.tables[p.ProgramMapID], new(ts.Sections)), listed || p.ProgramNumber == t.programme
 			}
 			if t.tables = tables; !listed {
@@ -192,6 +196,19 @@ func (t *transport) readTable(id uint16, packets []byte) {
 			t.list(data.PMT, packets)
 		}
 	}
+}
+
+// chooses reports whether one of several programmes is the first listed that has pictures. One whose table misses its turn may have been filtered out.
+func (t *transport) chooses(number uint16, hasPictures bool) bool {
+	if slices.Contains(t.seen, number) {
+		return hasPictures
+	}
+	t.seen = append(t.seen, number)
+	if !hasPictures {
+		t.radio = append(t.radio, number)
+	}
+	first := slices.IndexFunc(t.programmes, func(p uint16) bool { return !slices.Contains(t.radio, p) })
+	return first >= 0 && t.programmes[first] == number
 }
 
 // list takes a programme's tracks. One that is as it was keeps its decoder.
@@ -227,7 +244,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 			tracks[Picture] = append(tracks[Picture], s)
 		}
 	}
-	if len(tracks[Picture]) == 0 && t.programme == 0 && t.programmes > 1 { // it is a radio service
+	if t.programme == 0 && len(t.programmes) > 1 && !t.chooses(programme.ProgramNumber, len(tracks[Picture]) > 0) {
 		return
 	}
 	var taken [2]*tsTrack

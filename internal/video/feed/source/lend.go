@@ -13,7 +13,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 
 	"layermesh/internal/video/playlist"
@@ -25,7 +24,7 @@ func (s *Source) seeking(protocols, name string) Opening {
 }
 
 // lend lets ffmpeg seek in a film, and only in one edition if that is known. It keeps the decoders waiting through any outage, since they would leave out what they could not get.
-func (s *Source) lend(ctx context.Context, address *url.URL, edition string) (Opening, error) {
+func (s *Source) lend(ctx context.Context, film download) (Opening, error) {
 	o := s.seeking("concatf,pipe,http,tcp", "concatf:pipe:0")
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -38,7 +37,8 @@ func (s *Source) lend(ctx context.Context, address *url.URL, edition string) (Op
 			w.WriteHeader(http.StatusUnauthorized)
 			return
 		}
-		d := download{ctx: r.Context(), source: s, address: address, isFilm: true, edition: edition}
+		d := film
+		d.ctx, d.source, d.isFilm = r.Context(), s, true
 		answer, err := d.open(r.Header.Get("Range"))
 		if status, _ := errors.AsType[playlist.StatusError](err); err != nil {
 			w.WriteHeader(cmp.Or(int(status), http.StatusBadGateway))

@@ -71,7 +71,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	head, err := peek(r)
 	defer func() {
 		if err != nil || o.Read == nil || o.Pace == Playlist {
-			answer.Body.Close()
+			body.body.Close()
 		}
 	}()
 	seeks := answer.StatusCode == http.StatusPartialContent
@@ -81,7 +81,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
 	case isDASH(head):
-		s.place.edition = edition(answer)
+		s.place.edition = identity(answer, r)
 		return s.openPlaylist(ctx, playlist.DASH(address))
 	case playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
@@ -90,13 +90,14 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
 		return o, Refusal{errors.New("its server does not say whether it is a film or live; add --film or --live")}
 	}
-	if s.place.edition = edition(answer); s.place.played == s.place.edition {
+	body.isFilm, body.edition = true, edition(answer)
+	body.identity = identity(answer, r)
+	if s.place.edition = body.identity; s.place.played == s.place.edition {
 		s.Played()
 		return o, io.EOF
 	} else if seeks && !demux.IsTS(head) {
-		return s.lend(ctx, address, s.place.edition)
+		return s.lend(ctx, download{address: address, edition: body.edition, identity: body.identity})
 	}
-	body.isFilm, body.edition = true, s.place.edition
 	return stream(Film, r), nil
 }
 
@@ -186,7 +187,7 @@ func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, e
 		if address.Scheme == "file" {
 			return s.seeking("file", "file:"+address.Host+address.Path), nil
 		}
-		return s.lend(ctx, address, "")
+		return s.lend(ctx, download{address: address})
 	}
 	o, err := open(v.Address)
 	for _, r := range v.Sound {

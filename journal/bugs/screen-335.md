@@ -1,0 +1,9 @@
+# screen-335: viewers with neighbours were never told that their link was out of date
+
+**Found by** an independent test of the page. It also defeated the first fix of [screen-332](screen-332.md), whose test had one viewer.
+
+**Cause.** Any connection hid a tracker's refusal, and stranded viewers keep theirs to each other.
+
+**Fix.** Three refusals in a row, with no answer from any tracker, are believed.
+
+**Test.** `TestAPageAtTheBareAddressFollowsItToTheNextBroadcast`.
