@@ -29,7 +29,10 @@ On the real programs, the same case skipped 11 and then 9 or 10 segments before 
 Cuts in its line of 1.5 s and 3 s, on the real programs, cost 8 and 7 segments before the mend. After it they cost none, and one or two, which were not traced. After about 10 s of a cut, or a restart, nobody has a place, which is a case of [sec-34](sec-34.md).
 
 **Open.** Among the same liars, a freeze of 5 s still costs one or two segments, and one of 7 s three or four. With no liars neither costs any. They are those with under about 3 s to go at the thaw, and all that follow are played.
-Probably the liars take their first copies while the honest are still dialling, but that was not traced. `TestLiarsTakeNoneOfALongFreezesBacklog` is expected to fail.
+The guess that liars take the first copies while the honest are still dialling was wrong: in a trace of 7 s, all the honest were back after 0.4 s, and before most liars.
+The origin must divide its 30 bases a second among 112 children that look alike, so the twelve honest get about three, and seven are waiting.
+Two mends were tried, on three seeds: believing claims at once for a segment with under 3 s left, and ranking a claim by the time left. Each, and both together, lost three segments where two had been lost.
+`TestLiarsTakeNoneOfALongFreezesBacklog` is expected to fail.
 
 **Tests.** `TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture`, `TestAChildsPlaceIsKeptOnlyIfTheOriginWasAwayAndOnlyForAWhile`.
 

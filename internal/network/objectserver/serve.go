@@ -69,7 +69,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // ServeNow gives a [cdn.Reading] to anyone. Its address is [objects.NowName] in the [Server.Folder].
 func (s *Server) ServeNow(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
-	reading, known := cdn.Reading{Newest: s.newest, Segment: s.format.Segment, News: s.news()}, false
+	reading, known := cdn.Reading{Newest: s.furthest(), Segment: s.format.Segment, News: s.news()}, false
 	s.mu.Unlock()
 	if reading.Clock, reading.Earliest, reading.Latest, known = s.cfg.Clock(); !known {
 		refuse(w, never, noTime, http.StatusBadGateway)

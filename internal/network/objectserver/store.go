@@ -172,9 +172,17 @@ func (s *Server) find(o objects.Object) (body []byte, layer int, ok bool) {
 	return nil, 0, false
 }
 
+// furthest returns the newest segment, even if only a notice has told of it because the server was away.
+func (s *Server) furthest() stream.Mark {
+	if s.format.Segment > 0 && s.notice.Newest.Seq > s.newest.Seq {
+		return s.notice.Newest
+	}
+	return s.newest
+}
+
 func (s *Server) news() (e cdn.Edition) {
 	if e.Notice = s.notice; s.newest != (stream.Mark{}) {
-		e.Next = s.newest.Seq + 1
+		e.Next = s.furthest().Seq + 1
 	}
 	for _, b := range s.bulletins {
 		if b != nil {

@@ -131,6 +131,8 @@ type Dashboard struct {
 	facts    facts
 	breaks   breaks
 	offAir   time.Time // when the broadcast last was
+	recorded time.Time // when the latest snapshot was
+	away     time.Time // when this member last may have missed reports
 	logged   map[topic]logged
 	encoders encoders
 	relays   relays
@@ -240,10 +242,11 @@ func (d *Dashboard) Record(s Snapshot) {
 	for _, r := range running {
 		reports, hls, p.RelayUpload = append(reports, r.Relay), hls+r.hls, p.RelayUpload+r.upload
 	}
-	p.audience = count(s.Census, reports, s.Format)
+	census, counting := d.census(now)
+	p.audience = count(census, reports, s.Format)
 	p.Televisions, p.Children, p.Upload = hls > 0, s.Children, p.own
-	if s.Census.Reports > 0 {
-		p.Spare = new(s.Census.Spare)
+	if census.Reports > 0 {
+		p.Spare = new(census.Spare)
 	}
 	members := d.members(now, p.own)
 	for _, m := range members {
@@ -253,7 +256,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	d.facts = facts{
 		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(), DownTrackers: d.downTrackers(),
-		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience,
+		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience, Counting: counting,
 	}
 	if r := d.encoders.refusal; r != nil {
 		d.facts.Refusal = new(*r)

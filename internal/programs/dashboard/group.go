@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"layermesh/internal/core/tracker"
 )
 
 // SharePath is where, on the port between members, each asks the others what they know.
@@ -44,6 +46,7 @@ type share struct {
 	Relays   []sharedReport // those that were posted to it
 	Keys     map[string][]string
 	Savings  savings
+	Census   *tracker.Census
 }
 
 type sharedReport struct {
@@ -55,6 +58,7 @@ type sharedReport struct {
 type member struct {
 	view   Member
 	heard  time.Time // or when it was first asked
+	census *tracker.Census
 	asking bool
 	trips  []trip // the latest few
 }
@@ -102,6 +106,7 @@ func (d *Dashboard) Shares() http.Handler {
 		if len(d.history) > 0 {
 			out.Self = d.self(d.history[len(d.history)-1].own)
 		}
+		out.Census = d.wholeCensus(now)
 		d.encoders.advance(now)
 		for _, e := range d.encoders.runs {
 			out.Encoders = append(out.Encoders, e.sighting)
@@ -140,7 +145,7 @@ func (d *Dashboard) askMembers(ctx context.Context, client *http.Client, tasks *
 				d.mu.Lock()
 				defer d.mu.Unlock()
 				if m.asking = false; err == nil && s.Self.Status != "" {
-					m.view, m.heard = s.Self, time.Now()
+					m.view, m.census, m.heard = s.Self, s.Census, time.Now()
 					m.trips = append(m.trips[max(len(m.trips)+1-tripMemory, 0):], trip{took, s.Wall.Sub(asked.Add(took / 2))})
 					best := slices.MinFunc(m.trips, func(a, b trip) int { return cmp.Compare(a.took, b.took) })
 					m.view.Address, m.view.RoundTrip, m.view.Skew = address, best.took, best.skew

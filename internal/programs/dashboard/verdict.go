@@ -108,6 +108,7 @@ type facts struct {
 	Problem   string
 	Seq       uint32
 	Delay     time.Duration
+	Counting  bool          // the audience, after this member has been away
 	OnAirFor  time.Duration // since the broadcast last was not
 	FeedBroke bool          // within feedWindow, in a match that was on air
 	Overdue   programme.Match
@@ -343,6 +344,8 @@ func judgeAudience(f facts) (found []Finding) {
 		pictured = min(pictured, a.BaseOnTime)
 	}
 	switch {
+	case f.Counting:
+		return []Finding{finding(Starting, Idle, "On air, counting viewers", "This member has only just started or returned.").so("Wait a few seconds.")}
 	case a.Total == 0 && a.Televisions:
 		return []Finding{finding(NoAudience, Idle, "On air, televisions only", "Only HLS players are watching, and they do not say whether they have a picture.").so("Open the link to see it for yourself.")}
 	case a.Total == 0:
