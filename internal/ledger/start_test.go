@@ -151,7 +151,7 @@ func TestARestoreDoesNotStretchAMatch(t *testing.T) {
 func TestAMatchThatStartsJustAfterTheLastHasTheWholeDelay(t *testing.T) {
 	for gap := 100 * ms; gap < 3*sec; gap += 400 * ms {
 		w, n := inMatch(t)
-		n.obey(t, w.order(programme.End, ""))
+		n.call(func(now mesh.Time) { n.ledger.Amend(now, w.order(programme.End, ""), func(error) {}) })
 		w.run(gap)
 		n.obey(t, w.order(programme.Start, "next"))
 		if w.run(4 * sec); w.audit.lead(w.audit.last) < format.Delay-100*ms {

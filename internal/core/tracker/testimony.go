@@ -19,7 +19,7 @@ type Testimony struct {
 	ID uint64
 	// Guessed says that the report never came, and that this is what its viewer is credited with instead.
 	Guessed bool
-	// Repeated says that the report was answered before this census began, and so may have been counted.
+	// Repeated says that the report was answered before its viewer took this seat, and so may have been counted.
 	Repeated bool
 }
 
@@ -29,11 +29,10 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 	if s == nil {
 		return false
 	}
-	repeated := s.told.Number == 0 && c.predates(now, m.Previous)
-	// The last may have gone to a tracker that could not pass it on.
-	recovered := repeated || s.told.Number != 0 && s.awaits(now-testifyEvery, m.Previous)
+	// The last may have gone to a tracker that could not pass it on, or that crashed before it was saved.
+	recovered := s.awaits(now-testifyEvery, m.Previous)
 	if recovered {
-		c.take(now, s, m.Previous, repeated)
+		c.take(now, s, m.Previous, s.told.Number == 0)
 		s.told.Age, s.toldAt = s.told.Age-testifyEvery, now-testifyEvery // so that it does not hold up the next
 	}
 	if !s.awaits(now, e) {
@@ -54,11 +53,6 @@ func (c *census) take(now mesh.Time, s *seat, e wire.Experience, repeated bool) 
 	}
 	s.told, s.toldAt = e, now
 	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number), Repeated: repeated})
-}
-
-// predates reports whether an experience may have gone to this census's predecessor, which may have crashed before it was saved.
-func (c *census) predates(now mesh.Time, e wire.Experience) bool {
-	return e.Number != 0 && now-e.Age < c.began+testifyEvery
 }
 
 // lose accounts for a viewer who has gone. On average it watched for half a period after its last report, as it had been doing.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,7 @@ type trio struct {
 	began    time.Time
 	folders  [3]string
 	answers  answers
+	mu       sync.Mutex // is held while members is changed, or read by a client
 	members  [3]*trioMember
 }
 
@@ -91,6 +93,8 @@ func (g *trio) start(i int, match programme.Match) {
 	m.mux.Handle(LatePath, m.Late())
 	m.client.Transport = roundTripper(func(r *http.Request) (*http.Response, error) {
 		j, reply := slices.Index(trioNames, "http://"+r.URL.Host), httptest.NewRecorder()
+		g.mu.Lock()
+		defer g.mu.Unlock()
 		if !g.reaches(i, j) {
 			return nil, errors.New("cut off")
 		}
@@ -133,6 +137,7 @@ func (g *trio) play() {
 	g.folders = [3]string{g.TempDir(), g.TempDir(), g.TempDir()}
 	for n := range int((length + 22*s) / step) {
 		synctest.Wait()
+		g.mu.Lock()
 		for i, member := range g.members {
 			if down := g.away(i, 0, true); down && member != nil {
 				member.crash()
@@ -146,8 +151,8 @@ func (g *trio) play() {
 				d.Shown(g.now(), 3, s)
 			}
 		}
-		v, turn := n%crowd, n%crowd+n/crowd // so each reports every 7 s
-		if g.members[turn%3] == nil {
+		v, turn := n%crowd, n%crowd+n/crowd/3 // so each reports every 7 s, and thrice to each member
+		if g.away(turn%3, 0, time.Since(g.began) < length) { // in the end it must be heard, or it is taken to have left
 			turn++
 		}
 		d, to := diaries[v], g.members[turn%3].tracker
@@ -160,6 +165,7 @@ func (g *trio) play() {
 				g.step(i, length)
 			}
 		}
+		g.mu.Unlock()
 		time.Sleep(step)
 	}
 	for i, member := range g.members {
