@@ -17,7 +17,6 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/programme"
 )
 
 // These tests are of one origin that has only its disk and what it is shown to go by.
@@ -44,19 +43,6 @@ func (n *node) goOn(t *testing.T, count int) (first ledger.Receipt) {
 		}
 	}
 	return first
-}
-
-// release gives the operator's word that a channel which is held is to go on.
-func (n *node) release(t *testing.T) {
-	t.Helper()
-	n.obey(t, n.w.order(programme.Start, ""))
-}
-
-func (n *node) restartOn(disk *store.Mem) {
-	n.kill()
-	n.swapDisk(disk)
-	n.start()
-	n.w.run(100 * ms)
 }
 
 // The bound must hold for the encoder that uses numbers fastest, and for a witness from before an earlier recovery.

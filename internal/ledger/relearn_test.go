@@ -339,3 +339,16 @@ func TestARestoreOntoAClockThatIsALittleSlowReusesNoNumber(t *testing.T) {
 	n.release(t)
 	w.wantKept(t, true)
 }
+
+// release gives the operator's word that a channel which is held is to go on.
+func (n *node) release(t *testing.T) {
+	t.Helper()
+	n.obey(t, n.w.order(programme.Start, ""))
+}
+
+func (n *node) restartOn(disk *store.Mem) {
+	n.kill()
+	n.swapDisk(disk)
+	n.start()
+	n.w.run(100 * ms)
+}
