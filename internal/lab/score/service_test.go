@@ -3,6 +3,7 @@ package score
 import (
 	"testing"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record/recordtest"
 	"layermesh/internal/lab/scenario"
 )
@@ -43,5 +44,32 @@ event = [{ at_s = 40, do = "pause", share = 1.0, for_s = 1 }]
 		if starved != c.starved {
 			t.Errorf("%s: silently starved is %v, want %v", c.name, starved, c.starved)
 		}
+	}
+}
+
+func TestInATightMeshOnlyAWatcherWhoIsRefusedAPlaceIsExcused(t *testing.T) {
+	s, err := scenario.Parse([]byte(`
+viewers = 10
+score_from_s = 10
+duration_s = 60
+stream = { segment_ms = 1000, delay_ms = 8000, layers_kbps = [400] }
+origin = { upload_mbps = 1 }
+network = { rtt_ms = [20, 120] }
+class = [{ name = "home", share = 1.0, upload_mbps = [0.35, 0.35], download_mbps = [20, 20] }]
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := recordtest.Make(s, func(_ *scenario.Viewer, seq uint32) int {
+		if seq >= 30 && seq < 35 {
+			return -1
+		}
+		return 1
+	})
+	for i, state := range r.Viewers[0].States {
+		r.Viewers[0].States[i].Failed = state.State == mesh.Queued
+	}
+	if o := Of(r).Outcomes; o[0].Missed != 5 || o[1].Missed != 0 {
+		t.Errorf("one that skipped five in its place missed %d, and one that was refused a place %d", o[0].Missed, o[1].Missed)
 	}
 }
