@@ -168,12 +168,10 @@ func TestSimulatedShortStallOfTheUplinkCostsNoBase(t *testing.T) {
 	holdTo(t, "uplink-stall", 24, nobodyShort)
 }
 
-// The lesser fall fails on about one seed in twenty, and the deeper on most.
 func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
-	if t.Parallel(); !known.Bug(t, "base-7", someShort) {
-		holdTo(t, "uplink-cut", 8, nobodyShort)
-		holdTo(t, "uplink-cut-deep", 3, nobodyShort)
-	}
+	t.Parallel()
+	holdTo(t, "uplink-cut", 8, nobodyShort)
+	holdTo(t, "uplink-cut-deep", 3, nobodyShort)
 }
 
 func TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase(t *testing.T) {

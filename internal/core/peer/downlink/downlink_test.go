@@ -87,10 +87,18 @@ func TestALinkSettlesOnTheLayersThatItCarries(t *testing.T) {
 	}
 }
 
-func TestANewcomerMayAskForAWholeBaseAtOnceButNotForEverything(t *testing.T) {
-	v := newViewer(500, 0)
-	if min(v.Window(trip), v.Paced(v.now, 30*ms)) < format.Rate(1) || v.Window(trip) > 2*format.Rate(1) {
-		t.Errorf("its window is %.0f bytes", v.Window(trip))
+func TestANewcomerMayAskForAWholeBaseOnlyOnceBlocksHaveComePromptly(t *testing.T) {
+	for delay, whole := range map[time.Duration]bool{0: true, 200 * ms: false} {
+		v := newViewer(500, 0)
+		if v.Window(trip) > 8*stream.PacketLen {
+			t.Errorf("its first window is %.0f bytes", v.Window(trip))
+		}
+		for range 10 {
+			v.Answered(trip+delay, delay)
+		}
+		if got := min(v.Window(trip), v.Paced(v.now, 30*ms)); got >= format.Rate(1) != whole || got > 2*format.Rate(1) {
+			t.Errorf("after ten blocks that were %v late, its window is %.0f bytes", delay, got)
+		}
 	}
 }
 
@@ -175,5 +183,19 @@ func TestAStallOfTheOnlySourceCutsTheLayersButNotTheWindow(t *testing.T) {
 	}
 	if v.run(15 * time.Second); v.Layers(format) != 5 {
 		t.Errorf("it is left with %d layers", v.Layers(format))
+	}
+}
+
+func TestALinkWhoseLimitHasLapsedStaysNarrowUntilItCarriesMore(t *testing.T) {
+	v := newViewer(50_000, 0)
+	for end := v.now + time.Second; v.now < end || v.Cramped(1); v.now += 30 * ms {
+		v.Arrived(v.now, mesh.Frame{})
+		v.Delayed(v.now, min(max(end-v.now, 0), 150*ms), 0)
+	}
+	if !v.Narrow() {
+		t.Error("it is taken to be wide, though it has carried nothing")
+	}
+	if v.run(5 * time.Second); v.Narrow() {
+		t.Error("it is taken to be narrow, though it has carried the stream")
 	}
 }
