@@ -15,3 +15,5 @@ On six seeds of `thin-links`, the base on time rose from 0.94 to 0.98. The two w
 Having a narrow newcomer leave all that was due in its first 8 s was tried. It delayed a first picture from 3 s to 8.6 s, and missed more of the base in two audiences of six.
 
 **Tests.** `TestSimulatedNarrowDownloadsDoNotStarveEachOther` and `TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp`.
+
+**Later still.** Most of what was left came from staking many blocks on one repair, and from a newcomer's first burst. See [Capacity that has been shown](../shown-capacity.md), and `TestSimulatedNarrowDownloadsOnLossyPathsGetTheBase`.

@@ -58,4 +58,12 @@ In the traces the viewer knew within 4 s, and had dismissed its children. What w
 **Tests.** `TestSimulatedHowOftenAShortStallOfTheUplinkCostsTheBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,
 `TestAConnectionDoesNotLingerToSendBlocksThatNobodyWants`, `TestARepairDoesNotWaitForABufferThatHasEmptied`; and for the earlier mends, `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`,
 `TestASilentChildStopsCountingBeforeItIsForgotten` and `TestAChokedViewerAsksOnlyForTheBase`.
-`TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` and `TestSimulatedUplinkCutToATrickleCostsNoBase` are expected to fail.
+`TestSimulatedUplinkCutToATrickleCostsNoBase` is expected to fail.
+
+## Hanging up
+
+On real processes it was not the modem that held the requests up, but the connections' resends. [A fallen uplink now ends them](../shown-capacity.md#a-fallen-uplink).
+The tests are `TestAnUplinkHasFallenOnlyIfMuchVideoIsStuckOnTheWayToEveryChild` and `TestAFallenUplinkHangsUpOnParentsThatAreChildrenTooAndDialsThemAfresh`.
+`TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` passes too, but it began to do so before this mend, so it is no evidence for it. The simulator keeps all that was in the modem, and there a fall to 100 kbit/s still cost one viewer the base on two seeds of four.
+
+**Open.** A slow uplink that falls to a trickle has too little in flight for that sign. During an outage it has no overdue request either, so it keeps its children.
