@@ -93,9 +93,12 @@ func (c *Clerk) HandOver(ctx context.Context, client *http.Client, others func()
 		now := c.air().Now
 		reports, settled := c.backlog.since(now-keptFor), now
 		for _, member := range others() {
-			with := cmp.Or(contacts[member], new(contact))
+			with, patience := cmp.Or(contacts[member], new(contact)), keptFor
+			if with.is { // regular deliveries must not pile up at a member that refuses them
+				patience = noticeWithin
+			}
 			if missed := with.missed(now, c.backlog.inTouch(member), reports); len(missed) > 0 {
-				sending.Go(func() { deliver(ctx, client, member+LatePath, missed) })
+				sending.Go(func() { deliver(ctx, client, member+LatePath, missed, patience) })
 			}
 			contacts[member], settled = with, min(settled, with.last)
 		}
@@ -133,8 +136,8 @@ func (c *contact) missed(now mesh.Time, inTouch bool, reports []report) (some []
 }
 
 // deliver tries until the reports are taken, or are too late.
-func deliver(ctx context.Context, client *http.Client, address string, reports []report) {
-	ctx, cancel := context.WithTimeout(ctx, keptFor)
+func deliver(ctx context.Context, client *http.Client, address string, reports []report, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for ticks := time.Tick(time.Second); len(reports) > 0 && ctx.Err() == nil; {
 		if n := min(len(reports), lateEachSecond); send(ctx, client, address, reports[:n]) {
