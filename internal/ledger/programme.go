@@ -79,7 +79,7 @@ func (s *state) billOnceFed(t mesh.Time, seq uint32) *Bulletin {
 	if !s.Programme.Between() {
 		return nil
 	}
-	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq).Bill().Encode(), nil)
+	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq, 0).Bill().Encode(), nil)
 }
 
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
@@ -95,7 +95,7 @@ func (s *state) applyProgramme(e *entry) {
 		s.Ordered, s.Renumber = true, s.Renumber && s.Programme.Count == 0
 	}
 	if e.Turn != nil {
-		s.Programme = s.Programme.Fed(e.Segment.Seq)
+		s.Programme = s.Programme.Fed(e.Segment.Seq, max(e.Turn.Source.Making-e.Format.Segment, 0))
 	}
 }
 

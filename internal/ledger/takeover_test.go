@@ -73,6 +73,8 @@ func TestAMatchBeginsWithWhatReachedTheEncoderAfterItsStart(t *testing.T) {
 		w.run(10*sec + 900*ms)
 		if after := w.startMatch(t, first); after < 0 || after > sec {
 			t.Errorf("with %v inside the encoder, its first picture is from %v after the start", inside, after)
+		} else if live, _ := n.status().Programme.Live(); live.Lag != inside {
+			t.Errorf("with %v inside the encoder, the match has a lag of %v", inside, live.Lag)
 		}
 	}
 }

@@ -10,4 +10,4 @@
 
 **Limit.** A list that was ended cleanly is just what a film is, so it is played unless the operator says `--live`.
 
-**Then.** An undated or fresher list was still joined at once. Now any list is waited on until it grows, unless it is dated within a segment. If it grows later than a running packager would have it, only the new segments are played, and never any from before a discontinuity. That delays a start by up to a segment. `TestAnUndatedListIsJoinedOnceItGrows` has the running packager.
+**Then.** An undated or fresher list was still joined at once. Now any list is waited on until it grows, unless it has only just been written. If it grows later than a running packager would have it, only the new segments are played. That delays a start by up to a segment. `TestAnUndatedListIsJoinedOnceItGrows` has the running packager.

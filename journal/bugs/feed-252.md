@@ -7,3 +7,5 @@
 **Fix.** It checks each datagram's destination, takes one sender at a time, and handles those settings itself.
 
 **Test.** `TestAGroupIsHeardAloneOnAPortThatOthersShare`, `TestASecondSenderOnUDPWaitsForTheFirstToStop`.
+
+The first fix threw away a new sender's first half second, and so its key frame. An independent test found that, and those datagrams are now kept.

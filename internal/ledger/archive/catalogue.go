@@ -91,7 +91,7 @@ func mergeMatch(a, b programme.Match) programme.Match {
 	if a.State == programme.Live || a.Guessed && b.State == programme.Ended && b.Last > a.Last {
 		a.State, a.End, a.Last, a.Guessed = b.State, b.End, max(a.Last, b.Last), b.Guessed
 	}
-	a.Title, a.First = title, min(a.First, b.First)
+	a.Title, a.First, a.Lag = title, min(a.First, b.First), max(a.Lag, b.Lag)
 	return a
 }
 

@@ -229,10 +229,10 @@ func (m *Match) end(air Air, at mesh.Time) {
 }
 
 // Fed returns the programme after a new segment.
-func (p Programme) Fed(seq uint32) Programme {
+func (p Programme) Fed(seq uint32, lag time.Duration) Programme {
 	if i := p.first(Live); i >= 0 && p.Matches[i].First == 0 {
 		p.Matches = slices.Clone(p.Matches)
-		p.Matches[i].First = seq
+		p.Matches[i].First, p.Matches[i].Lag = seq, lag
 	}
 	return p
 }

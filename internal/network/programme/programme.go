@@ -33,6 +33,8 @@ type Match struct {
 
 	Planned mesh.Time // when it is or was to start; 0 if it was never scheduled
 	Start   mesh.Time // when the operator started it
+	// Lag is how much longer than a segment its first picture took to come through the encoder. Viewers are not told.
+	Lag time.Duration `json:",omitzero"`
 	// End is when its last picture leaves viewers' screens, which is about a delay after the operator ended it.
 	End mesh.Time
 

@@ -35,7 +35,7 @@ func (c *channel) obey(orders ...Order) *channel {
 func (c *channel) feed(seconds int) *channel {
 	for range seconds {
 		c.Now, c.Last = c.Now+time.Second, c.Last+1
-		c.Programme, c.Until = c.Fed(c.Last), c.Now+9*time.Second
+		c.Programme, c.Until = c.Fed(c.Last, 0), c.Now+9*time.Second
 	}
 	return c
 }
@@ -148,7 +148,7 @@ func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, noon, 1, 9, false}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2, false}.Encode())
+	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, 0, noon, 1, 9, false}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2, false}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p, err := Decode(body)
 		if err != nil {

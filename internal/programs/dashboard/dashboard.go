@@ -261,7 +261,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	if r := d.encoders.refusal; r != nil {
 		d.facts.Refusal = new(*r)
 	}
-	if !d.facts.onAir() {
+	if !d.facts.onAir() || s.Programme != nil && s.Programme.Between() {
 		d.offAir = now
 	}
 	d.facts.OnAirFor, d.facts.FeedBroke = now.Sub(d.offAir), d.breaks.recent(now, d.facts)

@@ -229,7 +229,7 @@ func (s *Selection) before(first *stream.Manifest) []Hole {
 		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
 	}
 	for _, m := range s.known.Matches {
-		switch gap := first.Due - first.Format.Delay - first.Length() - m.Start; {
+		switch gap := first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag; {
 		case m.First != first.Seq:
 		case archive.AfterJump(first) && gap > first.Format.Delay: // a ledger that was lost in mid-match takes its next segment for the match's first
 			return []Hole{{Length: gap, Cause: NotKept}}

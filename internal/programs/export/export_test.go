@@ -199,6 +199,10 @@ func TestAMatchThatHadNoFeedAtItsStartOrItsEndHasHoles(t *testing.T) {
 	a.Matches[0].Start, a.Matches[0].End = start+4*time.Second, start+16*time.Second // when the last picture left the screen
 	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
 	wantHoles(t, got)
+
+	a.Matches[0].Start, a.Matches[0].Lag = start-16*time.Second, 20*time.Second // as with a live playlist
+	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
+	wantHoles(t, got)
 }
 
 func TestATimeIntoAMatchIsRefusedIfItsStartIsUnknown(t *testing.T) {

@@ -97,7 +97,7 @@ func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error)
 		}
 	}
 	newest := a.Last.Due + a.Format.Segment
-	shown, made := a.onScreen(m), span{m.Start + a.Format.Delay, cmp.Or(m.End, newest)}
+	shown, made := a.onScreen(m), span{m.Start + m.Lag + a.Format.Delay, cmp.Or(m.End, newest)}
 	shown.to = max(min(made.to, a.Now), shown.from)
 	s := Summary{Match: m.ID, Title: m.Title, Live: made.to > a.Now || m.ID > 0 && m.End == 0, Start: dated(shown.from), End: dated(shown.to)}
 	// A match is started and ended between two segments, and some last a thousandth longer.

@@ -69,6 +69,7 @@ func TestALiveFeedsSoundReturnsThoughItsDecoderFails(t *testing.T) {
 			whole, _ := os.ReadFile(c.Input)
 			list := func(n int) {
 				os.WriteFile(c.Input+".new", []byte(strings.Join(strings.Split(string(whole), "#EXTINF")[:min(1+n, 90)], "#EXTINF")), 0o600)
+				os.Chtimes(c.Input+".new", time.Time{}, time.Now().Add(time.Hour)) // so its packager is known to be running
 				os.Rename(c.Input+".new", c.Input)
 			}
 			list(3)

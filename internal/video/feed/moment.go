@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A stream that can be read mostAhead of what is being played is not live.
-	mostAhead = 20 * time.Second
+	// A stream that can be read mostAhead faster than it plays is not live.
+	mostAhead = 5 * time.Second
 	// A film is decoded from runUp before the part that is wanted, so that a key frame has come by then.
 	runUp = 15 * time.Second
 )
@@ -18,7 +18,7 @@ const (
 // place gives a picture that has just been decoded its moment, and the timed data that is due by then. It reports whether it is wanted.
 func (r *run) place(b *block) bool {
 	m, run, found := r.came.Take(ticks(b.at))
-	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.came.Run()-run > mostAhead; {
+	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.came.Run()-time.Since(r.opened) > mostAhead; {
 	case r.isRecording: // it is made only as it is played
 		m = media.Moment{}
 	case !found && r.Pace == source.Pushed: // only ffmpeg reads it

@@ -225,6 +225,7 @@ func TestAPlaylistsPicturesDoNotWaitForASeparateListOfSound(t *testing.T) {
 	brightening(t, filepath.Join(dir, "%v.m3u8"), "-map", "0", "-map", "1", "-hls_time", "1", "-hls_list_size", "0",
 		"-var_stream_map", "v:0,agroup:x,name:a a:0,agroup:x,name:s", "-master_pl_name", "all.m3u8")
 	os.WriteFile(filepath.Join(dir, "s.m3u8"), []byte(strings.ReplaceAll(listOf(0, 3, ""), "\na", "\ns")), 0o600)
+	os.Chtimes(filepath.Join(dir, "s.m3u8"), time.Time{}, time.Now().Add(time.Hour))
 	frames, _ := until(t, config(serve(t, http.FileServer(http.Dir(dir)).ServeHTTP)+"/all.m3u8"), bright(150))
 	if onceEach(t, brightness(frames), 30, 150); !loud(frames[50]) {
 		t.Error("it had no sound")

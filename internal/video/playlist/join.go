@@ -39,18 +39,22 @@ func (l list) join() int64 {
 	return max(l.first, l.end()-fromEnd)
 }
 
-// lastPeriod returns the number after a live list's last discontinuity. Nothing says how long before that the rest was made.
-func (l list) lastPeriod() int64 {
-	for i := len(l.entries) - 1; i > 0 && !l.ended; i-- {
-		if l.entries[i].period != l.entries[i-1].period {
-			return l.first + int64(i)
+// unbroken returns the number at which to begin a first list. What comes before a discontinuity may be a rehearsal, unless its server dates it to just then.
+func (f *Follower) unbroken(ctx context.Context, l list) int64 {
+	for n := l.end() - 1; n > l.join() && !l.ended; n-- {
+		if before := l.entries[n-1-l.first]; before.period != l.entries[n-l.first].period {
+			_, from, _ := f.Client.fetch(ctx, before.data.piece) // one that fails has no date
+			if gap := l.written.Sub(from.written) - l.from(n); l.written.IsZero() || gap.Abs() > lateBy || !from.written.Before(l.written) {
+				return n
+			}
 		}
 	}
-	return l.first
+	return l.join()
 }
 
 // begin takes up the first list: at once if it is a film or has only just been written, or else once it has grown.
-func (f *Follower) begin(l list) {
+// So every encoder of one list is about as far behind it, and a standby can take over with no pause.
+func (f *Follower) begin(ctx context.Context, l list) {
 	if len(l.entries) == 0 {
 		f.move(l, l.first)
 		return
@@ -62,15 +66,15 @@ func (f *Follower) begin(l list) {
 	at := func(n int64) label { return l.entries[n-l.first].label(n) }
 	n, watching := v.last.number, v.last != label{}
 	listed := watching && n >= l.first && n < l.end() && at(n) == v.last
-	join := max(l.join(), l.lastPeriod())
-	switch fresh := age <= l.target+lateBy; {
+	switch fresh := age <= lateBy; {
 	case listed && n == l.end()-1:
 	case listed && v.lasted(l) > l.from(n+1)+l.target/2+lateBy:
-		f.move(l, max(join, n+1))
+		f.move(l, max(l.join(), n+1))
 	case listed:
 		v.running = !v.stopped
-		f.move(l, max(join, n+1-fromEnd))
+		f.move(l, f.unbroken(ctx, l))
 	case l.ended && (watching || !f.Live):
+		join := l.first
 		for passed := l.entries[0].length; join+1 < l.end() && f.From > 0; join++ {
 			if passed += l.entries[join+1-l.first].length; passed > f.From {
 				break
@@ -79,11 +83,10 @@ func (f *Follower) begin(l list) {
 		f.move(l, join)
 	case l.foreseen, watching && n < l.first:
 		v.running = !v.stopped && len(l.entries) >= fromEnd // as when a cache is refreshed
-		f.move(l, join)
+		f.move(l, f.unbroken(ctx, l))
 	case !l.ended && (v.running || fresh && !l.written.IsZero()):
 		v.running = !watching
-		f.move(l, join)
-		f.grew = now.Add(-max(min(age, l.target)-time.Second, 0))
+		f.move(l, f.unbroken(ctx, l))
 	default:
 		*v = vigil{last: at(l.end() - 1), since: now, written: l.written, stopped: watching}
 	}

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -142,4 +144,35 @@ func TestOnlyFollowersOfTheSameBytesShareAClock(t *testing.T) {
 			t.Error("the clock's name does not follow the bytes")
 		}
 	})
+}
+
+func TestOnlyItsDateShowsThatWhatPrecedesADiscontinuityIsNoRehearsal(t *testing.T) {
+	for gap, want := range map[time.Duration]int64{time.Second: 0, time.Minute: 2} {
+		dir, now := t.TempDir(), time.Now().Add(time.Hour)
+		for name, text := range map[string]string{"0": "a", "1": "b", "2": "c", "list": listOf(0, 2, "#EXT-X-DISCONTINUITY\n#EXTINF:1,\n2\n")} {
+			os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600)
+			os.Chtimes(filepath.Join(dir, name), now, now)
+		}
+		os.Chtimes(filepath.Join(dir, "1"), now, now.Add(-gap))
+		address, _ := Address(filepath.Join(dir, "list"))
+		if s, err := (&Follower{Address: address}).Next(t.Context()); err != nil || s.Number != want {
+			t.Errorf("after a gap of %v, it begins with %d (%v)", gap, s.Number, err)
+		}
+	}
+}
+
+func TestEveryEncoderOfAListIsAboutAsFarBehind(t *testing.T) {
+	for phase := range 6 {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			f := followTimed(func(s int) string {
+				long := strings.NewReplacer("ION:0", "ION:6", "INF:1", "INF:6").Replace(listOf(0, 3+s/6, ""))
+				return long + "#Last-Modified: " + began.Add(time.Duration(s/6*6)*time.Second).UTC().Format(http.TimeFormat)
+			})
+			time.Sleep(time.Duration(phase) * time.Second)
+			if s, _ := f.Next(t.Context()); time.Since(began)-time.Duration(s.Number)*s.Length > time.Second {
+				t.Errorf("one that starts %d s into a segment begins with %d at %v", phase, s.Number, time.Since(began))
+			}
+		})
+	}
 }

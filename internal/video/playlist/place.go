@@ -58,7 +58,7 @@ func (f *Follower) reload(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(f.list.entries) == 0:
-		f.begin(l)
+		f.begin(ctx, l)
 		return nil
 	case len(l.entries) == 0 && l.first != f.next: // it is being written
 		return nil

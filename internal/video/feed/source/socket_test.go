@@ -49,15 +49,19 @@ func TestASecondSenderOnUDPWaitsForTheFirstToStop(t *testing.T) {
 		second, _ := net.Dial("udp", own.LocalAddr().String())
 		defer first.Close()
 		defer second.Close()
-		got := make([]byte, 3)
-		for i, senders := range [][]net.Conn{{first}, {second, first}, {second}} {
+		got := make([]byte, 4)
+		for i, senders := range [][]net.Conn{{first}, {second, first, second}, {second}} {
 			for _, conn := range senders {
 				conn.Write(map[net.Conn][]byte{first: {'1'}, second: {'2'}}[conn])
 			}
 			own.Read(got[i:])
-			time.Sleep(time.Duration(i) * time.Second)
+			if i == 1 { // it is still the first's turn
+				n, from, _ := own.ReadFromUDPAddrPort(got[2:])
+				own.take(from, got[2:][:n])
+				time.Sleep(time.Second)
+			}
 		}
-		if string(got) != "112" {
+		if string(got) != "1122" {
 			t.Errorf("it heard %q", got)
 		}
 	})

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 	"golang.org/x/net/ipv6"
 )
 
-// A sender keeps its turn until it has been silent for udpTurn. Any other is ignored meanwhile.
+// A sender keeps its turn until it has been silent for udpTurn.
 const udpTurn = 500 * time.Millisecond
 
 // prepareUDP takes the settings by ffmpeg's names.
@@ -40,6 +41,8 @@ type datagrams struct {
 	sources, blocked []net.IP
 	sender           netip.AddrPort // that is on air,
 	heard            time.Time      // and when it last sent
+	heir             netip.AddrPort // the last to send
+	kept, ready      bytes.Buffer   // from that one, before and after its turn has come
 }
 
 // member is a socket of either family that can join a group.
@@ -108,7 +111,7 @@ func (d *datagrams) join(local []net.IP) (err error) {
 }
 
 func (d *datagrams) Read(b []byte) (int, error) {
-	for control := make([]byte, 128); ; {
+	for control := make([]byte, 128); d.ready.Len() == 0; {
 		n, controlLen, _, from, err := d.ReadMsgUDP(b, control)
 		if err != nil {
 			return 0, err
@@ -119,9 +122,24 @@ func (d *datagrams) Read(b []byte) (int, error) {
 		astray := func(to net.IP) bool { return to != nil && !to.Equal(d.group) }
 		if astray(v4.Dst) || astray(v6.Dst) || slices.ContainsFunc(d.blocked, from.IP.Equal) || len(d.sources) > 0 && !slices.ContainsFunc(d.sources, from.IP.Equal) {
 			continue
-		} else if from.AddrPort() == d.sender || time.Since(d.heard) > udpTurn {
-			d.sender, d.heard = from.AddrPort(), time.Now()
+		} else if d.take(from.AddrPort(), b[:n]) {
 			return n, nil
 		}
 	}
+	return d.ready.Read(b)
+}
+
+// take reports whether a datagram is from the sender that is on air. Another's are kept for as long as that one is silent, since they begin with its key frame.
+func (d *datagrams) take(from netip.AddrPort, datagram []byte) bool {
+	if from != d.heir {
+		d.heir = from
+		d.kept.Reset()
+	}
+	if from == d.sender {
+		d.heard = time.Now()
+		return true
+	} else if d.kept.Write(datagram); time.Since(d.heard) > udpTurn {
+		d.sender, d.heard, d.ready, d.kept = from, time.Now(), d.kept, bytes.Buffer{}
+	}
+	return false
 }
