@@ -7,4 +7,11 @@ To call a roomy mesh tight gained them nothing in the same test.
 
 **Cause.** In a tight mesh a late block is usual, and handshakes are dear, so a viewer that goes without asks a tracker for other parents only if the mesh has room.
 
+| tried | the surrounded viewer | honest tight meshes, simulated |
+| --- | --- | --- |
+| It looks for other parents as it would with room. | loses nothing | Four runs fail. At a delay of 2 s, one has 83% of the base on time, where 93% is wanted. |
+| It looks once it has had no picture for a whole delay. | loses nine segments | The tests of tight and crowded meshes pass. The others were not run. |
+
+Neither was kept. The first costs honest audiences the base, and the second only bounds the harm.
+
 **Test.** `TestManyCannotSurroundAViewerInATightMesh` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cost.** A retired relay that is the only witness in those seconds can list itself, as in [sec-202](sec-202.md). The first honest viewer to return strikes it out.
 
-**Test.** `TestARestoreUndoesNoRetireThatAViewerRemembers`.
+**A regression.** An independent test of this mend added a relay in those seconds, and the viewer's list then struck it out. A command since the start now outranks any list that is shown.
+
+**Tests.** `TestARestoreUndoesNoRetireThatAViewerRemembers`, `TestACommandOutranksAListThatIsShownAfterIt`.

@@ -41,6 +41,7 @@ func (r *roster) relearn(server context.Context, b ledger.Config, log *slog.Logg
 	if st.Problem == nil {
 		time.AfterFunc(askTimeFor, cancel)
 	}
+	found := r.draft()
 	named, _ := r.current()
 	named.Servers = slices.Concat(named.Servers, r.settings.Servers, r.carried.Added.Servers)
 	addresses, readings := named.Addresses(servers.Tracker, servers.Relay), make(chan *cdn.Reading)
@@ -58,16 +59,19 @@ func (r *roster) relearn(server context.Context, b ledger.Config, log *slog.Logg
 			}
 		}
 	}
-	if _, own := r.current(); latest.Version > 0 || !st.Lost && !errors.Is(st.Problem, ledger.ErrDoubt) {
-		r.adopt(latest, own, log)
-	} else {
+	switch {
+	case !st.Lost && !errors.Is(st.Problem, ledger.ErrDoubt):
+		r.adopt(latest, r.draft(), log)
+	case latest.Version > 0:
+		r.adopt(latest, found, log)
+	default:
 		r.listening.Store(true)
-		go r.listen(server, own, log)
+		go r.listen(server, found, log)
 	}
 }
 
 // listen gives viewers a moment to show the list, when no server has. Those that commands added are not in the settings.
-func (r *roster) listen(ctx context.Context, own uint64, log *slog.Logger) {
+func (r *roster) listen(ctx context.Context, found draft, log *slog.Logger) {
 	defer r.listening.Store(false)
 	for left := listenFor; left > 0; {
 		select {
@@ -85,16 +89,21 @@ func (r *roster) listen(ctx context.Context, own uint64, log *slog.Logger) {
 	if relays := r.wanted(r.keeper.Status()).Addresses(servers.Relay); shown.Version == 0 && len(relays) > 0 {
 		log.Warn("the disk may be old, and no server has confirmed these relays; retire again any that you had retired", "relays", relays)
 	}
-	r.adopt(shown, own, log)
+	r.adopt(shown, found, log)
 }
 
-// adopt goes by the latest list that has been shown, if that is later than the version on the disk.
-func (r *roster) adopt(latest stream.Bulletin, own uint64, log *slog.Logger) {
+// adopt goes by the latest list that has been shown, if that is later than the one found on the disk. A command since the start is later still.
+func (r *roster) adopt(latest stream.Bulletin, found draft, log *slog.Logger) {
+	now, own := r.draft(), found.from.Version
+	named := func(s servers.Server) bool {
+		return has(now.list, s) != has(found.list, s) || has(now.memo.Commanded, s) != has(found.memo.Commanded, s)
+	}
 	if list, err := servers.Decode(latest.Body); err == nil && latest.Version > own {
-		r.forgotten.Store(&forgotten{list, own})
+		list.Servers = append(without(list, named).Servers, without(now.list, func(s servers.Server) bool { return !named(s) }).Servers...)
+		r.forgotten.Store(&forgotten{list, now.from.Version})
 		log.Warn("the disk lacks the latest list of servers, so it was taken from one of them, or from a viewer", "relays", list.Addresses(servers.Relay))
 	}
-	r.hearsay.doubt(r.wanted(r.keeper.Status()).Addresses(servers.Relay), max(own+1, latest.Version)-1)
+	r.hearsay.doubt(without(r.draft().list, named).Addresses(servers.Relay), max(own+1, latest.Version)-1)
 }
 
 // recover redoes the commands that a forgotten list shows. A tracker that is only in the settings may be one for a new machine.

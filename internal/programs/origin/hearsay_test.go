@@ -69,6 +69,22 @@ func restoreBeforeAViewer(t *testing.T, blank bool) {
 	})
 }
 
+func TestACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
+	cfg, dead, lost, added := testConfig(t), newTenant(t).URL, newTenant(t).URL, newTenant(t).URL
+	cfg.Relays = []string{dead}
+	o := start(t, cfg, true)
+	await(t, "the settings are noted", o.hasNotedSettings)
+	found := o.roster.draft()
+	list := must(found.list.Revise(with(found.list, servers.Server{Role: servers.Relay, Address: lost})))
+	shown := stream.Bulletin{Version: found.from.Version + 1, Body: list.Encode()}
+	o.changeRelays(t, dead, added)
+	o.roster.hearsay.hear(shown, nil)
+	o.roster.adopt(shown, found, quiet)
+	if got := o.roster.draft().list.Addresses(servers.Relay); !slices.Equal(got, []string{added, lost}) {
+		t.Errorf("it lists %v, want %s and %s", got, added, lost)
+	}
+}
+
 func TestAViewerCannotReplayAListToChangeTheRelays(t *testing.T) {
 	listOf := func(relays string) (l servers.List) {
 		for address := range strings.SplitSeq(relays, "") {
