@@ -83,6 +83,7 @@ so that one which answers too soon is heard doing so. The encoder follows today'
 | --- | --- |
 | `leaders` | The leader is killed, frozen, cut off from the members, cut off from its viewers too, stopped, and loses power. |
 | `stale` | It comes back blank or on an old image, with the encoder and without. These are the lost disks for which one origin once had to leave no gap. |
+| `stale-archives` | The same, with archives. Every acknowledged segment must stay on a majority of disks. |
 | `overlaps` | The newest segments are on two disks. One is lost, and the other is out of reach. |
 | `minorities`, `blackouts`, `reboots` | The majority is away for 2 to 17 s. All lose their unsynced writes. All get another boot id. |
 | `five` | Two members of five fail at once, in each way, and then three. |
