@@ -98,6 +98,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
 | [a-base-with-little-time](a-base-with-little-time.md) | A base with little time. |
 | [lateness-and-places](lateness-and-places.md) | Lateness and places. |
+| [shown-capacity](shown-capacity.md) | Capacity that has been shown. |
 
 ## Liars and floods
 
@@ -125,6 +126,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [timed-data](timed-data.md) | SCTE-35, ID3 and date ranges travel as boxes in the base layer. |
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
 | [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
+| [when-a-picture-was-made](when-a-picture-was-made.md) | Each picture knows when it was made. |
 
 ## CDNs, relays and HLS
 

@@ -153,6 +153,17 @@ The design decisions are in [the journal](../README.md).
 | [feed-241](feed-241.md) | `doctor` passed three broken set-ups, and failed one that works. |
 | [feed-242](feed-242.md) | Without sudo, a sound data folder was called damaged. |
 | [feed-243](feed-243.md) | The mends to the feed broke four ordinary sources. |
+| [feed-250](feed-250.md) | Passthrough stayed behind after an outage, and lost each burst of a cached list. |
+| [feed-251](feed-251.md) | A standby that was ahead of the other encoder dropped its lead at a take-over. |
+| [feed-252](feed-252.md) | UDP mixed in other groups and other senders, and `localaddr` lost timed data. |
+| [feed-253](feed-253.md) | A live feed on the same machine did not outlive its decoder or its packager. |
+| [feed-254](feed-254.md) | A break in a playlist never ended, and some text was lost from date ranges. |
+| [feed-255](feed-255.md) | Passthrough never read its master playlist again. |
+| [feed-256](feed-256.md) | Ordinary sources were refused, silent or miscoloured. |
+| [feed-257](feed-257.md) | Take-overs added up to a longer delay. |
+| [feed-258](feed-258.md) | Every `match start` raised two false alarms. |
+| [feed-259](feed-259.md) | A film was played again whenever another mirror answered. |
+| [feed-260](feed-260.md) | The encoder exited if an ffmpeg that encodes was killed. |
 
 ## Time, skips and states
 
@@ -246,6 +257,13 @@ The design decisions are in [the journal](../README.md).
 | [screen-321](screen-321.md) | A replay showed nothing if the decoder refused an upper layer. |
 | [screen-322](screen-322.md) | A page asked for ever for a short file that had no length. |
 | [screen-323](screen-323.md) | A cache's wrong 404 costs a replay a segment while the relay is down. |
+| [screen-330](screen-330.md) | A site's refusal was ignored if it repeated its first answer. |
+| [screen-331](screen-331.md) | A paused page never rested between matches. |
+| [screen-332](screen-332.md) | A page at the bare address stayed dark once another broadcast had begun. |
+| [screen-333](screen-333.md) | A tab that served about a hundred children dropped segments. |
+| [screen-334](screen-334.md) | The page squeezed passed-through video whose pixels are not square. |
+| [screen-335](screen-335.md) | Viewers with neighbours were never told that their link was out of date. |
+| [screen-340](screen-340.md) | A repeated segment was logged as a take-over. |
 
 ## Relays, HLS and the operator's answers
 
@@ -331,6 +349,15 @@ The design decisions are in [the journal](../README.md).
 | [relay-220](relay-220.md) | A relay that lost the origin served the rehearsal. |
 | [relay-221](relay-221.md) | A relay that is not listed cannot find an origin that has no tracker. |
 | [relay-222](relay-222.md) | A relay that woke from a freeze could end the next match. |
+| [ops-101](ops-101.md) | The doctor missed a shut UDP port beside a relay. |
+| [ops-102](ops-102.md) | The doctor passed a CDN that served nothing. |
+| [ops-103](ops-103.md) | The doctor passed an exported page that lacked its WebAssembly. |
+| [relay-104](relay-104.md) | A rush at a relay with a small link made its first viewers skip (partly open). |
+| [relay-230](relay-230.md) | A number that is used twice in one run gives an HLS address two contents (open). |
+| [relay-231](relay-231.md) | A relay under a path gave televisions 404 in an outage. |
+| [relay-232](relay-232.md) | Older video was denied after a pause, or by a member that had been away. |
+| [relay-233](relay-233.md) | Idle strangers kept a household's second viewer out of a relay. |
+| [relay-234](relay-234.md) | A member that had been away gave an old newest segment, and a wrong audience. |
 
 ## Strangers on the network
 
@@ -371,6 +398,10 @@ The design decisions are in [the journal](../README.md).
 | [sec-210](sec-210.md) | A page rewound with a ticket that had expired. |
 | [sec-211](sec-211.md) | A member with no archive denied video that the others had. |
 | [sec-212](sec-212.md) | A few viewers at a capped CDN are let in and out (open). |
+| [new-23](new-23.md) | Liars can surround a viewer in a tight mesh (open). |
+| [sec-220](sec-220.md) | A group that lost every disk listed a retired relay again. |
+| [sec-221](sec-221.md) | A lost disk dropped the servers that commands had added. |
+| [sec-222](sec-222.md) | With tickets, a relay refused televisions unless it was given a secret. |
 
 ## Hostile neighbours
 
@@ -457,6 +488,7 @@ The design decisions are in [the journal](../README.md).
 | [base-303](base-303.md) | A slow child gave up each handshake with an origin that was back. |
 | [base-400](base-400.md) | Watchers gave up their places to a crowd that could never have had them. |
 | [base-401](base-401.md) | A small, tight audience loses pictures soon after it arrives. |
+| [base-410](base-410.md) | The score took a viewer that skipped for one that was queued. |
 
 ## The archive and summaries
 
@@ -507,6 +539,9 @@ The design decisions are in [the journal](../README.md).
 | [summary-40](summary-40.md) | An earlier broadcast was summed up as the current one, or as live. |
 | [summary-41](summary-41.md) | A broadcast whose list of matches was lost was summed up by its first, with no word. |
 | [summary-42](summary-42.md) | A match that 0.3 restored from a backup has a short summary with no doubt. |
+| [archive-60](archive-60.md) | A member with no archive retired one that had the only copy. |
+| [archive-61](archive-61.md) | A member denied video that the others had. |
+| [summary-50](summary-50.md) | A member that was cut off counted the next match in the last one's summary. |
 
 ## Orders and the group
 
@@ -589,6 +624,13 @@ The design decisions are in [the journal](../README.md).
 | [order-80](order-80.md) | An upgrade that also began another broadcast gave out a secret link. |
 | [order-81](order-81.md) | A trial with synthetic noise put a new broadcast on air for good. |
 | [order-82](order-82.md) | A standalone tracker never gave the list of servers back. |
+| [order-90](order-90.md) | After a lost disk, a blip of the feed kept the channel off air. |
+| [order-91](order-91.md) | A request that was held up could air its segment twice after a lost disk. |
+| [order-92](order-92.md) | A single origin that woke from a freeze refused video that was not yet due. |
+| [order-93](order-93.md) | The next broadcast brought back a relay and a CDN that one member's settings had dropped. |
+| [order-94](order-94.md) | A lost disk published a link that an upgrade had kept secret. |
+| [order-95](order-95.md) | A false start gave its title to the end of the match before. |
+| [order-96](order-96.md) | A match that started just after the last had a short delay, and then a false pause. |
 
 ## Tests that failed by chance
 
