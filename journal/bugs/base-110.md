@@ -44,3 +44,8 @@ It now tells them the rate of its line, which falls only when several children a
 
 **Cost.** If the line really is 14% under the stated upload, and there are only two children, they go on aiming for a layer that does not fit. In two simulated runs of four they then played 0.43 and 0.65 of the stream,
 where all four played 0.86 to 0.96 before. The other two played all of it.
+
+## Later: base-10 and time-6 on fresh seeds
+
+From seed 101, nobody was under 99% in eight runs of `far` on WebRTC, four of `short-delay-outage` or one of `exodus`. So few runs rule out only a common failure.
+About one far browser in seventeen still skips two segments or more, mostly before the base is owed.

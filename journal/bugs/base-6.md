@@ -84,3 +84,9 @@ The same plan had failed at 3f2d27f and f6d255f, on full cores.
 Letting viewers in from 1.04 gave 1% at 1.30 and 9% at 1.25, but two to three times as many lost their places there. The wire would have to be cheaper.
 Beyond the 12.6% on each block, a viewer sends 13 requests, 10 lone adverts and a manifest each second, which cost about as much again.
 A very large rush into a tight mesh (K30) has not been run since. `TestSimulatedNobodyIsQueuedWhileUploadCoversTheBase` is expected to fail.
+
+## What the wire leaves at 1.15
+
+A second of a 400 kbit/s base is 44 packets. Their headers take 4,268 bytes, 22 acknowledgements 2,046, the slices' headers at least 132, and the manifest about 840. That is 1.146 bases.
+A cover of 1.15 leaves each viewer about one small message a second, where it needs eleven requests and the adverts behind them. So no mesh that asks for each block can seat everyone there.
+That is no proof against one that pushes blocks down fixed trees. Telling the origin of needs once a second, not four times, put out 17 of 50 after such an exodus, against 23 (simulated, three seeds). It was not tried against an outage, so it was not kept.

@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 const (
@@ -116,20 +117,36 @@ func TestAChangeOfRateIsFollowedBothWays(t *testing.T) {
 }
 
 func TestALossyLinkWhosePathGrowsLongerKeepsTheBaseAndRegainsItsLayers(t *testing.T) {
-	v, dice, longer := newViewer(50_000, 0), rand.New(rand.NewPCG(1, 2)), time.Duration(0)
-	v.extra = func() time.Duration { return longer + 400*ms*time.Duration(dice.IntN(5)/3) }
-	if v.run(20 * time.Second); v.Rate() != 0 {
-		t.Errorf("loss alone was taken for a limit of %.0f", v.Rate())
-	}
-	longer = 150 * ms
-	for range 8 {
-		if v.run(4 * time.Second); float64(v.got) < 0.95*4*format.Rate(1) {
-			t.Errorf("%d bytes came in 4 s", v.got)
+	for seed := range uint64(50) {
+		if limit, layers := lossyPathGrowsLonger(t, seed); seed == 1 && (limit != 0 || layers != 5) || layers < 4 {
+			t.Errorf("seed %d: loss alone showed a limit of %.0f, and it is left with %d layers", seed, limit, layers)
 		}
 	}
-	if v.Layers(format) != 5 {
-		t.Errorf("it is left with %d layers", v.Layers(format))
+}
+
+func TestLossAloneIsNeverTakenForALimit(t *testing.T) {
+	if known.Bug(t, "base-86", `taken for a limit`) {
+		return
 	}
+	for seed := range uint64(50) {
+		if limit, _ := lossyPathGrowsLonger(t, seed); limit != 0 {
+			t.Errorf("seed %d: loss was taken for a limit of %.0f", seed, limit)
+		}
+	}
+}
+
+// lossyPathGrowsLonger holds a wide link to the base, and returns the limit that loss alone showed, and the layers that it ends with.
+func lossyPathGrowsLonger(t *testing.T, seed uint64) (limit float64, layers int) {
+	v, dice, longer := newViewer(50_000, 0), rand.New(rand.NewPCG(seed, 2)), time.Duration(0)
+	v.extra = func() time.Duration { return longer + 400*ms*time.Duration(dice.IntN(5)/3) }
+	v.run(20 * time.Second)
+	limit, longer = v.Rate(), 150*ms
+	for range 8 {
+		if v.run(4 * time.Second); float64(v.got) < 0.95*4*format.Rate(1) {
+			t.Errorf("seed %d: %d bytes came in 4 s", seed, v.got)
+		}
+	}
+	return limit, v.Layers(format)
 }
 
 func TestAStatedLimitIsKept(t *testing.T) {
