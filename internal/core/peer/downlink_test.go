@@ -120,9 +120,9 @@ func TestLateAdvertsMeanAFullDownloadUnlessTheViewerItselfWasBusy(t *testing.T) 
 	} {
 		v := watching(t, ann, bob)
 		v.Hear = nil
-		for range 14 {
+		for range 12 {
 			sent := wire.StampAt(v.Now)
-			between(v, 150*time.Millisecond)
+			between(v, 220*time.Millisecond)
 			for _, q := range v.parents {
 				v.Say(q.addr, &wire.Advert{Sent: sent})
 			}

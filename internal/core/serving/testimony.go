@@ -31,8 +31,8 @@ type Testimony struct {
 	Delay   time.Duration // how late that was
 	Awaited mesh.Time     // when it was first sent a slice after that receipt, or 0
 	credit  int
-	clear   mesh.Time // when a receipt last showed the way to be clear
-	unseen  int       // the bytes of video that it has been sent since
+	clear   mesh.Time // when a receipt last showed next to no queue
+	unseen  int       // the bytes of video that it has been sent since one was under clearDelay
 
 	LostTime mesh.Time // when it last said that this node's clock had lost time against its own, or 0
 }
@@ -53,7 +53,10 @@ func (t *Testimony) note(now mesh.Time, r wire.Receipt) {
 		return
 	}
 	if r.Delay < clearDelay {
-		t.unseen, t.clear = 0, now
+		t.unseen = 0
+	}
+	if r.Delay <= 2*promptDelay {
+		t.clear = now
 	}
 	if t.Sent, t.Delay, t.Awaited = now-age, r.Delay, 0; t.Late() {
 		t.credit = max(t.credit-lateCost, 0)
