@@ -127,11 +127,12 @@ func learned(p programme.Programme, after Bulletin) *entry {
 }
 
 // goesOn reports whether a segment, which was ready at a time, follows on from one of the live match, with none refused in between.
-// An encoder that does not say must show it: the segments that it is believed to have skipped must account for the time since its receipt.
+// Its encoder may only have been cut off, and every match ends. So its word is enough only with no programme.
+// Otherwise the segments that it is believed to have skipped must account for the time since its receipt.
 func (s *state) goesOn(h *Handover, ready mesh.Time, believed bool) bool {
 	r, f := h.Receipt, s.Format
 	slack := f.Segment / 2
-	if s.Programme.Count == 0 && believed {
+	if h.Air == OnAir || s.Programme.Count == 0 && believed {
 		slack = Patience(f) + time.Duration(h.Skipped)*f.Segment
 	} else if s.Programme.Count == 0 {
 		slack = Patience(f)
@@ -140,7 +141,7 @@ func (s *state) goesOn(h *Handover, ready mesh.Time, believed bool) bool {
 		slack = max(slack, f.Delay)
 	}
 	live, _ := s.Programme.Live()
-	return (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && (h.Air == OnAir || h.Air != OffAir && ready+f.Delay <= r.Due+f.Segment+slack)
+	return (live.Has(r.Seq) || s.Programme.Count == 0 && r.Seq > 0) && (h.Air == OnAir && s.Programme.Count == 0 || h.Air != OffAir && ready+f.Delay <= r.Due+f.Segment+slack)
 }
 
 // trial finds out whether an encoder counts among those that it has skipped the ones that were refused as off air. One is refused so, and the next shows.

@@ -299,7 +299,7 @@ func TestAHeldMatchKeepsItsLadderAndStaysHeld(t *testing.T) {
 	n.comeBack(n.disk.Copy(), 4*sec)
 	w.run(2000 * sec)
 	h := segment(0)
-	h.Receipt, h.Air, h.Skipped = e.receipt, ledger.Unsure, 2000
+	h.Receipt, h.Air, h.Skipped = e.receipt, ledger.OnAir, 2000
 	if _, err := n.submit(h); fmt.Sprint(err) != ledger.ErrHeld.Error() || !slices.Equal(n.status().Format.Ladder, format.Ladder) {
 		t.Errorf("it got %v, with the ladder %v", err, n.status().Format.Ladder)
 	}

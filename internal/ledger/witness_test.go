@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
 func TestAnEncoderThatSaysOnlyWhatItSkippedIsAWitnessUnlessItCountsRefusals(t *testing.T) {
@@ -102,5 +103,19 @@ func TestAnOldDiskWithNoWitnessReusesNoNumber(t *testing.T) {
 			w.run(10 * sec)
 			w.wantKept(t, true)
 		})
+	}
+}
+
+func TestAnEncoderThatHasHadNoVideoSinceItsReceiptDoesNotReopenAMatch(t *testing.T) {
+	w, n := inMatch(t)
+	e := w.encoders[0]
+	e.stopped = true
+	n.obey(t, w.order(programme.End, ""))
+	n.comeBack(&store.Mem{}, 20*sec)
+	w.run(3 * sec)
+	h := segment(0)
+	h.Receipt, h.Air = e.receipt, ledger.OnAir
+	if n.submit(h); n.status().Programme.OnAir() {
+		t.Error("it is on air")
 	}
 }

@@ -151,7 +151,7 @@ func (g *trio) play() {
 				d.Shown(g.now(), 3, s)
 			}
 		}
-		v, turn := n%crowd, n%crowd+n/crowd/3 // so each reports every 7 s, and thrice to each member
+		v, turn := n%crowd, n%crowd+n/crowd/3                // so each reports every 7 s, and thrice to each member
 		if g.away(turn%3, 0, time.Since(g.began) < length) { // in the end it must be heard, or it is taken to have left
 			turn++
 		}
@@ -187,5 +187,35 @@ func TestAMemberThatIsOutOfDateFilesNothingUnderTheMatchThatItLastKnew(t *testin
 	air.Programme.Matches, air.Stale = []programme.Match{first, second}, false
 	if a, b := must(c.Sum(first)).Minutes, must(c.Sum(second)).Minutes; a != 0 || b == 0 {
 		t.Errorf("the matches have %v and %v minutes", a, b)
+	}
+}
+
+// A member is frozen from 40 s to 80 s, and a television watches from 60 s on.
+func TestARelaysTotalForALongAbsenceAddsNothingToItsOwnReports(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m, folder := match(1, 0, 80*s), t.TempDir()
+			c, began := clerkOf(folder, m), time.Now()
+			air := c.air()
+			c.air = func() Air {
+				a := air
+				a.Now += time.Since(began)
+				return a
+			}
+			whole := Relayed{Uptime: 40 * s, Span: 40 * s, Segments: [9]int64{1: 20}}
+			if c.inGroup.Store(true); !restarts {
+				c.HearRelay(whole)
+			}
+			for at := 40 * s; at < 80*s; at += 2 * s {
+				c.HearRelay(Relayed{Uptime: at, Span: 2 * s, Age: 78*s - at, Segments: [9]int64{1: 2 * int64(at/time.Minute)}})
+			}
+			if must(0, c.save(time.Minute)); restarts {
+				c = clerkOf(folder, m)
+				c.HearRelay(whole)
+			} else {
+				time.Sleep(time.Minute)
+			}
+			near(t, "seconds", 60*must(c.Sum(m)).Minutes, 20, 1e-6)
+		})
 	}
 }

@@ -144,13 +144,18 @@ type Relayed struct {
 // HearRelay takes that. It never waits.
 func (c *Clerk) HearRelay(sent Relayed) {
 	heard := time.Now()
-	c.post(func(a Air) entry {
+	toEntry := func(a Air) entry {
 		r := report{tracker.Testimony{Until: a.Now - sent.Age - time.Since(heard), Viewers: 1}, &sent}
 		if r.Span = min(sent.Span, wire.LongestExperience); c.inGroup.Load() {
 			c.backlog.add(r)
 		}
 		return r.entry(a)
-	})
+	}
+	if c.inGroup.Load() && sent.Span > 2*noticeWithin { // the others are about to say in which minutes that was
+		time.AfterFunc(3*noticeWithin, func() { c.post(toEntry) })
+	} else {
+		c.post(toEntry)
+	}
 }
 
 // Run saves the count until the context ends.
@@ -231,14 +236,15 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 	for _, m := range slices.Backward(matches) {
 		if onScreen == 0 && m.Start <= e.to {
 			if e.Dark = 0; e.present()+sum(e.Bytes[:])+e.relayed > 0 {
-				c.write(a, m, e.to, e, 1, 0)
+				c.write(a, m, e.to, e, e.span, 1, 0)
 			}
 			return
 		}
 		part := e.within(a.onScreen(m))
 		for at := part.from.Truncate(slotLength); at < part.to && part.from < part.to; at += slotLength {
-			seconds := part.within(span{at, at + slotLength}).seconds()
-			c.write(a, m, at, e, seconds/onScreen, min(e.present()/onScreen, e.most)*seconds/slotLength.Seconds())
+			slot := part.within(span{at, at + slotLength})
+			seconds := slot.seconds()
+			c.write(a, m, at, e, slot, seconds/onScreen, min(e.present()/onScreen, e.most)*seconds/slotLength.Seconds())
 		}
 	}
 }
@@ -253,10 +259,10 @@ func (c *Clerk) open(s sheet) *minute {
 }
 
 // write adds a share of an entry to the minute of a time, and so much audience to its slot.
-func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, share, audience float64) {
+func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, part span, share, audience float64) {
 	s := sheet{book{c.broadcast, match.First}, int64(at / time.Minute)}
 	m := c.open(s)
-	lacking := m.resumed.lacks(e)
+	lacking := m.resumed.lacks(e, part)
 	if share, audience = share*lacking, audience*lacking; lacking == 0 {
 		return
 	} else if m.Ladder == nil {

@@ -5,6 +5,7 @@ package summary
 
 import (
 	"maps"
+	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -21,10 +22,11 @@ type edge struct {
 	Relays stints               `json:"relays,omitempty"`
 }
 
-// lacks returns the share of an entry that is not in the count yet. One that is sent for the first time may be of any age.
-func (g edge) lacks(e entry) float64 {
+// lacks returns the share of a part of an entry that is not in the count yet. One that is sent for the first time may be of any age.
+func (g edge) lacks(e entry, part span) float64 {
 	if e.stint.length > 0 {
-		return float64(e.stint.without(g.Relays).left.Len()) / float64(e.stint.length)
+		ticks := e.stint.during(part, e.span)
+		return float64(e.stint.without(g.Relays).left.Within(ticks).Len()) / float64(ticks.Last-ticks.First+1)
 	} else if _, listed := g.Since[e.id]; listed && e.id != 0 || e.repeated && e.to < g.From {
 		return 0
 	}
@@ -56,6 +58,7 @@ const tick = 100 * time.Millisecond
 // stint is the ticks that a relay's entry covers.
 type stint struct {
 	run    string
+	first  uint32
 	length int
 	left   archive.Spans // to be counted
 }
@@ -65,7 +68,16 @@ type stints map[string]archive.Spans
 
 func stintOf(r *Relayed) stint {
 	all := archive.Spans{}.With(archive.Spans{{First: uint32(r.Uptime/tick) + 1, Last: uint32((r.Uptime + r.Span) / tick)}})
-	return stint{r.Run, all.Len(), all}
+	return stint{r.Run, uint32(r.Uptime/tick) + 1, all.Len(), all}
+}
+
+// during returns the ticks of a part of its time, which are at least one.
+func (s stint) during(part, whole span) archive.Span {
+	ticksBy := func(t mesh.Time) uint32 {
+		return uint32(math.Round(float64(s.length) * span{whole.from, t}.seconds() / whole.seconds()))
+	}
+	before := min(ticksBy(part.from), uint32(s.length)-1)
+	return archive.Span{First: s.first + before, Last: s.first + max(ticksBy(part.to), before+1) - 1}
 }
 
 func (s stint) without(counted stints) stint {
