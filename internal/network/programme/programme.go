@@ -103,14 +103,20 @@ func (p Programme) at(i int) (Match, bool) {
 // mostBilled bounds the matches that have ended in a [Programme.Bill].
 const mostBilled = 8
 
-// Bill returns the part that viewers need: the match that ended last, any that were still on screen when that was started, the one that is live, and the next.
+// Bill returns the part that viewers need: the matches since the last with video, any that were still on screen when the latest was started, the one that is live, and the next.
 func (p Programme) Bill() Programme {
 	end := len(p.Matches)
 	if next := p.first(Scheduled); next >= 0 {
 		end = next + 1
 	}
 	first := max(p.ended()-1, 0)
-	for latest, _ := p.Latest(); first > max(p.ended()-mostBilled, 0) && p.Matches[first-1].End > latest.Start; {
+	aired := first
+	for i, m := range p.Matches[:p.ended()] {
+		if m.Last > 0 {
+			aired = i
+		}
+	}
+	for latest, _ := p.Latest(); first > max(p.ended()-mostBilled, 0) && (p.Matches[first-1].End > latest.Start || first > aired); {
 		first--
 	}
 	return Programme{Matches: p.Matches[first:end], Count: p.Count}

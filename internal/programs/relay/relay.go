@@ -176,8 +176,10 @@ func (r *Relay) posted(b stream.Bulletin) {
 	if r.source.objects.Post(b); b.Topic == stream.Programme {
 		bill, _ := programme.Decode(b.Body) // one that cannot be read says nothing
 		r.hls.Post(bill)
-		if before, ok := bill.Latest(); ok && bill.OnAir() {
-			r.memory.shut(before.Last)
+		for _, before := range bill.Matches {
+			if before.State == programme.Ended && bill.OnAir() {
+				r.memory.shut(before.Last)
+			}
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 // mostLacked is as many as a playlist of usual segments lists.
 const mostLacked = 2 * leastListed
 
-// endings is the matches that are known to have ended, oldest first. A bulletin has only the last.
+// endings is the matches that are known to have ended, oldest first. A bulletin has only the last few.
 type endings []ending
 
 type ending struct {
@@ -36,9 +36,11 @@ func (s *Server) Post(p programme.Programme) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.offAir = !p.OnAir()
-	if m, _ := p.Latest(); m.Last > 0 && (len(s.endings) == 0 || m.Last > s.endings[len(s.endings)-1].Last) {
-		s.hear(stream.Mark{Seq: m.Last, Due: m.End})
-		s.endings = append(s.endings[max(len(s.endings)+1-mostRuns, 0):], ending{m, s.now()})
+	for _, m := range p.Matches {
+		if m.State == programme.Ended && m.Last > 0 && (len(s.endings) == 0 || m.Last > s.endings[len(s.endings)-1].Last) {
+			s.hear(stream.Mark{Seq: m.Last, Due: m.End})
+			s.endings = append(s.endings[max(len(s.endings)+1-mostRuns, 0):], ending{m, s.now()})
+		}
 	}
 }
 

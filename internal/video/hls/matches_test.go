@@ -146,3 +146,12 @@ func TestAServerThatMissedAnEndDoesNotListTwoMatchesAsOne(t *testing.T) {
 		t.Errorf("the playlist is\n%s", s.ask("1.m3u8").Body)
 	}
 }
+
+func TestAnEmptyFalseStartDoesNotHideTheEndOfTheMatchBefore(t *testing.T) {
+	all := steady(10)
+	s, p, later := newSite(all, nil), endedWith(all[9]), all[9].Due+time.Minute
+	p.Matches, p.Count = append(p.Matches, programme.Match{ID: 2, State: programme.Ended, Start: later, End: later}), 2
+	if s.Post(p.Bill()); !strings.HasSuffix(s.asCache("1.m3u8").Body.String(), endList) {
+		t.Error("the playlist has not ended")
+	}
+}
