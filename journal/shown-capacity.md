@@ -62,7 +62,7 @@ After an exodus, forgetting the overhead sooner changed nothing.
 On real processes, four uplinks fell from 20 Mbit/s to 100 kbit/s. Each viewer knew within 3 s and dismissed its children, yet went on offering its link 600 to 800 kbit/s for 10 s.
 Nearly all of its parents had been children too. Those connections stayed, and sent their video again and again, ahead of the requests.
 
-Now one overdue request is enough, if the receipts of three children or more have stopped together. The viewer hangs up on every child, waits a second, dials a few of its old parents through a tracker, and measures its uplink afresh.
+Now one overdue request is enough, or being short of the base, if the receipts of three children or more have stopped together. The viewer hangs up on every child, waits a second, dials a few of its old parents through a tracker, and measures its uplink afresh.
 
 | real processes | segments missed by the four, in each run |
 | --- | --- |
