@@ -177,7 +177,7 @@ func TestSimulatedFastUplinkThatTurnsSlowCostsNoBase(t *testing.T) {
 func TestSimulatedFastUplinkThatFallsToAHundredthCostsNoBase(t *testing.T) {
 	if t.Parallel(); !known.Bug(t, "base-7", someShort) {
 		holdTo(t, "uplink-cut-deep", 3, nobodyShort)
-		holdTo(t, "uplink-fall", 4, nobodyShort)
+		holdTo(t, "uplink-fall", 16, nobodyShort)
 	}
 }
 
