@@ -13,3 +13,9 @@ A standby replaces an encoder that has fallen behind only if it is not behind it
 The first fix still let two encoders take turns on busy cores, in 4 runs of 5, while both worked off a backlog. So one that has been held up in the last half of the delay takes over only from silence.
 
 Timestamps were first believed up to 30 s apart. Two packagers at one address then cost 21 s, so the limit is 5 s. Within that they still misled, until the encoder named a clock by the source's bytes.
+
+## What no take-over can do
+
+A standby whose input is 4 s behind does not have the next moment for another 4 s. Meanwhile viewers must wait, see 4 s again, or lose half of the delay for good. They wait, so that each moment goes out once.
+
+An encoder that sends neither timestamps nor `Layermesh-Making-Ms`, and hands a segment over a second late, may have been slow or may have dropped a second. The requests are the same, so the origin must repeat in one case or leave out in the other.

@@ -8,3 +8,5 @@
 | Live DASH with a sliding `SegmentList` aired video twice. | Segments were matched by times that such a list does not keep. | Addresses are matched first. | `TestEachSegmentOfDASHComesOnceAndInOrder` |
 | A manifest in ISO-8859-1 was refused. | The parser had no reader of character sets. | It has one. | The same |
 | A damaged sector silently ended an FLV file. | A wrong length was read to the end. | The reader looks for the next whole tag. | `TestAnFLVFileGoesOnAfterADamagedSector` |
+
+An encoder that starts on such a list waits for its first burst, and keeps that too: `TestACachedListIsJoinedWithEnoughToLastUntilItsNextBurst`.

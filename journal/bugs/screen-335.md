@@ -4,6 +4,6 @@
 
 **Cause.** Any connection hid a tracker's refusal, and stranded viewers keep theirs to each other.
 
-**Fix.** Three refusals in a row, with no answer from any tracker, are believed.
+**Fix.** Three refusals in a row by the origin's members, with no answer from any tracker, are believed. At first a lone tracker's counted too, and an independent test found that one left with an old link then misled viewers in an outage.
 
 **Test.** `TestAPageAtTheBareAddressFollowsItToTheNextBroadcast`.

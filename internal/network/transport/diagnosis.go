@@ -1,5 +1,7 @@
 package transport
 
+import "layermesh/internal/core/servers"
+
 // Diagnosis is why an endpoint has no connections.
 type Diagnosis uint8
 
@@ -42,12 +44,15 @@ func (h Diagnosis) final() bool {
 	return h == WrongLink || h == NewerTracker || h == OlderTracker || h == NoTicket || h == BadTicket
 }
 
-// An endpoint that has connections believes that it is shut out after so many refusals in a row. Fewer may be from one stray tracker.
+// An endpoint that has connections believes that it is shut out after so many refusals in a row by the origin's members.
 const sureRefusals = 3
 
 // shutOut takes a tracker's reason for knowing nothing of this node's broadcast, or its protocol.
-func (e *Endpoint) shutOut(why Diagnosis) {
-	e.diagnosis, e.refusal, e.refusals = why, why, e.refusals+1
+func (l *line) shutOut(why Diagnosis) {
+	l.e.diagnosis = why
+	if srv := l.e.site.serverAt(l.addr); srv != nil && srv.Role == servers.Member { // a lone tracker may have been left with the last link
+		l.e.refusal, l.e.refusals = why, l.e.refusals+1
+	}
 }
 
 // Diagnosis returns what the endpoint last ran into, if it has no connections. Viewers of a broadcast that has been replaced keep theirs to each other.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -100,22 +101,31 @@ func TestTheFirstListedOfTwoServicesIsTaken(t *testing.T) {
 	wantWhite(t, config(written(t, "film.ts", slices.Delete(film, table, table+188))))
 }
 
-func TestAFilmIsNotPlayedAgainForAMirrorsDate(t *testing.T) {
+func TestAFilmIsKnownByItsBytesAndNotByAMirrorsDate(t *testing.T) {
 	t.Parallel()
-	film, _ := inTwoCodecs(t, "matroska", "libx264")
-	var calls atomic.Int64
-	s, _ := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
-		http.ServeContent(w, r, "", time.Unix(calls.Add(1), 0), bytes.NewReader(film))
-	})).Source()
-	ctx, stop := context.WithTimeout(t.Context(), patience)
-	defer stop()
-	s.Log = (&logbook{words: "the input is over", found: stop}).logger()
-	o, _ := s.Open(ctx)
-	if answer, err := http.Get(string(o.Input)); err != nil || answer.Body.Close() != nil || answer.StatusCode != http.StatusOK {
-		t.Errorf("its decoder is refused a mirror's copy: %v", err)
-	}
-	s.Played()
-	if _, err := s.Open(ctx); err == nil {
-		t.Error("it is played again")
+	for _, ranges := range []bool{true, false} {
+		var calls, ending atomic.Int32
+		s, _ := config(serve(t, func(w http.ResponseWriter, r *http.Request) {
+			if !ranges {
+				r.Header.Del("Range")
+			}
+			film := append(make([]byte, 1<<17), bytes.Repeat([]byte{byte(ending.Load())}, 1<<17)...)
+			http.ServeContent(w, r, "", time.Unix(int64(1+calls.Add(1)%2+2*ending.Load()), 0), bytes.NewReader(film))
+		})).Source()
+		plays := func() bool {
+			ctx, stop := context.WithTimeout(t.Context(), patience)
+			defer stop()
+			s.Log = (&logbook{words: "the input is over", found: stop}).logger()
+			o, err := s.Open(ctx)
+			if o.Read != nil {
+				o.Read(demux.Sink{Put: func(demux.Kind, *demux.Coding, []byte) {}})
+			}
+			s.Played()
+			return err == nil
+		}
+		first, again := plays(), plays()
+		if ending.Store(1); !first || again || !plays() {
+			t.Errorf("with ranges %t, it is played %t and again %t, or the next film is not played", ranges, first, again)
+		}
 	}
 }

@@ -66,7 +66,7 @@ type piece struct {
 	damaged       int      // how many times some pictures or sound could not be read
 	length, burst int64
 	live          bool
-	running       bool // as in [playlist.Follower.Running]
+	start         playlist.Start
 }
 
 // demuxer reads the segments of one playlist.

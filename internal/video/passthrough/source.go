@@ -44,7 +44,7 @@ type source struct {
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
 	burst    int64 // by which it last grew
-	running  bool  // its packager was, when it was opened
+	start    playlist.Start
 	live     bool  // it was when it was opened
 	ended    bool  // for now
 	closed   bool  // for good
@@ -53,7 +53,10 @@ type source struct {
 
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
 func (l *Ladder) follow(ctx context.Context, c Config, address *url.URL, name string) *source {
-	running := len(l.renditions) > 0 && l.renditions[0].running
+	var start playlist.Start
+	if len(l.renditions) > 0 {
+		start = l.renditions[0].start
+	}
 	ctx, stop := context.WithCancel(ctx)
 	out, d := make(chan fetched, readAhead), new(demuxer)
 	send := func(f fetched) {
@@ -65,13 +68,13 @@ func (l *Ladder) follow(ctx context.Context, c Config, address *url.URL, name st
 	go func() {
 		defer close(out)
 		follower := playlist.Follower{Client: c.Client, Live: c.Live, Address: address, Moved: c.Client.Moved(l.master, l.variants, address), Warn: func(err error) { send(fetched{err: err}) }}
-		follower.Trust(running)
+		follower.Trust(start)
 		for live, ended := false, false; ; {
 			s, err := follower.Next(ctx)
 			switch {
 			case err == nil:
 				p, err := d.read(s)
-				p.running = follower.Running()
+				p.start = follower.Start()
 				send(fetched{p, err})
 			case !live || ctx.Err() != nil:
 				return
@@ -122,7 +125,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 
 func (s *source) add(p piece) {
 	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
-	s.burst, s.running = p.burst, p.running
+	s.burst, s.start = p.burst, p.start
 	if n := len(s.pictures); p.mended != nil && n > 0 {
 		s.pictures[n-1].data = p.mended
 	} else if p.mended != nil {

@@ -61,7 +61,7 @@ func FuzzParseDASH(f *testing.F) {
 		l, _ := parseDASH([]byte(text), address, provenance{address: address})
 		l.number(l)
 		for _, e := range l.entries {
-			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm {
+			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm || len(l.entries) > mostRemembered && !l.ended {
 				t.Fatalf("got %+v", e)
 			}
 		}

@@ -21,6 +21,7 @@ type vigil struct {
 	written time.Time // and what its server said
 	// A packager is running once its list has grown in time. One that is back from a stop may not have rewritten its other lists yet.
 	running, stopped bool
+	burst            time.Duration // that was kept, if the list comes in those
 }
 
 // lasted returns for how long the list had not grown, until this one.
@@ -39,9 +40,9 @@ func (l list) join() int64 {
 	return max(l.first, l.end()-fromEnd)
 }
 
-// unbroken returns the number at which to begin a first list. What comes before a discontinuity may be a rehearsal, unless its server dates it to just then.
-func (f *Follower) unbroken(ctx context.Context, l list) int64 {
-	for n := l.end() - 1; n > l.join() && !l.ended; n-- {
+// unbroken returns the number at which to begin a first list, given the earliest. What comes before a discontinuity may be a rehearsal, unless its server dates it to just then.
+func (f *Follower) unbroken(ctx context.Context, l list, join int64) int64 {
+	for n := l.end() - 1; n > join && !l.ended; n-- {
 		if before := l.entries[n-1-l.first]; before.period != l.entries[n-l.first].period {
 			_, from, _ := f.Client.fetch(ctx, before.data.piece) // one that fails has no date
 			if gap := l.written.Sub(from.written) - l.from(n); l.written.IsZero() || gap.Abs() > lateBy || !from.written.Before(l.written) {
@@ -49,13 +50,13 @@ func (f *Follower) unbroken(ctx context.Context, l list) int64 {
 			}
 		}
 	}
-	return l.join()
+	return join
 }
 
 // begin takes up the first list: at once if it is a film or has only just been written, or else once it has grown.
 // So every encoder of one list is about as far behind it, and a standby can take over with no pause.
 func (f *Follower) begin(ctx context.Context, l list) {
-	if len(l.entries) == 0 {
+	if f.read = time.Now(); len(l.entries) == 0 {
 		f.move(l, l.first)
 		return
 	}
@@ -71,8 +72,11 @@ func (f *Follower) begin(ctx context.Context, l list) {
 	case listed && v.lasted(l) > l.from(n+1)+l.target/2+lateBy:
 		f.move(l, max(l.join(), n+1))
 	case listed:
-		v.running = !v.stopped
-		f.move(l, f.unbroken(ctx, l))
+		join := l.join()
+		if v.running = !v.stopped; now.Sub(v.since) > l.from(join) && l.from(n+1) <= mostLag { // it comes in bursts, and each must last until the next
+			join, v.burst = min(join, n+1), l.from(n+1)
+		}
+		f.move(l, f.unbroken(ctx, l, join))
 	case l.ended && (watching || !f.Live):
 		join := l.first
 		for passed := l.entries[0].length; join+1 < l.end() && f.From > 0; join++ {
@@ -83,10 +87,14 @@ func (f *Follower) begin(ctx context.Context, l list) {
 		f.move(l, join)
 	case l.foreseen, watching && n < l.first:
 		v.running = !v.stopped && len(l.entries) >= fromEnd // as when a cache is refreshed
-		f.move(l, f.unbroken(ctx, l))
+		f.move(l, f.unbroken(ctx, l, l.join()))
 	case !l.ended && (v.running || fresh && !l.written.IsZero()):
 		v.running = !watching
-		f.move(l, f.unbroken(ctx, l))
+		join := l.join()
+		for join > l.first && l.from(join) < v.burst {
+			join--
+		}
+		f.move(l, f.unbroken(ctx, l, join))
 	default:
 		*v = vigil{last: at(l.end() - 1), since: now, written: l.written, stopped: watching}
 	}
@@ -109,17 +117,23 @@ func (f *Follower) Resume(ctx context.Context) (Segment, error) {
 
 // Beside is [Follower.Resume] for a list that goes with another of the same packager, which has just given a segment.
 func (f *Follower) Beside(ctx context.Context, other *Follower) (Segment, error) {
-	if f.Trust(other.Running()); other.skipped && len(f.list.entries) > 0 && f.reload(ctx) == nil {
+	if f.Trust(other.Start()); other.skipped && len(f.list.entries) > 0 && f.reload(ctx) == nil {
 		f.skip()
 	}
 	return f.Next(ctx)
 }
 
-// Running reports whether the list's packager was running when that was first read.
-func (f *Follower) Running() bool { return f.vigil.running }
+// Start is what a follower learned of a packager as it took up its list.
+type Start struct {
+	running bool
+	burst   time.Duration
+}
 
-// Trust takes that from another of the packager's lists, so that this one need not be waited on too.
-func (f *Follower) Trust(running bool) { f.vigil.running = running }
+// Start returns this one's.
+func (f *Follower) Start() Start { return Start{f.vigil.running, f.vigil.burst} }
+
+// Trust takes that of another of the packager's lists, so that this one need not be waited on too, and begins as far back.
+func (f *Follower) Trust(s Start) { f.vigil.running, f.vigil.burst = s.running, s.burst }
 
 // flows reports whether the list grows again within the time that a segment takes to make.
 func (f *Follower) flows(ctx context.Context) bool {

@@ -176,3 +176,14 @@ func TestEveryEncoderOfAListIsAboutAsFarBehind(t *testing.T) {
 		})
 	}
 }
+
+func TestACachedListIsJoinedWithEnoughToLastUntilItsNextBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cached := func(s int) string { return listOf(0, s/20*20+6, "") }
+		pictures, sound := followTimed(cached), followTimed(cached)
+		seen, _ := pictures.Resume(t.Context())
+		if heard, _ := sound.Beside(t.Context(), pictures); seen.Number != 6 || heard.Number != 6 {
+			t.Errorf("the pictures begin at %d, and the sound at %d", seen.Number, heard.Number)
+		}
+	})
+}

@@ -4,68 +4,27 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"layermesh/internal/video/playlist"
 )
 
-// A film is known by its length, and so many of its first bytes.
-const identifying = 16 << 10
-
 var errReplaced = errors.New("another film has taken its place")
-
-// edition tells one film from the next at the same address. But mirrors may differ in it.
-func edition(answer *http.Response) string {
-	return cmp.Or(answer.Header.Get("ETag"), answer.Header.Get("Last-Modified")) + length(answer)
-}
-
-func length(answer *http.Response) string {
-	_, whole, _ := strings.Cut(answer.Header.Get("Content-Range"), "/")
-	return " " + cmp.Or(whole, fmt.Sprint(answer.ContentLength))
-}
-
-// identity is the same at every mirror, if the film's length is known. It is given an answer from the start.
-func identity(answer *http.Response, body *bufio.Reader) string {
-	if answer.ContentLength < 0 {
-		return edition(answer)
-	}
-	head, _ := body.Peek(identifying) // it is read again, with any failure
-	return fmt.Sprintf("%x", sha256.Sum256(head)) + length(answer)
-}
-
-// isMirror reports whether an answer of another edition is of the same film.
-func (d *download) isMirror(answer *http.Response) bool {
-	if answer.ContentLength < 0 || !strings.HasSuffix(d.edition, length(answer)) {
-		return false
-	} else if d.identity == "" {
-		return true
-	}
-	start, err := d.source.Web.Get(d.ctx, d.address, "bytes=0-")
-	if err != nil {
-		return true // by its length alone
-	}
-	defer start.Body.Close()
-	defer closeSoon(start.Body).Stop()
-	return identity(start, bufio.NewReaderSize(start.Body, identifying)) == d.identity
-}
 
 // download reads an answer. If that is a film's, it goes on after any break from the byte that it had reached.
 type download struct {
-	ctx      context.Context
-	source   *Source
-	address  *url.URL
-	isFilm   bool
-	edition  string // once that is known
-	identity string // likewise
-	body     io.ReadCloser
-	at       int64
+	ctx     context.Context
+	source  *Source
+	address *url.URL
+	isFilm  bool
+	edition edition // once that is known
+	body    io.ReadCloser
+	at      int64
 }
 
 // Waiting reports whether a server is keeping the source waiting.
@@ -97,9 +56,9 @@ func (d *download) try(byteRange string) (answer *http.Response, err error) {
 	}
 	body := bufio.NewReader(answer.Body)
 	defer closeSoon(answer.Body).Stop()
-	if head, _ := body.Peek(playlist.PageLen); edition(answer) != d.edition && playlist.IsPage(head) {
+	if head, _ := body.Peek(playlist.PageLen); editionOf(answer) != d.edition && playlist.IsPage(head) {
 		err = playlist.ErrPage
-	} else if d.edition = cmp.Or(d.edition, edition(answer)); edition(answer) != d.edition && !d.isMirror(answer) {
+	} else if d.edition = cmp.Or(d.edition, editionOf(answer)); editionOf(answer) != d.edition && !d.isMirror(answer) {
 		err = errReplaced
 	}
 	if d.body = (buffered{body, answer.Body}); err != nil {

@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +96,7 @@ type Source struct {
 	senders chan sender
 	noisy   rate.Sometimes // callers that are turned away
 	place   place
+	digests sync.Map     // of editions, as far as they are known
 	waiting atomic.Int32 // for a server
 }
 

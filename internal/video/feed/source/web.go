@@ -26,7 +26,7 @@ const askEvery, firstLimit = time.Second, 30 * time.Second
 
 // place is how far a source that could repeat itself has been played.
 type place struct {
-	edition, played string                // of a film: the one that was last opened, and the last that went on air
+	edition, played edition               // of a film: the one that was last opened, and the last that went on air
 	followers       [2]*playlist.Follower // of a playlist: for its pictures, and any sound that is apart
 	opened          [2]*playlist.Follower // copies of those, from before the last opening
 }
@@ -81,7 +81,7 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case isPlaylist(head):
 		return s.openPlaylist(ctx, address)
 	case isDASH(head):
-		s.place.edition = identity(answer, r)
+		s.place.edition = editionOf(answer)
 		return s.openPlaylist(ctx, playlist.DASH(address))
 	case playlist.IsPage(head):
 		return o, errors.New("that is a web page; give the address of the video or playlist itself")
@@ -90,15 +90,26 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (o Opening, err 
 	case !s.Film && !seeks && answer.Header.Get("Last-Modified")+answer.Header.Get("ETag") == "":
 		return o, Refusal{errors.New("its server does not say whether it is a film or live; add --film or --live")}
 	}
-	body.isFilm, body.edition = true, edition(answer)
-	body.identity = identity(answer, r)
-	if s.place.edition = body.identity; s.place.played == s.place.edition {
-		s.Played()
+	e := editionOf(answer)
+	body.isFilm, body.edition, s.place.edition = true, e, e
+	if _, known := s.digests.Load(e); seeks {
+		if err = body.sample(e); err != nil && e.length == s.place.played.length {
+			return o, err
+		}
+	} else if !known && e != s.place.played && e.length >= 0 && e.length == s.place.played.length {
+		if _, err = io.Copy(io.Discard, s.digesting(e, r)); err != nil {
+			return o, err
+		} else if !s.isSame(e, s.place.played) {
+			s.place.played = edition{}
+			return s.openWeb(ctx, address)
+		}
+	}
+	if s.isSame(e, s.place.played) {
 		return o, io.EOF
 	} else if seeks && !demux.IsTS(head) {
-		return s.lend(ctx, download{address: address, edition: body.edition, identity: body.identity})
+		return s.lend(ctx, download{address: address, edition: e})
 	}
-	return stream(Film, r), nil
+	return stream(Film, s.digesting(e, r)), nil
 }
 
 // longestHead allows for comments and namespaces before a manifest says what it is.
@@ -180,7 +191,7 @@ func tracksOf(v playlist.Variant) (tracks []demux.Track) {
 
 // openTracks is for a film that has a file for each track.
 func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, error) {
-	if s.place.edition != "" && s.place.played == s.place.edition {
+	if s.place.edition != (edition{}) && s.place.played == s.place.edition {
 		return Opening{}, io.EOF
 	}
 	open := func(address *url.URL) (Opening, error) {
