@@ -192,6 +192,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [independent-check](independent-check.md) | An audit of real processes, and reviews by models that did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
 | [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |
+| [checks-put-back](checks-put-back.md) | Putting the loosened checks back. |
+| [contradictions](contradictions.md) | Where the documents disagreed. |
 
 ## Superseded
 

@@ -358,6 +358,7 @@ The design decisions are in [the journal](../README.md).
 | [relay-232](relay-232.md) | Older video was denied after a pause, or by a member that had been away. |
 | [relay-233](relay-233.md) | Idle strangers kept a household's second viewer out of a relay. |
 | [relay-234](relay-234.md) | A member that had been away gave an old newest segment, and a wrong audience. |
+| [relay-235](relay-235.md) | After an empty false start, a restarted relay never ended its playlist. |
 
 ## Strangers on the network
 
@@ -489,6 +490,7 @@ The design decisions are in [the journal](../README.md).
 | [base-400](base-400.md) | Watchers gave up their places to a crowd that could never have had them. |
 | [base-401](base-401.md) | A small, tight audience loses pictures soon after it arrives. |
 | [base-410](base-410.md) | The score took a viewer that skipped for one that was queued. |
+| [base-411](base-411.md) | Five viewers change quality every ten seconds (open). |
 
 ## The archive and summaries
 
@@ -542,6 +544,7 @@ The design decisions are in [the journal](../README.md).
 | [archive-60](archive-60.md) | A member with no archive retired one that had the only copy. |
 | [archive-61](archive-61.md) | A member denied video that the others had. |
 | [summary-50](summary-50.md) | A member that was cut off counted the next match in the last one's summary. |
+| [summary-51](summary-51.md) | A member that returned made every summary count televisions twice. |
 
 ## Orders and the group
 
