@@ -1,4 +1,4 @@
-# K44: any node was a reflector
+# K44: any node was a reflector (partly open)
 
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
@@ -12,10 +12,10 @@ A false tracker, or anyone behind a proxy that adds no header, could name any po
 of a tracker than the address at which it reached it allows (`TestATrackerCannotVouchForMoreThanItsOwnAddressAllows`). The cost is that a viewer which reaches a tracker on its own network by a public address probes no low private port either.
 
 **The high ports.** A tracker cannot tell a carrier from a home. If a home's router does not turn packets back, one of two viewers there must send a first packet into its own network on nothing but the other's word, and a stranger can say the same.
-Any rule therefore probes for both, or for neither. That was first decided for both, and is now decided for neither: sharing a public address lets a sender name no private address (`TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort`).
-It may still give a browser's kind of mDNS name, a UUID, which leads only to a browser that has published it for this purpose (`TestTwoBrowsersInOneHouseMayProbeEachOther`). A name such as `printer.local` had been allowed too.
+Any rule therefore probes for both, or for neither. This stays open: `TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort` is expected to fail, on the very input of `TestTwoInOneHouseMayProbeEachOther`.
 
-**Cost.** Behind such a router, with no IPv6 and a tracker on the internet, a native node and another viewer do not connect to each other. Each still has the rest of the mesh.
+Probing for neither was built, and undone. An independent test put twelve native viewers on one LAN behind a plain Linux NAT, with an origin of 2 Mbps, and they could no longer feed each other. That takes only plain use, and is worse than a few probes whose answers the stranger never sees.
+Calling out by mDNS would help only within one subnet. One part was kept: such a sender's mDNS name must be a browser's kind, a UUID, and not `printer.local`.
 
 **Browsers.** A page is not told a socket's address, so it believed any tracker. It now goes by a standalone tracker's URL, and takes a name on the internet for a tracker on the internet (`TestAFalseTrackerCannotAimABrowsersProbesAtItsHomeNetwork`).
 An intranet must list such a tracker by a private address or name. A member is still believed, since it has the key.

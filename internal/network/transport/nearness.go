@@ -81,7 +81,7 @@ func (l *line) credence() nearness {
 func within(near nearness, candidates []Candidate) []Candidate {
 	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {
 		need := reach(c.IP)
-		if isAlias(c.Name) && c.Port >= firstPassingPort {
+		if need == sameNetwork && (c.Name == "" || isAlias(c.Name)) && c.Port >= firstPassingPort {
 			need = sameAddress
 		}
 		return need > near

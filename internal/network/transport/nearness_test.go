@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/known"
 )
 
 // prying is an offer that names one address of each kind.
@@ -158,17 +159,23 @@ func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHomeNetwork(t *testing.T
 	}
 }
 
-func TestTwoBrowsersInOneHouseMayProbeEachOther(t *testing.T) {
-	home := netip.MustParseAddr("203.0.113.1")
-	if len(within(between(home, home), sample.Candidates[:1])) == 0 {
-		t.Error("they could meet only if their router turns packets back")
+var housemate = Candidate{IP: netip.MustParseAddr("192.168.1.7"), Port: 51000}
+
+func TestTwoInOneHouseMayProbeEachOther(t *testing.T) {
+	home, viewers := netip.MustParseAddr("203.0.113.1"), []Candidate{housemate, sample.Candidates[0]}
+	if got := within(between(home, home), append(viewers, Candidate{Name: "printer.local", Port: 51000})); !slices.Equal(got, viewers) {
+		t.Errorf("it would probe %v, and should probe only %v", got, viewers)
 	}
 }
 
+// The viewer is told the very same as in the test above, so both cannot pass.
 func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
-	carrier, devices := netip.MustParseAddr("203.0.113.1"), []Candidate{{IP: netip.MustParseAddr("192.168.1.7"), Port: 51000}, {Name: "printer.local", Port: 51000}}
-	if probed := within(between(carrier, carrier), devices); len(probed) > 0 {
-		t.Errorf("%v would be probed", probed)
+	if known.Bug(t, "K44", `would be probed`) {
+		return
+	}
+	carrier := netip.MustParseAddr("203.0.113.1")
+	if len(within(between(carrier, carrier), []Candidate{housemate})) > 0 {
+		t.Errorf("%v would be probed", housemate.IP)
 	}
 }
 
