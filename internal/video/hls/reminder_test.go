@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -73,6 +74,16 @@ func TestABreakFromBeforeADiscontinuityIsListedOnceAndDoubted(t *testing.T) {
 		if text := s.ask("1.m3u8").Body.String(); strings.Count(text, "SCTE35-OUT") != 1 || s.asCache("1.m3u8").Code != status {
 			t.Errorf("from %d, a cache is not answered %d, or the playlist is\n%s", from, status, text)
 		}
+	}
+}
+
+func TestAServerThatMissedABreakAndADiscontinuityGivesItTheOthersID(t *testing.T) {
+	if known.Bug(t, "relay-217", `the others list`) {
+		return
+	}
+	all := reminded(withEvents(broadcast(0, "vvvvpvvvvvvvvvvvvvv"), map[int]timed.Event{2: spliceOut}))
+	if got, want := newSite(all[5:], nil).ask("1.m3u8").Body.String(), newSite(all, nil).ask("1.m3u8").Body.String(); got != want {
+		t.Errorf("it lists\n%swhere the others list\n%s", got, want)
 	}
 }
 
