@@ -6,4 +6,6 @@
 
 **Open.** A try was given three times as long if a new segment had come meanwhile. One viewer in `TestAWayDownOfTwoSecondsDoesNotCostTheBase` then skipped 40 segments of 120. That was not traced, and the change was taken out.
 
+Later traces (81001489, 81003145) showed more. A viewer finds that its uplink is choked only from its requests, and in an outage it makes none. So it keeps its children and its handshakes, and all its connections are in backoff when the stream returns. Timing its requests for contacts during the outage helped one trial of eleven, and was not kept.
+
 **Test.** `TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish` is expected to fail.

@@ -50,7 +50,7 @@ func impossible(plan *scenario.Plan) bool {
 }
 
 // lostBacklogs returns when the segments were made that an outage held back for too long. Nothing can leave the origin until it has
-// restarted and a viewer has connected. A backlog is lost up to the last segment by whose deadline the flow is less than what is owed.
+// restarted and a viewer has connected. Only so many of the oldest are lost that a flow could deliver the rest by their deadlines.
 func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 	format := plan.Format()
 	for _, held := range plan.Outages() {
@@ -58,8 +58,8 @@ func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 		until := held.From
 		for made := madeFrom(plan, held.From); made < held.To; made += format.Segment {
 			due := made + format.Delay
-			if stretchOf(plan, held.From, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
-				until = min(made+format.Segment, held.To)
+			for until <= made && stretchOf(plan, until, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
+				until = min(madeFrom(plan, until)+format.Segment, held.To)
 			}
 		}
 		if until > held.From {
@@ -113,7 +113,10 @@ func stretchOf(plan *scenario.Plan, from time.Duration, span scenario.Span) stre
 func forgivenOf(owed int) int { return max(owed/100, 1) }
 
 // short reports whether some of what is owed cannot be delivered.
-func (s stretch) short(plan *scenario.Plan) bool { return s.flow(plan) < sum(s.need)-1 }
+func (s stretch) short(plan *scenario.Plan) bool {
+	owed := sum(s.need) - 1
+	return s.origin+sum(s.give) < owed || s.flow(plan) < owed
+}
 
 // canSend returns the bytes that a viewer is able and willing to send in some part of its stay.
 func canSend(v *scenario.Viewer, span scenario.Span) (bytes float64) {

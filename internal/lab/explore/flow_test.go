@@ -76,6 +76,14 @@ func TestABacklogIsExcusedOnlyIfNoFlowServesItInTheTimeLeft(t *testing.T) {
 	}
 }
 
+func TestSegmentsThatCannotArriveExcuseNoneThatCould(t *testing.T) {
+	s := halves(scenario.OpenNAT, 0.5, 0.5)
+	s.Stream.SegmentMs, s.Stream.DelayMs, s.Events = 250, 2000, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: 6}}
+	if lost := lostBacklogs(s.Plan()); len(lost) != 1 || lost[0].To < 23*time.Second || lost[0].To > 25*time.Second {
+		t.Errorf("lost %v", lost)
+	}
+}
+
 func TestALostBacklogExcusesNoOtherSegment(t *testing.T) {
 	verdict := &score.Score{Outcomes: []score.Outcome{{Misses: []int{0, 1, 2}}}}
 	for _, ms := range []float64{19_000, 22_000, 27_000} {
