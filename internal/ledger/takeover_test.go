@@ -5,17 +5,32 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"layermesh/internal/lab/known"
 )
 
 func TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole(t *testing.T) {
 	t.Parallel()
+	wantErraticTakeOvers(t, true)
+}
+
+func TestATakeOverBetweenErraticEncodersThatGiveNoDatesKeepsTheMatchWhole(t *testing.T) {
+	if t.Parallel(); known.Bug(t, "order-42", "segments went out as") {
+		return
+	}
+	wantErraticTakeOvers(t, false)
+}
+
+func wantErraticTakeOvers(t *testing.T, dated bool) {
 	for seed := range uint64(60) {
 		w := newWorld(seed, 1, format)
 		w.startAll()
 		stall := w.between(2*sec, 3*sec)
 		for _, lag := range []time.Duration{0, 300 * ms} {
 			e := w.addEncoder(time.Hour)
-			e.began = w.now + lag + ms
+			if dated {
+				e.began = w.now + lag + ms
+			}
 			for i, back := time.Duration(1), 10*sec+stall-lag; i < 24; i++ {
 				ready := i*sec + lag + w.between(0, 500*ms)
 				if i >= 10 {
