@@ -34,3 +34,9 @@ The figures for `restart-tight` and `two-seconds-tight` are bases missed on six 
 - `two-seconds-tight` misses nearly all of its bases in the 20 s after the opening rush, while viewers are still changing parents. Afterwards it misses under 1%.
 - Lasting takers were thought to help liars at a short delay. With 36 of the origin's 48 children passing nothing on, twelve viewers had every picture at delays of 2 and 4 s (`TestFalseNeedsCannotTakeThePictureAtAShortDelay`). The liars came after the audience, and upper layers were not measured.
 - The origin still cannot tell one liar among honest children on a narrow line from one honest child among liars on a wide one ([base-20](bugs/base-20.md), [base-50](bugs/base-50.md)). Nothing was tried.
+
+## A second attempt, not yet taken
+
+Commit 8aaee116 is in the history, but its changes are not in the code. It mends four traced faults, each with a test: children wait for TCP's backoff once the origin is back; the origin sends a backlog's blocks twice to one child;
+it spends that time on repeats and upper layers; and a lone viewer keeps a dead connection for seconds. On 157 hard trials that were tuned on, the later of these took the failures from 73 to about 62.
+It has not passed the whole suite, or been run on real processes.

@@ -1,7 +1,6 @@
 # Capacity that has been shown
 
-**Decided.** A viewer promises, asks for and goes back for only as much as its links and the mesh have shown that they carry. An uplink that has fallen ends the connections that hold its video.
-This adds to [the download's window](download-window.md) and [Whose link is narrow](whose-link-is-narrow.md), and replaces the rule for going back in [Rushes and queues](rushes-and-queues.md).
+**Tried, and [undone](#what-was-undone).** A viewer was to promise, ask for and go back for only as much as its links and the mesh had shown that they carry. The code is in de105850 and 23273721.
 Figures are simulated, on seeds that were tuned on, unless they say otherwise.
 
 ## Narrow downloads
@@ -76,3 +75,13 @@ Now one overdue request is enough, or being short of the base, if the receipts o
 - In those small, young audiences of `rtc-cup-final`, efficiency went from 0.78 to about 0.72, on one or two seeds.
 - `crowd-of-takers` puts out 4 of 30 watchers on four seeds, where it put out 2.5.
 - A busy uplink that stalls for about a second now loses all of its children, where that took two seconds.
+
+## What was undone
+
+All of it. Two parts did harm:
+
+- **The first guess of 240 kbit/s.** At 10,000 viewers, `rtc-cup-final` fell from 0.843 to 0.765, and idle upload rose from 3% to 12%. At 400 it fell from 0.838 to 0.755, and the old guess alone brought back 0.839.
+  Letting an unused, unmeasured link's guess double after 3 s gave 0.836. So viewers that offer less than the base are probably never asked, and never measured. That variant was not tried against a rush, and is the next thing to try.
+- **Hanging up after a fall.** An independent test dipped the two uplinks that fed twelve real viewers, twice, for 3 s. They missed 29 to 195 of about 546 bases, where the older code missed none. That is worse than [base-7](bugs/base-7.md), which harms only the viewer whose uplink fell.
+
+Without those two, the rush was no better than before, and three seeded tests that had passed each lost a base. Not going back also took the median first picture in `rtc-tight` from 3.9 to 7.7 s at 10,000. The rules for narrow downloads were not tried by themselves.

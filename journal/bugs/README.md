@@ -403,6 +403,9 @@ The design decisions are in [the journal](../README.md).
 | [sec-220](sec-220.md) | A group that lost every disk listed a retired relay again. |
 | [sec-221](sec-221.md) | A lost disk dropped the servers that commands had added. |
 | [sec-222](sec-222.md) | With tickets, a relay refused televisions unless it was given a secret. |
+| [lim-16](lim-16.md) | A large audience is dark after the origin has guessed the time. |
+| [lim-17](lim-17.md) | One wrong tracker sets a newcomer's time. |
+| [lim-19](lim-19.md) | Five hours with no tracker end the picture. |
 
 ## Hostile neighbours
 

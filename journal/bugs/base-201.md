@@ -16,4 +16,4 @@ Having a narrow newcomer leave all that was due in its first 8 s was tried. It d
 
 **Tests.** `TestSimulatedNarrowDownloadsDoNotStarveEachOther` and `TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp`.
 
-**Later still.** Most of what was left came from staking many blocks on one repair, and from a newcomer's first burst. See [Capacity that has been shown](../shown-capacity.md), and `TestSimulatedNarrowDownloadsOnLossyPathsGetTheBase`.
+**Later still.** Most of what was left came from staking many blocks on one repair, and from a newcomer's first burst. [A mend of that](../shown-capacity.md) was undone with its neighbours, and should be tried by itself.

@@ -1,10 +1,10 @@
 # base-401: a small, tight audience loses pictures soon after it arrives
 
-**Found by** an independent test of [admission by lateness](../lateness-and-places.md), which made it worse.
+**Found by** an independent test of [admission by lateness](../lateness-and-places.md), which made it worse. It is open. [A lower first guess](../shown-capacity.md) mended it, and was undone.
 With 20 real viewers at a cover of 1.32, two or three were queued for 13 s. At 1.45 none was. Simulated at 1.27, ten seeds put out 11 viewers, where they had put out one.
 
-**Cause.** Each newcomer promised an upload that it had only guessed, overfilled its uplink, and went back for old segments. So the mesh was late from the start, and took places back.
+**Probable cause.** The mesh is late while its uplinks are being measured, and a viewer who has only just come withstands almost no pressure.
 
-**Fix.** A lower guess, and no going back unless the mesh is roomy. See [Capacity that has been shown](../shown-capacity.md). The ten seeds now put nobody out.
+The change stays, because the bug that it mended put out 431 viewers of 500.
 
-**Tests.** `TestSimulatedFewWhoArriveTogetherAtATightMeshKeepTheirPictures` and `TestSimulatedRushOfUnmeasuredUplinksPutsFewOut`.
+**Test.** `TestSimulatedFewWhoArriveTogetherAtATightMeshKeepTheirPictures`, which is expected to fail.

@@ -58,16 +58,9 @@ In the traces the viewer knew within 4 s, and had dismissed its children. What w
 **Tests.** `TestSimulatedHowOftenAShortStallOfTheUplinkCostsTheBase`, `TestNothingIsSentBehindRequestsThatAreStuckInTheUplink`, `TestAViewerWhoseOwnLinkIsFullInvitesNobody`,
 `TestAConnectionDoesNotLingerToSendBlocksThatNobodyWants`, `TestARepairDoesNotWaitForABufferThatHasEmptied`; and for the earlier mends, `TestANeighbourWhoseUplinkStallsIsStillAChildAfterwards`,
 `TestASilentChildStopsCountingBeforeItIsForgotten` and `TestAChokedViewerAsksOnlyForTheBase`.
-`TestSimulatedUplinkCutToATrickleCostsNoBase` is expected to fail.
+`TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` and `TestSimulatedUplinkCutToATrickleCostsNoBase` are expected to fail.
 
 ## Hanging up
 
-On real processes it was not the modem that held the requests up, but the connections' resends. [A fallen uplink now ends them](../shown-capacity.md#a-fallen-uplink).
-The tests are `TestAnUplinkHasFallenOnlyIfMuchVideoIsStuckOnTheWayToEveryChild` and `TestAFallenUplinkHangsUpOnParentsThatAreChildrenTooAndDialsThemAfresh`.
-`TestSimulatedFastUplinkThatTurnsSlowCostsNoBase` passes too, but it began to do so before this mend, so it is no evidence for it.
-At first only receipts over 350 ms late counted, and a request had to be overdue. Behind a buffer of 200 ms neither happened. Now it is enough that no receipt is prompt, and that the viewer is short of the base.
-
-**Open.** The simulator keeps all that was in the modem. In one trace that took 4.5 s to leave, and the viewer then had two parents and 2 s in hand. A fall to 100 kbit/s fails one or two seeds of 24. `TestSimulatedFastUplinkThatFallsToAHundredthCostsNoBase` is expected to fail.
-A stall of 3 s also still costs two segments now and then. In a trace, requests for upper layers were lost on nearly every connection in its first second, and each then waited 3 s to resend.
-
-**Open.** A slow uplink that falls to a trickle has too little in flight for that sign. During an outage it has no overdue request either, so it keeps its children.
+On real processes it was not the modem that held the requests up, but the connections' resends. Ending those connections mended that, and [was undone](../shown-capacity.md#what-was-undone), because a mere dip then blacked out the children.
+A slow uplink that falls to a trickle during an outage has no overdue request, so it keeps its children.

@@ -52,4 +52,4 @@ And a busy link saves up no burst of handshakes. On 24 fresh seeds, the base mis
 `TestSimulatedUplinksSlowerThanTheFirstGuessCostLittleBase`, `TestANewcomerIsBehindUntilItsOlderBasesAreWhole`, `TestALinkThatIsBusyWithHandshakesIsNotTakenToBeMuchFaster`.
 `TestSimulatedUplinksWithRoomForOneSliceCostNoBase` is expected to fail.
 
-**Later.** [The first guess is now 240 kbit/s](../shown-capacity.md). In `slower-uplinks`, about 6 of 45 viewers still fall short, as before. Guesses down to 110 kbit/s left 1 to 3 short, and queued crowds that had room.
+**Later.** A first guess of 240 kbit/s did not help here, and [was undone](../shown-capacity.md#what-was-undone). Guesses down to 110 kbit/s left 1 to 3 of 45 short, and queued crowds that had room.

@@ -41,3 +41,22 @@ Three tests read and tried the second fixes: access and the edge, the ledger, an
 | A player that pauses within a chunk | It gets the rest of [a chunk that it has begun](../bugs/watch-3.md). |
 | The origin's tests that hand in segments | They repeat a request once [when asked to](../bugs/test-24.md). |
 | Three tests of the origin's objects | They cover the CDN's address, and not the relays' new one. |
+
+Three more ran the programs of 2474722f. With them, each promise has been tried from outside at least in part, except the audience of 200,000. Crowds and exoduses at scale were only simulated.
+
+| part | held | broke | not tried |
+| --- | --- | --- | --- |
+| One record of every request, with three and five members | No acknowledged video was lost. Relays, rewind, tickets and changes of ladder, under random faults. | 6 ways, the worst a summary that counted the next match | A single origin |
+| Clients and feeds | Expiry, changes of address, embedding, recordings and the dashboard's forms. | 23 ways, most of them in the encoder's sources | RTSP, and third-party frames |
+| The operator's tools | A CDN over TLS, proxies, old folders and encoders, seven kinds of restore, probes, and large audiences' summaries. | 9 ways, the worst a retired relay that came back | systemd, STUN and TURN, and most bounds of WebRTC |
+
+Three tests then read and tried the third fixes. They found 14 faults, ten of them regressions. They judged these changed tests less strict:
+
+| test | how |
+| --- | --- |
+| A tab that does not share | It is held to the promised allowance, and no longer to a tenth ([K50](../bugs/K50.md)). |
+| A take-over between two clocks | It does not check for a pause. |
+| `FuzzParseDASH` | A live manifest has a film's bound. |
+| A film that is known by its bytes | It no longer checks that the decoder is given a mirror's copy. |
+| One server's denial | It is believed once the other has been silent for 20 s. |
+| Passthrough of HE-AAC | Deleted, since the manual promises the refusal. |

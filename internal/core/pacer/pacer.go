@@ -16,9 +16,8 @@ import (
 )
 
 const (
-	// firstGuess is the rate assumed, in bytes a second, until it is measured. One that is too high is
-	// promised to others and then overfills the link, whereas one that is too low grows within a second or two.
-	firstGuess = 30_000
+	// firstGuess is the rate assumed, in bytes a second, until it is measured.
+	firstGuess = 60_000
 	// A rate that has grown to provenRate counts as measured, though it has met no limit.
 	provenRate = 120_000
 	// standingQueue is how much is kept waiting in the link. Every request and handshake waits behind that.
@@ -245,7 +244,7 @@ func (p *Pacer) Receipt(now mesh.Time, from mesh.Addr, r wire.Receipt) {
 	p.through = max(p.through, sent)
 	for n := uint8(1); int(n) <= len(p.timed) && p.at(p.next-n).at > max(sent-sampleGap-2*time.Millisecond, p.mark.at); n++ {
 		if d := p.at(p.next - n); r.Sent.Since(wire.StampAt(d.at)) >= 0 { // it, or the timed one just before
-			if d.left == 0 && (d.to == from || !heardFrom(p, from)) {
+			if d.left == 0 && (d.to == from || !p.heardFrom(from)) {
 				d.left, d.reporter, p.receipts = min(d.at+r.Delay, now), from, append(p.receipts, p.next-n)
 			}
 			break
@@ -258,7 +257,7 @@ func (p *Pacer) Receipt(now mesh.Time, from mesh.Addr, r wire.Receipt) {
 }
 
 // heardFrom reports whether a child has supplied one of this epoch's receipts.
-func heardFrom(p *Pacer, child mesh.Addr) bool {
+func (p *Pacer) heardFrom(child mesh.Addr) bool {
 	return slices.ContainsFunc(p.receipts, func(place uint8) bool { return p.at(place).reporter == child })
 }
 
@@ -379,7 +378,7 @@ func (p *Pacer) Review(now mesh.Time) {
 		p.lower(now, p.rate*deepestCut)
 		p.through = now
 	case !sending && silence >= longSilence && now-p.cut >= cutMemory:
-		p.setRate(max(p.rate, min(2*p.rate, presumed(p))))
+		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, idleRate))))
 	case !sending || silence < lostReceipts:
 		return
 	}
@@ -405,18 +404,4 @@ func (p *Pacer) stuck(now mesh.Time) bool {
 		}
 	}
 	return n >= stuckSlices
-}
-
-// Restart forgets a rate that the link no longer has, and measures it as a newcomer would.
-func (p *Pacer) Restart(now mesh.Time) {
-	p.lower(now, min(p.rate, firstGuess))
-	p.step, p.choked, p.through = largestStep, now, now
-}
-
-// presumed returns the rate that an unused link is taken to have. One that has choked must show that it has its stated limit.
-func presumed(p *Pacer) float64 {
-	if p.limit > 0 && p.choked == 0 {
-		return p.limit
-	}
-	return idleRate
 }

@@ -260,7 +260,7 @@ func sparse(p *pacer.Pacer, n int, size int64, period time.Duration, rate float6
 func TestAnEmptyQueueProvesNothingOfALinkThatWasHardlyUsed(t *testing.T) {
 	p := pacer.New(start, 0)
 	guess := p.Rate()
-	if sparse(p, 50, slice, 200*ms, 1e6); p.Rate() > guess {
+	if sparse(p, 50, 2*slice, 200*ms, 1e6); p.Rate() > guess {
 		t.Errorf("the estimate went from %.0f to %.0f", guess, p.Rate())
 	}
 }

@@ -111,25 +111,3 @@ func TestNoOtherLayerIsAskedForWhileABaseIsLate(t *testing.T) {
 		}
 	}
 }
-
-func TestLateAdvertsMeanAFullDownloadUnlessTheViewerItselfWasBusy(t *testing.T) {
-	for name, between := range map[string]func(*viewer, time.Duration){
-		"busy, and the frames come first": func(v *viewer, d time.Duration) { v.Now += d },
-		"busy, and the timer comes first": func(v *viewer, d time.Duration) { v.Now += d; v.Run(0) },
-		"waiting":                         func(v *viewer, d time.Duration) { v.Run(d) },
-	} {
-		v := watching(t, ann, bob)
-		v.Hear = nil
-		for range 12 {
-			sent := wire.StampAt(v.Now)
-			between(v, 220*time.Millisecond)
-			for _, q := range v.parents {
-				v.Say(q.addr, &wire.Advert{Sent: sent})
-			}
-			v.Run(0)
-		}
-		if rate := v.Stats().Download; rate > 0 != (name == "waiting") {
-			t.Errorf("%s: it found a limit of %.0f bytes a second", name, rate)
-		}
-	}
-}

@@ -35,7 +35,7 @@ func (p *Peer) ownRoom(now mesh.Time) admission.Room {
 		room = min(room, max(admission.Room(implied/f.Rate(1)), admission.TightCover))
 	}
 	if room <= surelyRoomy && p.meshIsLate(now) {
-		return min(room, admission.LateCover)
+		return min(room, admission.SpareCover)
 	}
 	return room
 }

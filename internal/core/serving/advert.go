@@ -5,8 +5,6 @@ package serving
 // brings the next request. It sends them alone only when it is running out of requests.
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -43,7 +41,7 @@ func (s *Server) Advertise(now mesh.Time) {
 		share, least = hurriedShare, hurriedLull
 	}
 	if s.credit = min(s.credit, 1); s.Wait(now) < nearlyIdle {
-		s.credit += min(share*s.up.Rate(), newsShare*cmp.Or(s.Pace, math.Inf(1))) * min(now-s.advertised, Heartbeat).Seconds() / advertCost
+		s.credit += share * s.up.Rate() * min(now-s.advertised, Heartbeat).Seconds() / advertCost
 	}
 	s.advertised = now
 	if s.AdvertPeriod > 0 {
@@ -70,7 +68,7 @@ func (c *Child) awaitsNews(lull, least, period time.Duration) bool {
 	if period > 0 {
 		return lull >= period
 	}
-	return c.Upload > 0 && lull >= least && c.hasRoomForNews(lull) && c.open+c.begun == 0
+	return c.Upload > 0 && lull >= least && (!c.Narrow || lull >= leastLull) && c.open+c.begun == 0
 }
 
 // Tell tells a child at once of all that it has yet to hear of.

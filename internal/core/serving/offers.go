@@ -153,7 +153,7 @@ func (s *Offerer) sendManifest(now mesh.Time, c *Child, slot *Slot) {
 func (s *Offerer) TellOffers(now mesh.Time) {
 	s.server().Serve(now)
 	for _, c := range s.children {
-		if !c.untold || c.Narrow && !c.hasRoomForNews(now-c.toldAt) {
+		if !c.untold || c.Narrow && now-c.toldAt < leastLull {
 			continue
 		}
 		if slot := s.Slot(s.last); slot != nil && (c.Allowance > 0 || len(c.standing) > 0) && c.Offer(slot.Seq).Pieces.Has(stream.ManifestPiece) {

@@ -15,8 +15,6 @@ const (
 	pacedSlice = 10 * time.Millisecond
 	// No pace is under leastPace of the base, or a child could keep its blocks in the queue for ever.
 	leastPace = 0.25
-	// Lone adverts, to a paced download or from its owner, take no more than newsShare of the pace.
-	newsShare = 0.02
 )
 
 // sliceLen returns the longest frame to send a child at once.
@@ -25,11 +23,6 @@ func (c *Child) sliceLen(up *Uplink) int {
 		return up.SliceLen()
 	}
 	return min(up.SliceLen(), stream.PacketLen*max(int(c.pace*pacedSlice.Seconds()/stream.PacketLen), 1))
-}
-
-// hasRoomForNews reports whether its download can take a lone advert, so long after the last.
-func (c *Child) hasRoomForNews(lull time.Duration) bool {
-	return c.pace == 0 || newsShare*c.pace*lull.Seconds() >= advertCost
 }
 
 // keepPace holds back the slice that follows so many bytes.

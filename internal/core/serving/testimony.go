@@ -12,12 +12,6 @@ const (
 	promptDelay = 50 * time.Millisecond
 	// longestTrip is the longest that a round trip takes on a clear line.
 	longestTrip = 700 * time.Millisecond
-	// A slice that is under clearDelay late has met no queue that would hold up a request.
-	clearDelay = 350 * time.Millisecond
-	// A slow uplink goes without receipts by chance, and one or two children may be slow on purpose.
-	// So it takes fallenBytes, and fallenWitnesses, to show that an uplink has fallen.
-	fallenBytes     = 100_000
-	fallenWitnesses = 3
 	// The odd slice gets through any flood, and the odd one is lost on any line. So a prompt receipt earns
 	// one credit, up to mostCredit, a late one costs lateCost, and it takes steadyCredit to be believed.
 	steadyCredit = 3
@@ -31,8 +25,6 @@ type Testimony struct {
 	Delay   time.Duration // how late that was
 	Awaited mesh.Time     // when it was first sent a slice after that receipt, or 0
 	credit  int
-	clear   mesh.Time // when a receipt last showed next to no queue
-	unseen  int       // the bytes of video that it has been sent since one was under clearDelay
 
 	LostTime mesh.Time // when it last said that this node's clock had lost time against its own, or 0
 }
@@ -52,31 +44,9 @@ func (t *Testimony) note(now mesh.Time, r wire.Receipt) {
 	if age < 0 || r.Delay > age+promptDelay {
 		return
 	}
-	if r.Delay < clearDelay {
-		t.unseen = 0
-	}
-	if r.Delay <= 2*promptDelay {
-		t.clear = now
-	}
 	if t.Sent, t.Delay, t.Awaited = now-age, r.Delay, 0; t.Late() {
 		t.credit = max(t.credit-lateCost, 0)
 	} else {
 		t.credit = min(t.credit+1, mostCredit)
 	}
-}
-
-// Fallen reports whether the receipts of a busy uplink have stopped together: much video has gone to several
-// children, and none of them has lately been reached promptly.
-func Fallen(now mesh.Time, children []*Child) bool {
-	unseen, witnesses := 0, 0
-	for _, c := range children {
-		t := &c.Testimony
-		if now-t.clear < longestTrip {
-			return false
-		}
-		if unseen += t.unseen; t.unseen > 0 && (t.Overdue(now) || t.Delay >= clearDelay) {
-			witnesses++
-		}
-	}
-	return unseen > fallenBytes && witnesses >= fallenWitnesses
 }

@@ -72,9 +72,3 @@ func TestSimulatedDownloadsOfUnder350KbpsBehindShortBuffersGetTheBase(t *testing
 		c.DownloadMbps = scenario.Range{0.22, 0.22}
 	}, nobodyShort)
 }
-
-// With many blocks open behind each repair, nine of these twelve fell short.
-func TestSimulatedNarrowDownloadsOnLossyPathsGetTheBase(t *testing.T) {
-	t.Parallel()
-	holdTo(t, "narrow-lossy", 3, "base_on_time>=0.99")
-}

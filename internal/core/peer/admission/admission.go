@@ -36,10 +36,8 @@ const (
 	foresight = 2.5
 
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
-	// An upload that has to be measured is understated at first, and takes measuringTrial.
-	leastTrial     = 0.4
-	measuringTrial = 1
-	longestTrial   = 1.25
+	leastTrial   = 0.4
+	longestTrial = 1.25
 	// Until then, a viewer with no picture joins the queue with a chance each second of quitRate, times the cover's
 	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
 	quitRate = 10
@@ -116,7 +114,6 @@ type Gate struct {
 	lateness      float64 // likewise
 	brings        float64
 	shown         float64 // the most that it has been measured to bring, after leastTrial
-	guessed       bool    // it did not know its upload when it came
 	watching      bool
 	behind        bool // see heavyLack
 	seated        bool // it has ever watched from a place
@@ -150,7 +147,7 @@ func (g *Gate) Brings() float64 { return g.brings }
 func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	span, tried := min(now-g.readAt, time.Second), float64(now-g.since)/float64(r.Delay)
 	if g.readAt, g.readings = now, g.readings+1; !r.Measured {
-		r.Brings, g.guessed = min(r.Brings, 1), true
+		r.Brings = min(r.Brings, 1)
 	}
 	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
 		r.Cover = max(r.Cover, g.cover)
@@ -193,14 +190,6 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	return moved
 }
 
-// trial returns how long the viewer stays on standby before it may join the queue by choice.
-func (g *Gate) trial() float64 {
-	if g.guessed && g.waits == 0 {
-		return measuringTrial
-	}
-	return leastTrial
-}
-
 // pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.
 func (g *Gate) pressure(r Reading) float64 {
 	if !g.full || !r.Watching || r.Lonely || r.Backlog || g.inHand >= safeHand {
@@ -230,7 +219,7 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 			return Standby
 		}
 	case Standby:
-		waiting := !r.Watching && r.Served && tried > g.trial() && r.InHand < ampleHand
+		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
 		case g.seated && (r.Lonely || r.Choked) && skips > 0: // losing its parents or its uplink says nothing of the mesh
 		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):

@@ -2,8 +2,8 @@ package admission
 
 // Headers, acknowledgements and control are already taken out of a cover, so these hold on any wire.
 const (
-	// LateCover is the most that a newcomer counts on in a mesh that it can see to be behind.
-	LateCover = 1.12
+	// Beyond SpareCover there is upload for a newcomer to begin with segments that were under way when it came.
+	SpareCover = 1.12
 	// Under TightCover nobody takes more than the base, since others may be waiting.
 	TightCover = 1.22
 	// RoomyCover is where a mesh can afford haste: a first picture at once, or a

@@ -123,6 +123,3 @@ func (d *Detector) strike(witness mesh.Addr) {
 
 // Prompt notes that such a request was not held up.
 func (d *Detector) Prompt() { d.witness, d.suspectedUntil = 0, 0 }
-
-// Confirm takes other evidence in place of a second witness.
-func (d *Detector) Confirm(now mesh.Time) { d.chokedUntil = now + chokeSpell }

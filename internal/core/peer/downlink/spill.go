@@ -43,7 +43,7 @@ const (
 	firstAge   = 40 * time.Second
 	amplePace  = 4
 	// A viewer that is short of the base asks for all that it can. Its pace then grows only to triedUse times what comes.
-	triedUse = 1.3
+	triedUse = 1.5
 )
 
 // spill keeps the pace at which blocks can come without overflowing the link's buffer.

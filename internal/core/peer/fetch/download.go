@@ -67,12 +67,6 @@ func (f *Fetcher) budget(now mesh.Time, p *Policy) {
 	}
 }
 
-// committed reports whether a narrow download has as many blocks open with a parent as keep that one sending. A lost
-// packet holds up all that follows it from the same parent, so any more would only be staked on each repair.
-func (f *Fetcher) committed(open int, trip time.Duration, block float64) bool {
-	return f.Downlink.Cramped(1) && open >= 2+int(f.round.Format.Rate(1)*trip.Seconds()/block)
-}
-
 // paceFor returns a parent's part of the download's pace. Those who are asked in one round answer together, so they share it.
 func (f *Fetcher) paceFor(parent int) float64 {
 	own, all := 0, 0

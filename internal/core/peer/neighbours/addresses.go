@@ -87,7 +87,7 @@ func (b *addressBook) forgetNamed() { b.suppliers, b.audience = nil, nil }
 
 // forgetVia forgets those who could be reached only through a node.
 func (b *addressBook) forgetVia(via mesh.Addr) {
-	for _, s := range [...]*stack{&b.suppliers, &b.audience, &b.hearsay, &b.strangers} {
+	for _, s := range [...]*stack{&b.audience, &b.strangers} {
 		*s = slices.DeleteFunc(*s, func(c contact) bool { return c.via == via })
 	}
 }

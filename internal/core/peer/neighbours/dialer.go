@@ -56,9 +56,8 @@ type dialer struct {
 	book         *addressBook
 	dials        []dial        // oldest first
 	takes        time.Duration // dialTrips of this viewer's round trips
-	heldUntil    mesh.Time
-	credit       float64     // handshakes
-	reciprocated []mesh.Addr // neighbours that have been asked to
+	credit       float64       // handshakes
+	reciprocated []mesh.Addr   // neighbours that have been asked to
 }
 
 func (d *dialer) index(addr mesh.Addr) int {
@@ -171,18 +170,9 @@ func (d *dialer) save(spare float64) {
 	d.credit = min(max(d.credit, -dialDebt)+saved, d.perSecond(), freeDials)
 }
 
-// hold begins no handshake until a time.
-func (d *dialer) hold(until mesh.Time) { d.heldUntil = until }
-
 // ready reports whether the viewer can afford a handshake.
 func (d *dialer) ready(now mesh.Time) bool {
-	if now < d.heldUntil {
-		return false
-	}
 	if d.Congestion.Suspected(now) {
-		if d.heldUntil != 0 && now < d.heldUntil+dialTimeout { // it has just given up its parents to make room for these
-			return len(d.dials)+d.Parents.Len() <= parents.Few
-		}
 		return len(d.dials) == 0 && d.Parents.NearlyAlone(now)
 	}
 	if !d.budgeted(now, 1) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try

@@ -11,7 +11,6 @@ import (
 
 func TestAGuessedUploadIsPromisedAsLittleMoreThanTheBase(t *testing.T) {
 	guessing := newViewer(t, 0, 7)
-	guessing.Uplink.Carries(guessing.Now, 48_000) // the guess has grown, and met no limit
 	sure := newViewer(t, guessing.Uplink.Rate(), 7)
 	base := format.Rate(1)
 	if guessed, known := guessing.Share(guessing.situation())/base, sure.Share(sure.situation())/base; guessed < 1 || guessed > 1.5 || known < 2 {

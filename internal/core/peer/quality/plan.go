@@ -18,7 +18,7 @@ const (
 	// An older one gives up a layer with the aim, unless it holds halfDone of it.
 	halfDone = 0.4
 	// From a cover of catchUpCover, a newcomer goes back for all that is not yet due. With less, a crowd that did so
-	// would start with nothing in hand, and stay so. Going back modestCatchUp of the way needs only a roomy mesh.
+	// would start with nothing in hand, and stay so. Going back modestCatchUp of the way needs only some upload to spare.
 	catchUpCover  = 3.6
 	modestCatchUp = 0.5
 	// With that cover it takes every layer of the segments under settleAge, which is as far back
@@ -177,7 +177,7 @@ func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCov
 // catchUp returns the age up to which a newcomer goes back for the segments that were
 // under way. The tighter the mesh, the lower it is.
 func (v Viewer) catchUp() float64 {
-	if !v.Room.Roomy() {
+	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
 	}
 	return max(modestCatchUp, v.Room.Towards(catchUpCover))

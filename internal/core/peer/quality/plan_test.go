@@ -87,8 +87,8 @@ func TestANewcomerGoesBackAsFarAsTheMeshHasRoomFor(t *testing.T) {
 		starting bool
 		want     string
 	}{
-		{"with little to spare it waits for the next segment", admission.TightCover, false, "00000000"},
-		{"in a roomy mesh it goes back half way", admission.RoomyCover, true, "00001111"},
+		{"with nothing to spare it waits for the next segment", admission.SpareCover, false, "00000000"},
+		{"a little is enough to go back half way", admission.TightCover, true, "00001111"},
 		{"with plenty it takes every layer that it can finish", 4, true, "11155555"},
 		{"but only while it hurries to its first picture", 4, false, "11111111"},
 	} {
