@@ -100,6 +100,8 @@ func TestTheKeysAndButtonsWorkTogether(t *testing.T) {
 		b.TB = t
 		b.click("fill")
 		held.Store(true)
+		// A pause keeps any picture that is still on the screen, so the last must have gone.
+		b.until(`(window.aired = player.state == "off_air" && window.aired || Date.now()) < Date.now() - 4000`)
 		b.awaitMessage("off-air", explain.OffAir)
 		b.insist("player.shadowRoot.fullscreenElement.contains(heading)")
 		after(t, "k", `words.textContent.includes("paused")`)
