@@ -34,3 +34,35 @@ The figures for `restart-tight` and `two-seconds-tight` are bases missed on six 
 - `two-seconds-tight` misses nearly all of its bases in the 20 s after the opening rush, while viewers are still changing parents. Afterwards it misses under 1%.
 - Lasting takers were thought to help liars at a short delay. With 36 of the origin's 48 children passing nothing on, twelve viewers had every picture at delays of 2 and 4 s (`TestFalseNeedsCannotTakeThePictureAtAShortDelay`). The liars came after the audience, and upper layers were not measured.
 - The origin still cannot tell one liar among honest children on a narrow line from one honest child among liars on a wide one ([base-20](bugs/base-20.md), [base-50](bugs/base-50.md)). Nothing was tried.
+
+## A second look, by tracing single trials
+
+Following each message of a failing trial found four faults that no order of blocks could mend: [base-310](bugs/base-310.md) to [base-313](bugs/base-313.md).
+
+The figures are simulated, and are for 157 trials that were tuned on. They are those from 81,000,001 to 81,003,300 with a crash, at most 50 viewers, a cover of 1.4, downloads of twice the base, and a miss after the crash but none before.
+Each was cut short after its last outage. "Lost" adds up the seconds that a trial's mean viewer missed, up to three. A difference of three trials is chance.
+
+| change, each on top of the last | trials that fail | lost |
+| --- | --- | --- |
+| bare calls to a silent tracker (on another 75 trials, that took 32 to 29, and 59 s to 51) | 73 | 118 |
+| upper blocks wait, and a held base ranks by the time left | 69 | 111 |
+| a granted block is sent once, and an offer is repeated down a new socket | 60 | 100 |
+| first copies go first when swamped and are not charged, and a reset shows that the origin has gone | 62 | 91 |
+
+These were not kept.
+
+| change | result |
+| --- | --- |
+| A viewer that is catching up advertises each base block at once | no gain, and worse for narrow downloads |
+| It asks the origin for everything, and asks twice for a base that is nearly due | no gain |
+| First copies always go first, in the origin's queue too | `restart-tight` missed twice as much |
+| The time left counts by its fourth power | `restart-tight` missed thirteen times as much |
+| It is counted afresh in each round, however many children there are | seed 1591 failed on 6 seeds of 14, since the mesh had nothing new to pass on |
+| Old bases leave the origin's queue oldest first. The first table's last three rows had this | 56 trials against 62, but two tests of narrow links then failed |
+| An overdue claim goes before any second copy of an upper block | no gain behind strict NATs (81000078), where fruitless handshakes also load the origin |
+
+**What is left** of those trials is of three kinds.
+
+- In over half, the first segment that is missed had under 2 s left at the restart. The one miss that is forgiven goes on a segment that nobody could have, and every viewer must then have the next. The explorer's flow allows the nearest viewer nine round trips, and no time for any later hop. A viewer needs about twelve of its own, and hands a segment over up to 250 ms early. That has not been shown to be a limit.
+- An uplink is cut to 20 to 40 kbit/s during the outage ([base-303](bugs/base-303.md)).
+- The origin crashes a few tenths of a second after it announces a segment, before the whole base has left.

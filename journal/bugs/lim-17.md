@@ -1,9 +1,9 @@
-# lim-17: one wrong tracker sets a newcomer's time
+# lim-17: one wrong tracker set a newcomer's time
 
 **Found by** a review of the limits.
 
-**Cause.** In an audience of over about 12,000, or in a surge, a newcomer asks no second tracker until its appointment.
+**Cause.** In an audience of over about 12,000, or in a surge, a newcomer asked no second tracker until its appointment.
 
-**Open.** Asking a second doubles the visits of newcomers, which trackers can afford only outside a surge.
+**Fix.** The audience's size no longer counts. With three trackers or more, that doubles the visits of newcomers, until the trackers find a surge. `TestANewcomerAsksASecondTrackerHoweverLargeTheAudience` shows it.
 
-**Test.** `TestANewcomerInASurgeIsNotLeftWithOneWrongTrackersTime` is expected to fail.
+**Open** in a surge. `TestANewcomerInASurgeIsNotLeftWithOneWrongTrackersTime` is expected to fail.

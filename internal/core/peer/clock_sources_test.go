@@ -126,9 +126,9 @@ func TestAViewerWhoseClockIsPutForwardKeepsItsPictureWithSeveralTrackers(t *test
 }
 
 // A second visit for each newcomer would halve the rate at which a crowd can come in.
-func TestANewcomerAsksASecondTrackerOnlyIfTheFirstIsNotCrowded(t *testing.T) {
+func TestANewcomerAsksASecondTrackerHoweverLargeTheAudience(t *testing.T) {
 	t.Parallel()
-	for comeBack, want := range map[time.Duration]int{20 * time.Second: 2, 5 * time.Minute: 1} {
+	for _, comeBack := range []time.Duration{20 * time.Second, 5 * time.Minute} {
 		v := newViewer(t, ann, bob, cat, dan, eve, script.Crowd, script.Crowd+1)
 		v.trackers, v.comeBack = 3, comeBack
 		v.join(10).run(10 * time.Second)
@@ -136,7 +136,7 @@ func TestANewcomerAsksASecondTrackerOnlyIfTheFirstIsNotCrowded(t *testing.T) {
 		for i := range v.trackers {
 			asked += len(script.Heard[*wire.Hello](v.Scene, mesh.Tracker(i)))
 		}
-		if asked != want {
+		if asked != 2 {
 			t.Errorf("told to come back after %v, it said Hello %d times", comeBack, asked)
 		}
 	}

@@ -101,3 +101,34 @@ func TestHalfOfTheUploadIsKeptFromVisitorsJustAfterAnOutage(t *testing.T) {
 		t.Errorf("visitors had %.2f of the upload, and then %.2f", during/s.upload, after/s.upload)
 	}
 }
+
+func TestNoUpperBlockTakesTheUploadFromTheBasesOfABacklog(t *testing.T) {
+	s := newFixture(t, 4)
+	s.Now += 3 * time.Second
+	crowd := s.crowd(24)
+	s.run(1500 * time.Millisecond)
+	for ref := range s.copies(crowd...) {
+		if s.show.Segment(ref.Seq).LayerOf(ref.Piece) > 0 {
+			t.Fatalf("it sent %v", ref)
+		}
+	}
+}
+
+func TestASmallOriginSendsAllOfABacklogOnceBeforeItRepeatsTheOldest(t *testing.T) {
+	show := script.Final()
+	s, oldest := returning(t, 3*show.Format.Rate(1)/show.Format.Rate(stream.MaxLayers))
+	crowd, newest := s.crowd(6), s.next-1
+	var needs wire.Needs
+	for seq := oldest; seq <= newest; seq++ {
+		needs.Holdings = append(needs.Holdings, wire.Holding{Seq: seq, Pieces: show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)})
+	}
+	for _, child := range crowd {
+		s.Say(child, &needs)
+	}
+	s.run(3 * time.Second)
+	for piece := range needs.Holdings[newest-1-oldest].Pieces.All() {
+		if s.copies(crowd...)[wire.Ref{Seq: newest - 1, Piece: piece}] == 0 {
+			t.Fatalf("after 3 s, block %d of the last segment but one had not left", piece)
+		}
+	}
+}

@@ -42,7 +42,7 @@ func (s *Seeder) noteNeeds(c *serving.Child, f mesh.Frame) error {
 func trust(c *serving.Child) float64 { return (1 - c.Doubt) * (1 - c.Doubt) * (1 - c.Doubt) }
 
 // poll begins a round. It weighs the children who want each layer, and those who need each block.
-func (s *Seeder) poll() {
+func (s *Seeder) poll(now mesh.Time) {
 	s.wanting, s.stakes, s.needy = [stream.MaxLayers]float64{}, 0, s.needy[:0]
 	layers := s.line.layers()
 	for i := range s.seeds {
@@ -75,6 +75,7 @@ func (s *Seeder) poll() {
 		}
 	}
 	s.findClaimers()
+	s.backlog = s.backlogAt(now)
 	if s.starving() {
 		for i := range s.seeds {
 			s.seeds[i].open &= s.seeds[i].blocks(1)

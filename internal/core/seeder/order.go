@@ -76,23 +76,34 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	}
 	lack = max(lack*lack, leastLack/float64(1+layer)) // one that only some lack is on its way to the rest
 	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || left > upperTime || layer == 0 && left > spreadTime)
-	if unspread {
+	if unspread = unspread || layer == 0 && b.needy > 0 && sd.held(now); unspread {
 		lack = 1
 	}
 	rank := firstRank / lack
-	if sd.Copies(piece) > 0 || now-b.last < offerLife { // or else all who were offered it may have gone
+	out := sd.Copies(piece) > 0 || now-b.last < offerLife // or else all who were offered it may have gone
+	if out {
 		rank += b.out / lack
 	}
 	if layer > 0 {
+		if s.backlog.held {
+			rank += heldCopies
+		}
 		return rank + layerRank*float64(layer-1)
 	}
 	if rank /= baseFavour; unspread {
 		// The mesh doubles the copies every few round trips, so a base that an outage held back needs more from the origin.
-		part := float64(sd.due-sd.first(now)) / float64(sd.Format.Delay)
+		// Only an origin that can feed every child itself hurries it more as it falls due. Any other would leave the mesh nothing new to pass on.
+		if !sd.held(now) || s.line.upload < s.wanting[0]*sd.Format.Rate(1) {
+			left = sd.due - sd.first(now)
+		}
+		part := float64(left) / float64(sd.Format.Delay)
 		rank *= part * part
 	}
-	if b.claimer != nil && sd.overdue(now) {
-		rank = min(rank, b.claimer.Claimed)
+	switch swamped := s.backlog.swamped(); {
+	case swamped && unspread && !out:
+		return 0
+	case !swamped && b.claimer != nil && sd.overdue(now):
+		return min(rank, b.claimer.Claimed)
 	}
 	return rank
 }

@@ -17,7 +17,8 @@ func Spare(upload float64, f stream.Format) float64 {
 // Spare is like the function, but keeps half of any upload for half a delay after an outage. Several segments
 // must leave at once then, just as the whole audience comes to ask the tracker what has happened. It keeps more while seeding is behind.
 func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
-	if s.behind(now) {
+	// A small origin's reserve is little more than the base and its children's upkeep, so it would never catch up.
+	if s.backlog.unsent > 0 && len(s.server.Children()) >= fewestAffordable {
 		return leastSpare * upload
 	}
 	if now < s.catchUp {
@@ -28,17 +29,3 @@ func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
 
 // leastSpare is the part of the upload that strangers may use while seeding is behind.
 const leastSpare = 0.2
-
-// behind reports whether a base that children need has yet to leave once, though the next has been made and there are children enough to take it.
-// A small origin's reserve is little more than the base and its children's upkeep, so it would never catch up.
-func (s *Seeder) behind(now mesh.Time) bool {
-	for i := 0; i < len(s.seeds)-1 && s.seeds[i].ripe && len(s.server.Children()) >= fewestAffordable; i++ {
-		sd := &s.seeds[i]
-		for piece := range sd.blocks(1).All() {
-			if sd.Copies(piece) == 0 && sd.block[piece].needy > 0 {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -111,6 +111,7 @@ type Seeder struct {
 	Billed    Billed
 	newest    uint32 // that has been announced
 	line      line
+	backlog   backlog
 	draws     [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
 	nextTick  mesh.Time
 	announced mesh.Time // when a segment was that has yet to be offered, or never

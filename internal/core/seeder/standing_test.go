@@ -53,3 +53,17 @@ func TestABlockThatAStandingRequestFailedToBringIsOfferedOnceItIsNeeded(t *testi
 		t.Errorf("ann was sent %v", s.Blocks(ann))
 	}
 }
+
+func TestABlockOfABacklogIsSentOnceToAChildWithAStandingRequest(t *testing.T) {
+	s, oldest := returning(t, 15)
+	s.Say(ann, s.show.Subscribe(100_000))
+	base := s.show.Segment(oldest+2).Upto(1) &^ stream.Only(stream.ManifestPiece)
+	for range 2 { // the second crosses with any blocks
+		s.Say(ann, &wire.Needs{Standing: 1e6, Holdings: []wire.Holding{{Seq: oldest + 2, Pieces: base}}})
+		s.run(200 * time.Millisecond)
+	}
+	s.Say(ann, script.Ask(oldest+2, 255, 1)) // and so does this
+	if s.run(time.Second); s.copies(ann)[wire.Ref{Seq: oldest + 2, Piece: 1}] != 1 {
+		t.Errorf("ann was sent %v", s.Blocks(ann))
+	}
+}

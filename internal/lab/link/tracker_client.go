@@ -58,7 +58,7 @@ const (
 // handshaker is told what a tracker's socket means for a node's handshakes.
 type handshaker interface {
 	negotiate(via, from mesh.Addr, s Signal)
-	trackerLost(tracker mesh.Addr)
+	trackerLost(tracker mesh.Addr, stale bool)
 }
 
 // trackerClient is a viewer's socket to one tracker, or a member's to a lone one.
@@ -74,6 +74,7 @@ type trackerClient struct {
 	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
 	ticket         mesh.Addr  // with which to resume TLS
 	held           []outgoing // while it opens
+	probes         probes
 }
 
 func (c *trackerClient) open() bool { return c.state >= socketOpen }
@@ -129,9 +130,9 @@ func (c *trackerClient) sweep(now mesh.Time) {
 }
 
 func (c *trackerClient) close() {
-	awaited := c.state == socketOpening || c.state == socketPinged
+	awaited, stale := c.awaited(), c.open() || c.link.now-c.asked > transport.Refusal
 	c.state, c.held, c.backlog = socketClosed, nil, nil
-	if c.peers.trackerLost(c.addr); awaited { // a tracker may close an idle socket at any time
+	if c.peers.trackerLost(c.addr, stale); awaited { // a tracker may close an idle socket at any time
 		c.link.machine.Closed(c.link.Clock(c.link.now), c.addr)
 	}
 }
@@ -145,6 +146,8 @@ func (c *trackerClient) quit() {
 
 func (c *trackerClient) receive(p *Packet) {
 	switch s := p.Signal; {
+	case s == probed:
+		c.probed(p.named())
 	case s == welcome || s == welcomeBack:
 		if held := c.held; c.state == socketOpening {
 			c.state, c.ticket, c.held = socketOpen, p.named(), nil

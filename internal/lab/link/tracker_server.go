@@ -53,6 +53,8 @@ func (t *trackerServer) receive(p *Packet) {
 			o.Member = p.Member
 			t.send(far, o)
 		}
+	case p.Signal == probe:
+		t.sctp.bare(p.To, p.From, probed, p.named())
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		if t.sockets == nil {

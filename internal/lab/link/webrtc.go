@@ -31,6 +31,8 @@ const (
 	eviction    // it is closed
 	ping
 	pong
+	probe     // a bare call to a tracker's machine, with its number
+	probed    // the machine took it
 	renewal   // of the ticket that admits a viewer
 	overflow  // so many packets met a full downlink, and were sent again
 	firstTurn // of a handshake; even turns from here are the dialler's
@@ -93,6 +95,7 @@ type connection struct {
 	via      mesh.Addr
 	dialled  bool // the machine is waiting to hear
 	rerouted bool
+	repeated bool
 }
 
 // answering reports whether the far end began the handshake that is under way.
@@ -140,7 +143,7 @@ type webrtc struct {
 
 	conns                             map[mesh.Addr]*connection
 	order                             []*connection // the same, since a map's order would differ between runs
-	sweepAt                           mesh.Time
+	sweepAt, knockAt                  mesh.Time
 	answers, hearsay, relays, resumes quota
 }
 
@@ -149,7 +152,7 @@ func (w *webrtc) reset() {
 	w.sctp.reset()
 	w.intake.partials = nil
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
-	w.clients, w.conns, w.order = nil, nil, nil
+	w.clients, w.conns, w.order, w.knockAt = nil, nil, nil, mesh.Never
 	w.answers, w.hearsay, w.relays, w.resumes = quota{}, quota{}, quota{}, quota{}
 }
 
@@ -186,7 +189,7 @@ func (w *webrtc) client(tracker mesh.Addr) *trackerClient {
 }
 
 func (w *webrtc) nextWake() mesh.Time {
-	return min(w.sweepAt, w.server.nextWake(), w.sctp.nextWake(), w.intake.nextWake())
+	return min(w.sweepAt, w.knockAt, w.server.nextWake(), w.sctp.nextWake(), w.intake.nextWake())
 }
 
 func (w *webrtc) connected(to mesh.Addr) bool {
@@ -221,12 +224,14 @@ func (w *webrtc) Dial(to, via mesh.Addr) {
 }
 
 func (w *webrtc) offer(c *connection, via mesh.Addr) {
-	c.began, c.awaits, c.via, c.rerouted = w.link.now, answer, via, false
+	c.began, c.awaits, c.via, c.rerouted, c.repeated = w.link.now, answer, via, false, false
 	if w.signalled {
 		c.awaits = firstTurn + 1
 		w.sctp.signal(&c.association, w.link.self, c.addr, direct, 0)
 	} else if !w.through(via, c.addr, offer) && !w.reroute(c) {
 		c.doom(w.link.now)
+	} else if c.addr == mesh.Origin && w.knockAt == mesh.Never {
+		w.knock(w.link.now)
 	}
 }
 
@@ -241,9 +246,14 @@ func (w *webrtc) reroute(c *connection) bool {
 }
 
 // trackerLost reroutes the offers that went down its socket unanswered, or gives up on them at once, as the transport does.
-func (w *webrtc) trackerLost(tracker mesh.Addr) {
+func (w *webrtc) trackerLost(tracker mesh.Addr, stale bool) {
 	for _, c := range w.order {
-		if c.awaits == answer && c.via == tracker && !w.reroute(c) {
+		switch {
+		case c.awaits != answer || c.via != tracker:
+		case c.addr == mesh.Origin && stale && !c.repeated:
+			c.repeated = true
+			w.through(tracker, c.addr, offer)
+		case !w.reroute(c):
 			w.fail(c)
 		}
 	}
@@ -492,6 +502,9 @@ func (w *webrtc) wake(now mesh.Time) {
 	w.intake.wake(now)
 	if w.server.dispatch(); now >= w.sweepAt {
 		w.sweep(now)
+	}
+	if now >= w.knockAt {
+		w.knock(now)
 	}
 }
 

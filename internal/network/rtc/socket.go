@@ -46,7 +46,7 @@ func (s *Stack) Socket(address string, ev transport.Events) transport.Pipe {
 	s.pipes.Go(func() {
 		var local string
 		ctx := context.WithValue(sock.ctx, reached{}, &sock.server)
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: sock.knocks.aim, GotConn: func(c httptrace.GotConnInfo) { local = c.Conn.LocalAddr().String() }})
 		if ws, _, err := websocket.Dial(ctx, address, &websocket.DialOptions{HTTPClient: s.clientOf(netip.Addr{})}); err == nil {
 			ws.SetReadLimit(transport.MaxMessage)
 			if from, err := netip.ParseAddrPort(local); err == nil {
@@ -66,6 +66,7 @@ type called struct {
 	*socket
 	heard    atomic.Pointer[time.Time] // when its server last spoke, or else was called
 	dialer   *dialer
+	knocks   knocks
 	server   atomic.Pointer[netip.Addr]  // once one has taken the call
 	stranded atomic.Pointer[func() bool] // once it is open: whether the computer has lost the address that it is from
 }

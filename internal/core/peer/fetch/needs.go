@@ -24,7 +24,8 @@ const (
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 	origin := f.Parents.Index(mesh.Origin)
-	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*needsEvery {
+	due := now-f.seeded.toldAt >= time.Duration(f.gathered())*needsEvery || p.CatchingUp && len(f.seeded.told.Holdings) == 0
+	if origin < 0 || !f.Clock.Known() || !due {
 		return
 	}
 	var serving parents.Set

@@ -139,14 +139,16 @@ func (s *Schedule) Impatient(now mesh.Time) bool {
 	return (last.lost || now >= last.sent+max(hedgeAfter, 2*s.took)) && s.inVain() < s.trackers.all()
 }
 
-// Lost takes in that a tracker's socket has failed.
-func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) {
+// Lost takes in that a tracker's socket has failed, and reports whether that was the prompt answer to a Hello.
+func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) (refused bool) {
+	first := mesh.Never
 	for i, h := range s.awaited {
 		if h.to == tracker && h.sent >= s.unanswered {
-			s.awaited[i].lost = true
+			s.awaited[i].lost, first = true, min(first, h.sent)
 			s.trackers.suspect(now, tracker)
 		}
 	}
+	return first != mesh.Never && now-first < FirstRetry
 }
 
 // Use replaces the trackers. The spares are asked once, and then only while none of the rest answers.
