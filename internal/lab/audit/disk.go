@@ -20,31 +20,38 @@ const (
 	image   = "/run/old.img"
 )
 
-// makeDisk mounts the origin's disk: in memory, or on a block device if the plan needs images of it.
-func (w *world) makeDisk() {
-	if shell("mkdir %s", disk); w.plan.blockDevice {
-		shell("%s; mount -o loop %s %s", w.plan.format(device), device, disk)
+// loneDisk is the disk of a single origin.
+type loneDisk struct {
+	*recorder
+	plan    *plan
+	encoder *encoder
+}
+
+// mount makes the origin's disk: in memory, or on a block device if the plan needs images of it.
+func (d loneDisk) mount() {
+	if shell("mkdir %s", disk); d.plan.blockDevice {
+		shell("%s; mount -o loop %s %s", d.plan.format(device), device, disk)
 	} else {
-		shell("mount -t tmpfs -o size=%dm none %s", 64*sum(w.plan.layers())/sum(evenLadder), disk)
+		shell("mount -t tmpfs -o size=%dm none %s", 64*sum(d.plan.layers())/sum(evenLadder), disk)
 	}
-	w.prepareDisk()
+	d.prepare()
 }
 
 // snapshot makes an image of the block device under a running origin, as a replica of it would be.
-func (w *world) snapshot() {
+func (d loneDisk) snapshot() {
 	shell("fsfreeze -f %[1]s; cp %[2]s %[3]s; fsfreeze -u %[1]s", disk, device, image)
 }
 
-func (w *world) rollBack() {
+func (d loneDisk) rollBack() {
 	load(image, device, disk)
-	w.lose("a snapshot")
+	d.lose("a snapshot")
 }
 
 // cutPower leaves a dead origin only what had reached its block device.
-func (w *world) cutPower() {
+func (d loneDisk) cutPower() {
 	shell("cp %[1]s %[1]s.synced", device)
 	load(device+".synced", device, disk)
-	w.survey()
+	d.survey()
 }
 
 func load(image, device, disk string) {
@@ -52,61 +59,63 @@ func load(image, device, disk string) {
 }
 
 // restoreInPlace puts back only the segments, and leaves the rest of the folder as it is.
-func (w *world) restoreInPlace() {
+func (d loneDisk) restoreInPlace() {
 	shell("rm -rf %[1]s/broadcasts; cp -a %[2]s/broadcasts %[1]s", dataDir, backup)
-	w.lose("old segments")
+	d.lose("old segments")
 }
 
-// touchDisk changes what the files say of themselves, and nothing that is in them.
-func (w *world) touchDisk() { shell("chown -R 0 %[1]s; chmod -R go-w %[1]s", dataDir) }
+// touch changes what the files say of themselves, and nothing that is in them.
+func (d loneDisk) touch() { shell("chown -R 0 %[1]s; chmod -R go-w %[1]s", dataDir) }
 
-// prepareDisk leaves a data folder with only the encoder's token in it, as
+// prepare leaves a data folder with only the encoder's token in it, as
 // docs/operating.md says to after a lost disk.
-func (w *world) prepareDisk() {
+func (d loneDisk) prepare() {
 	shell("rm -rf %[1]s; mkdir %[1]s; echo %[2]s >%[1]s/ingest.token; sync -f %[1]s", dataDir, token)
 }
 
 // backUp copies the folder of a running origin. A file may vanish meanwhile.
-func (w *world) backUp() { shell("rm -rf %[2]s; cp -a %[1]s %[2]s || test -d %[2]s", dataDir, backup) }
-
-func (w *world) emptyDisk() {
-	w.prepareDisk()
-	w.lose("nothing")
+func (d loneDisk) backUp() {
+	shell("rm -rf %[2]s; cp -a %[1]s %[2]s || test -d %[2]s", dataDir, backup)
 }
 
-func (w *world) restoreCopy() {
+func (d loneDisk) empty() {
+	d.prepare()
+	d.lose("nothing")
+}
+
+func (d loneDisk) restoreCopy() {
 	shell("rm -rf %[1]s; cp -a %[2]s %[1]s", dataDir, backup)
-	w.lose("an old copy")
+	d.lose("an old copy")
 }
 
 // restoreImage removes what was written since the backup, and leaves the other
 // files their inodes, as rolling back a whole disk would.
-func (w *world) restoreImage() {
+func (d loneDisk) restoreImage() {
 	shell(`cd %s; find . -type f | while read -r f; do test -e %s/"$f" || rm "$f"; done`, dataDir, backup)
-	w.lose("an old image")
+	d.lose("an old image")
 }
 
-func (w *world) lose(replacement string) {
-	w.encoder.forgetHistory()
-	w.note(event{Kind: diskLost, Node: origin, Text: replacement})
+func (d loneDisk) lose(replacement string) {
+	d.encoder.forgetHistory()
+	d.note(event{Kind: diskLost, Node: origin, Text: replacement})
 }
 
-func (w *world) fillDisk() {
-	w.note(event{Kind: diskFull, Node: origin})
+func (d loneDisk) fill() {
+	d.note(event{Kind: diskFull, Node: origin})
 	shell("! cat /dev/zero >%s/ballast 2>/dev/null", disk)
 }
 
-func (w *world) freeDisk() {
+func (d loneDisk) free() {
 	shell("rm %s/ballast", disk)
-	w.note(event{Kind: diskFree, Node: origin})
+	d.note(event{Kind: diskFree, Node: origin})
 }
 
 // survey notes which segments are on the disk.
-func (w *world) survey() { w.note(event{Kind: surveyed, IDs: w.segmentsIn(dataDir)}) }
+func (d loneDisk) survey() { d.note(event{Kind: surveyed, IDs: d.encoder.segmentsIn(dataDir)}) }
 
 // segmentsIn knows nothing of a folder's format, except that a file holds a segment's layers, joined, at its end.
-func (w *world) segmentsIn(folder string) (ids []string) {
-	segments := w.encoder.everything()
+func (e *encoder) segmentsIn(folder string) (ids []string) {
+	segments := e.everything()
 	must(filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if errors.Is(err, fs.ErrNotExist) && path != folder { // a running member has renamed it
 			return nil

@@ -6,28 +6,28 @@ package main
 type fault func(s *script, members ...int) (undo func())
 
 func death(s *script, members ...int) func() {
-	s.killMembers(members...)
-	return func() { s.startMembers(members...) }
+	s.group.killMembers(members...)
+	return func() { s.group.startMembers(members...) }
 }
 
 func powerCut(s *script, members ...int) func() {
-	s.blackOut(members...)
-	return func() { s.startMembers(members...) }
+	s.group.blackOut(members...)
+	return func() { s.group.startMembers(members...) }
 }
 
 func blanking(s *script, members ...int) func() {
-	defer each(members, s.blank)
+	defer each(members, s.group.blank)
 	return death(s, members...)
 }
 
 func rollingBack(s *script, members ...int) func() {
-	defer each(members, s.restore)
+	defer each(members, s.group.restore)
 	return death(s, members...)
 }
 
 func stopping(s *script, members ...int) func() {
 	each(hostsOf(members), s.terminate)
-	return func() { s.startMembers(members...) }
+	return func() { s.group.startMembers(members...) }
 }
 
 func freezing(s *script, members ...int) func() {
@@ -37,8 +37,8 @@ func freezing(s *script, members ...int) func() {
 
 // severing parts members from the others only. isolation parts them from their viewers too.
 func severing(s *script, members ...int) func() {
-	s.sever(cut, members...)
-	return func() { s.sever(healed, members...) }
+	s.group.sever(cut, members...)
+	return func() { s.group.sever(healed, members...) }
 }
 
 func isolation(s *script, members ...int) func() {
@@ -54,7 +54,7 @@ func each(numbers []int, do func(int)) {
 
 // ranks returns the members so many places after the present leader, whose own rank is 0.
 func (s *script) ranks(ranks ...int) (members []int) {
-	leader := s.leader()
+	leader := s.group.leader()
 	for _, rank := range ranks {
 		members = append(members, (leader+rank)%s.plan.members)
 	}
@@ -67,12 +67,12 @@ func (s *script) strike(from, to float64, f fault, ranks ...int) {
 	s.at(from, func() {
 		undo = f(s, s.ranks(ranks...)...)
 		if 2*len(ranks) > s.plan.members {
-			s.noMajority()
+			s.group.noMajority()
 		}
 	})
 	s.at(to, func() {
 		if 2*len(ranks) > s.plan.members {
-			s.majority()
+			s.group.majority()
 		}
 		undo()
 	})

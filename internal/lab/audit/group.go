@@ -43,88 +43,91 @@ func upTo(n int) (numbers []int) {
 	return numbers
 }
 
+// originGroup sets up, operates and questions the members of a world's group.
+type originGroup struct{ *world }
+
 // setUp gives a member a disk and settings, as docs/group.md says to. The first makes the secrets.
-func (w *world) setUp(m int, members []int) {
+func (g originGroup) setUp(m int, members []int) {
 	var listed []string
 	for _, other := range members {
 		listed = append(listed, fmt.Sprintf("%q", memberAddress(other)))
 	}
 	disk := memberDisk(m)
 	must(os.WriteFile(disk+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nmembers = [%s]\nmember = %q\nupload_mbps = %s\n",
-		disk, address(memberHost+m), strings.Join(listed, ","), memberAddress(m), mbps(w.plan.originKbps)), 0o600))
-	if w.makeMemberDisk(m); m > 0 {
-		w.blank(m)
+		disk, address(memberHost+m), strings.Join(listed, ","), memberAddress(m), mbps(g.plan.originKbps)), 0o600))
+	if g.makeDisk(m); m > 0 {
+		g.blank(m)
 		return
 	}
-	shell("%[1]s group -c %[2]s.toml new --name audit >/dev/null; %[1]s group -c %[2]s.toml export >%[3]s", w.program, disk, secrets)
+	shell("%[1]s group -c %[2]s.toml new --name audit >/dev/null; %[1]s group -c %[2]s.toml export >%[3]s", g.program, disk, secrets)
 }
 
-// makeMemberDisk mounts a block device, with a data folder that has only the encoder's token.
-func (w *world) makeMemberDisk(m int) {
+// makeDisk mounts a block device, with a data folder that has only the encoder's token.
+func (g originGroup) makeDisk(m int) {
 	shell(`mkdir %[1]s; %[3]s; mount -o loop %[1]s.img %[1]s
-		mkdir %[1]s/data; echo %[2]s >%[1]s/data/ingest.token; sync -f %[1]s`, memberDisk(m), token, w.plan.format(memberDisk(m)+".img"))
+		mkdir %[1]s/data; echo %[2]s >%[1]s/data/ingest.token; sync -f %[1]s`, memberDisk(m), token, g.plan.format(memberDisk(m)+".img"))
 }
 
 // startFirst starts an origin that is alone, where member 0 will be.
-func (w *world) startFirst() {
-	w.makeMemberDisk(0)
+func (g originGroup) startFirst() {
+	g.makeDisk(0)
 	must(os.WriteFile(memberDisk(0)+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nupload_mbps = %s\n",
-		memberDisk(0), address(memberHost), mbps(w.plan.originKbps)), 0o600))
-	w.note(event{Kind: started, Node: origin})
+		memberDisk(0), address(memberHost), mbps(g.plan.originKbps)), 0o600))
+	g.note(event{Kind: started, Node: origin})
 	link := make(chan string, 1)
-	w.start(memberHost, memberName(0), w.plan.originKbps, func(line []byte) { link <- string(line) }, "origin", "-c", memberDisk(0)+".toml")
-	w.link = <-link
-	each(upTo(mostMembers), func(m int) { go w.question(m) })
+	g.start(memberHost, memberName(0), g.plan.originKbps, func(line []byte) { link <- string(line) }, "origin", "-c", memberDisk(0)+".toml")
+	g.link = <-link
+	each(upTo(mostMembers), func(m int) { go g.question(m) })
 }
 
-// startGroup starts all the plan's members, and returns once the broadcast has begun.
-func (w *world) startGroup() {
-	members := upTo(w.plan.members)
+// startAll starts all the plan's members, and returns once the broadcast has begun.
+func (g originGroup) startAll() {
+	members := upTo(g.plan.members)
 	for _, m := range members {
-		w.setUp(m, members)
+		g.setUp(m, members)
 	}
-	w.note(event{Kind: started, Node: origin})
-	w.startMembers(members...)
-	w.leader()
-	w.link = w.presentLink(0)
-	each(upTo(mostMembers), func(m int) { go w.question(m) })
+	g.note(event{Kind: started, Node: origin})
+	g.startMembers(members...)
+	g.leader()
+	g.link = g.presentLink(0)
+	each(upTo(mostMembers), func(m int) { go g.question(m) })
 }
 
-func (w *world) presentLink(m int) string {
-	said, err := w.operate(m, "list")
+func (g originGroup) presentLink(m int) string {
+	said, err := g.operate(m, "list")
 	for limit := time.Now().Add(10 * time.Second); err == nil && !strings.Contains(said, "#key=") && time.Now().Before(limit); { // a new group's comes a moment after its leader
-		said, err = w.operate(m, "list")
+		said, err = g.operate(m, "list")
 	}
 	must(err)
 	words := strings.Fields(said)
 	return words[len(words)-1]
 }
 
-func (w *world) startMembers(members ...int) {
+func (g originGroup) startMembers(members ...int) {
 	for _, m := range members {
-		w.start(memberHost+m, memberName(m), w.plan.originKbps, ignore, "origin", "-c", memberDisk(m)+".toml")
+		g.start(memberHost+m, memberName(m), g.plan.originKbps, ignore, "origin", "-c", memberDisk(m)+".toml")
 	}
 }
 
-func (w *world) killMembers(members ...int) { w.signal(killed, hostsOf(members)...) }
+func (g originGroup) killMembers(members ...int) { g.signal(killed, hostsOf(members)...) }
 
 // operate runs `layermesh group` on a member's host.
-func (w *world) operate(m int, args ...string) (string, error) {
-	said, err := w.command(memberHost+m, append([]string{w.program, "group", "-c", memberDisk(m) + ".toml"}, args...)...).CombinedOutput()
+func (g originGroup) operate(m int, args ...string) (string, error) {
+	said, err := g.command(memberHost+m, append([]string{g.program, "group", "-c", memberDisk(m) + ".toml"}, args...)...).CombinedOutput()
 	return string(said), err
 }
 
 // order is operate for a command that is promised to work, or to be refused.
-func (w *world) order(works bool, m int, args ...string) {
-	said, err := w.operate(m, args...)
-	w.observe(changes, err == nil == works, "`group %s` on %s gave %v: %s", strings.Join(args, " "), memberName(m), err, said)
+func (g originGroup) order(works bool, m int, args ...string) {
+	said, err := g.operate(m, args...)
+	g.observe(changes, err == nil == works, "`group %s` on %s gave %v: %s", strings.Join(args, " "), memberName(m), err, said)
 }
 
 // leader returns the member that says it leads, and waits for one if need be.
-func (w *world) leader() int {
+func (g originGroup) leader() int {
 	for limit := time.Now().Add(2 * recoveryMs * time.Millisecond); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
 		for m := range mostMembers {
-			if p := w.running[memberHost+m]; p != nil && !p.doomed.Load() &&
+			if p := g.running[memberHost+m]; p != nil && !p.doomed.Load() &&
 				metricsOf(memberAdmin(m), memberDisk(m)+"/data")[fmt.Sprintf("member_leader{member=%q}", memberAddress(m))] == 1 {
 				return m
 			}
@@ -135,9 +138,9 @@ func (w *world) leader() int {
 }
 
 // blank leaves a dead member only the secrets.
-func (w *world) blank(m int) {
-	w.note(event{Kind: replaced, Node: memberName(m)})
-	shell("rm -rf %[1]s/data; %[2]s group -c %[1]s.toml import <%[3]s >/dev/null", memberDisk(m), w.program, secrets)
+func (g originGroup) blank(m int) {
+	g.note(event{Kind: replaced, Node: memberName(m)})
+	shell("rm -rf %[1]s/data; %[2]s group -c %[1]s.toml import <%[3]s >/dev/null", memberDisk(m), g.program, secrets)
 }
 
 // takeImage copies a running member's block device, for restore.
@@ -145,15 +148,15 @@ func takeImage(m int) {
 	shell("fsfreeze -f %[1]s; cp %[1]s.img %[1]s.old; fsfreeze -u %[1]s", memberDisk(m))
 }
 
-func (w *world) restore(m int) {
-	w.note(event{Kind: replaced, Node: memberName(m)})
+func (g originGroup) restore(m int) {
+	g.note(event{Kind: replaced, Node: memberName(m)})
 	load(memberDisk(m)+".old", memberDisk(m)+".img", memberDisk(m))
 }
 
 // blackOut stops some members at once, and leaves each only what had reached its block device.
-func (w *world) blackOut(members ...int) {
-	w.signal(paused, hostsOf(members)...)
-	w.killMembers(members...)
+func (g originGroup) blackOut(members ...int) {
+	g.signal(paused, hostsOf(members)...)
+	g.killMembers(members...)
 	for _, m := range members {
 		shell("cp %[1]s.img %[1]s.synced", memberDisk(m))
 	}
@@ -162,37 +165,37 @@ func (w *world) blackOut(members ...int) {
 	}
 }
 
-// surveyGroup notes which segments are on a majority of some members' disks.
-func (w *world) surveyGroup(members ...int) {
+// survey notes which segments are on a majority of some members' disks.
+func (g originGroup) survey(members ...int) {
 	e, copies := event{Kind: surveyed}, map[string]int{}
 	for _, m := range members {
-		for _, id := range slices.Compact(slices.Sorted(slices.Values(w.segmentsIn(memberDisk(m) + "/data")))) {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(g.encoder.segmentsIn(memberDisk(m) + "/data")))) {
 			if copies[id]++; copies[id] == len(members)/2+1 {
 				e.IDs = append(e.IDs, id)
 			}
 		}
 	}
-	w.note(e)
+	g.note(e)
 }
 
 // sever lets some members' ports for each other reach only those members, or ends that. Viewers and encoders still reach them.
-func (w *world) sever(kind string, members ...int) {
-	w.filter("severed", kind, kind == cut, hostsOf(members))
+func (g originGroup) sever(kind string, members ...int) {
+	g.filter("severed", kind, kind == cut, hostsOf(members))
 }
 
 // noMajority and majority say that the plan has left the group unable to sign, and able again.
-func (w *world) noMajority() { w.note(event{Kind: paused, Node: origin}) }
-func (w *world) majority()   { w.note(event{Kind: resumed, Node: origin}) }
+func (g originGroup) noMajority() { g.note(event{Kind: paused, Node: origin}) }
+func (g originGroup) majority()   { g.note(event{Kind: resumed, Node: origin}) }
 
 // question keeps asking a member how it is, and repeating an acknowledged segment to it with no receipt,
 // so that one which answers before it has caught up is heard doing so.
-func (w *world) question(m int) {
+func (g originGroup) question(m int) {
 	for range time.Tick(segmentMs / 2 * time.Millisecond) {
 		var both sync.WaitGroup
-		if s, ok := w.encoder.someAcknowledged(); ok {
+		if s, ok := g.encoder.someAcknowledged(); ok {
 			both.Go(func() {
-				if status, body := w.encoder.put(context.Background(), memberAdmin(m), s, token, ""); status != 0 {
-					w.encoder.hear(s, status, body)
+				if status, body := g.encoder.put(context.Background(), memberAdmin(m), s, token, ""); status != 0 {
+					g.encoder.hear(s, status, body)
 				}
 			})
 		}
@@ -203,18 +206,18 @@ func (w *world) question(m int) {
 			Cause string
 		}
 		if status != 0 && json.Unmarshal(body, &said) == nil {
-			w.note(event{Kind: health, Node: memberName(m), Status: status, Seq: said.Seq, Reason: said.Cause, Ms: time.Since(asked).Milliseconds()})
+			g.note(event{Kind: health, Node: memberName(m), Status: status, Seq: said.Seq, Reason: said.Cause, Ms: time.Since(asked).Milliseconds()})
 		}
 		both.Wait()
 	}
 }
 
 // expectHealth observes that some members' /healthz gives a cause, or is well if that is empty.
-func (w *world) expectHealth(cause string, members ...int) {
+func (g originGroup) expectHealth(cause string, members ...int) {
 	for _, m := range members {
 		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
 		want := map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable}[cause == ""]
-		w.observe(trueHealth, status == want && bytes.Contains(body, []byte(cause)), "%s answered %d %s, where %d %s was promised", memberName(m), status, bytes.TrimSpace(body), want, cause)
+		g.observe(trueHealth, status == want && bytes.Contains(body, []byte(cause)), "%s answered %d %s, where %d %s was promised", memberName(m), status, bytes.TrimSpace(body), want, cause)
 	}
 }
 

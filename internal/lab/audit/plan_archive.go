@@ -53,7 +53,7 @@ func (s *script) awaitWell(m int, moreMs int64) {
 			break
 		}
 	}
-	s.expectHealth("", m)
+	s.group.expectHealth("", m)
 }
 
 // archives takes every member's disk in turn, and then the power from all. A new relay then replays older video.
@@ -70,8 +70,8 @@ var archives = archived(groupPlan("archives", 3, func(s *script) {
 	s.strike(118, 130, onAck(powerCut), 0, 1, 2)
 	s.at(140, everything)
 	s.at(140, func() {
-		s.order(true, 0, "add", "relay", "http://"+address(relayHost)+":8083")
-		s.link = s.presentLink(0)
+		s.group.order(true, 0, "add", "relay", "http://"+address(relayHost)+":8083")
+		s.link = s.group.presentLink(0)
 		s.startRelay(relayHost)
 	})
 	s.at(150, s.rewind)
@@ -87,13 +87,13 @@ var loneArchive = archived(&plan{name: "lone-archive", originKbps: 8000, blockDe
 	s.at(12, s.encoder.awaitAck)
 	s.crash(12, 13)
 	s.at(22, s.encoder.awaitAck)
-	s.crash(22, 23, s.cutPower)
+	s.crash(22, 23, s.disk.cutPower)
 	s.at(28, func() { shell("fallocate -l 1500M %s/ballast", disk) })
 	s.at(36, func() { shell("rm %s/ballast", disk) })
 	s.at(40, whole)
 	s.crash(44, 56, whole)
-	s.at(66, whole, s.snapshot)
-	s.crash(82, 83, s.rollBack)
+	s.at(66, whole, s.disk.snapshot)
+	s.crash(82, 83, s.disk.rollBack)
 	s.at(100, holed)
 	s.at(110, s.stopOrigin, holed)
 }})

@@ -10,8 +10,8 @@ var arrivals = groupPlan("arrivals", 3, func(s *script) {
 	start := func(host int) { s.start(host, fmt.Sprint("tracker", host), 0, ignore, "tracker", s.link) }
 	s.beginGroup(s.encoder.restart)
 	s.at(1, func() {
-		each(trackers, func(host int) { s.order(true, 0, "add", "tracker", "http://"+address(host)+":8082") })
-		s.link = s.presentLink(0)
+		each(trackers, func(host int) { s.group.order(true, 0, "add", "tracker", "http://"+address(host)+":8082") })
+		s.link = s.group.presentLink(0)
 		each(trackers, start)
 	})
 	s.send(15, killed, trackerHost)

@@ -22,7 +22,7 @@ func (s *script) beginGroup(feed func()) {
 	if s.encoder.admin = memberAdmin(0); !s.plan.oldEncoder {
 		s.encoder.giveMembers(upTo(s.plan.members)...)
 	}
-	s.at(0, s.startGroup, feed)
+	s.at(0, s.group.startAll, feed)
 	for host := range 8 {
 		s.join(2+float64(host)/4, host, []int{fast, middling}[host%2])
 	}
@@ -31,10 +31,10 @@ func (s *script) beginGroup(feed func()) {
 // endGroup expects some members to be well, and to have everything that was acknowledged.
 func (s *script) endGroup(second float64, members ...int) {
 	s.at(second, func() {
-		s.expectHealth("", members...)
-		s.killMembers(members...)
-		s.noMajority()
-		s.surveyGroup(members...)
+		s.group.expectHealth("", members...)
+		s.group.killMembers(members...)
+		s.group.noMajority()
+		s.group.survey(members...)
 	})
 }
 
@@ -86,7 +86,7 @@ func (s *script) loseDisksInTurn() {
 	s.strike(80, 81, rollingBack, 1)
 	s.strike(88, 89, blanking, 2)
 	for _, second := range []float64{20, 30, 40.5, 54.5, 76, 85, 93} {
-		s.at(second, func() { s.surveyGroup(0, 1, 2) })
+		s.at(second, func() { s.group.survey(0, 1, 2) })
 	}
 }
 
@@ -103,15 +103,15 @@ var overlaps = groupPlan("overlaps", 3, func(s *script) {
 	for i, lose := range []fault{blanking, rollingBack, blanking} {
 		second, outage := float64(15+32*i), []float64{2, 2, 10}[i]
 		var m []int
-		s.at(second, func() { m = s.ranks(0, 1, 2) }, s.takeImages, func() { s.sever(cut, m[2]) })
+		s.at(second, func() { m = s.ranks(0, 1, 2) }, s.takeImages, func() { s.group.sever(cut, m[2]) })
 		s.at(second+6, s.encoder.awaitAck, func() {
-			s.sever(cut, m[1])
+			s.group.sever(cut, m[1])
 			back := lose(s, m[0])
-			s.noMajority()
-			s.sever(healed, m[2])
+			s.group.noMajority()
+			s.group.sever(healed, m[2])
 			back()
 		})
-		s.at(second+7+outage, s.majority, func() { s.sever(healed, m[1]) })
+		s.at(second+7+outage, s.group.majority, func() { s.group.sever(healed, m[1]) })
 	}
 	s.endGroup(125, 0, 1, 2)
 })
@@ -124,7 +124,7 @@ var minorities = groupPlan("minorities", 3, func(s *script) {
 	var left []int
 	s.at(55, func() { left = s.ranks(0) })
 	s.strike(55.5, 72.5, death, 1, 2)
-	s.at(68, func() { s.expectHealth("no_majority", left...) })
+	s.at(68, func() { s.group.expectHealth("no_majority", left...) })
 	s.join(66, 8, middling)
 	s.strike(100.5, 102.5, freezing, 0, 1, 2)
 	s.endGroup(125, 0, 1, 2)
@@ -134,16 +134,16 @@ var minorities = groupPlan("minorities", 3, func(s *script) {
 var blackouts = groupPlan("blackouts", 3, func(s *script) {
 	s.beginGroup(s.encoder.restart)
 	cut := func(s *script, members ...int) func() {
-		defer s.surveyGroup(members...)
+		defer s.group.survey(members...)
 		return powerCut(s, members...)
 	}
 	s.strike(15, 17, onAck(cut), 0, 1, 2)
 	s.strike(30.6, 32, cut, 0, 1, 2)
-	s.at(45, s.encoder.awaitAck, func() { cut(s, 0, 1, 2) }, s.noMajority)
-	s.at(50, func() { s.startMembers(2) })
-	s.at(54, func() { s.startMembers(0) })
-	s.at(59, func() { s.expectHealth("catching_up", 0, 2) })
-	s.at(60, s.majority, func() { s.startMembers(1) })
+	s.at(45, s.encoder.awaitAck, func() { cut(s, 0, 1, 2) }, s.group.noMajority)
+	s.at(50, func() { s.group.startMembers(2) })
+	s.at(54, func() { s.group.startMembers(0) })
+	s.at(59, func() { s.group.expectHealth("catching_up", 0, 2) })
+	s.at(60, s.group.majority, func() { s.group.startMembers(1) })
 	s.strike(90, 92, onAck(cut), 0, 1, 2)
 	s.at(90, s.encoder.restart)
 	s.endGroup(120, 0, 1, 2)
@@ -254,7 +254,7 @@ func (s *script) awaitWhole() {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
-	s.expectHealth("", upTo(s.plan.members)...)
+	s.group.expectHealth("", upTo(s.plan.members)...)
 }
 
 // badDisks fills and hangs the disk of the leader, and of a follower.
@@ -285,7 +285,7 @@ var allLost = groupPlan("all-lost", 3, func(s *script) {
 	s.beginGroup(s.encoder.restart)
 	everywhere := func(f fault) fault {
 		return func(s *script, members ...int) func() {
-			defer s.lose("nothing, or an old image, on every member")
+			defer s.disk.lose("nothing, or an old image, on every member")
 			return f(s, members...)
 		}
 	}

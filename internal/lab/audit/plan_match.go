@@ -31,7 +31,7 @@ func writeMatch(s *script) {
 	s.send(18, killed, trackerHost)
 	s.join(19, 12, slow)
 	s.send(20, resumed, 1, 5)
-	s.at(22, s.backUp)
+	s.at(22, s.disk.backUp)
 	s.at(24, s.startTracker)
 	s.send(27, paused, trackerHost)
 	s.send(28, resumed, 13)
@@ -44,13 +44,13 @@ func writeMatch(s *script) {
 	s.crash(44.5, 45.5)
 
 	// Its disk fails, under an encoder that keeps its receipt.
-	s.crash(54.3, 55.3, s.restoreCopy)
-	s.crash(62.7, 63.7, s.emptyDisk)
-	s.at(69.5, s.fillDisk)
+	s.crash(54.3, 55.3, s.disk.restoreCopy)
+	s.crash(62.7, 63.7, s.disk.empty)
+	s.at(69.5, s.disk.fill)
 	s.crash(71.5, 72)
 	s.at(74, func() { s.encoder.health(503) })
-	s.at(74.5, s.freeDisk)
-	s.at(80, s.backUp)
+	s.at(74.5, s.disk.free)
+	s.at(80, s.disk.backUp)
 
 	// It falls silent, for longer than the delay and then for less.
 	s.send(83.5, paused, originHost)
@@ -58,10 +58,10 @@ func writeMatch(s *script) {
 	s.cutOff(104, 110, originHost)
 
 	// Its disk fails with the encoder, so only the viewers know how far it had got.
-	s.crash(116.5, 117.5, s.restoreCopy, s.encoder.restart)
-	s.at(124, s.backUp)
-	s.crash(130.5, 134.5, s.restoreImage, s.encoder.restart)
-	s.crash(148.5, 149.5, s.emptyDisk, s.encoder.restart)
+	s.crash(116.5, 117.5, s.disk.restoreCopy, s.encoder.restart)
+	s.at(124, s.disk.backUp)
+	s.crash(130.5, 134.5, s.disk.restoreImage, s.encoder.restart)
+	s.crash(148.5, 149.5, s.disk.empty, s.encoder.restart)
 
 	// The fast viewers go, and a crowd brings too little. Later there is room again.
 	s.send(162, killed, 0, 1, 2, 3)

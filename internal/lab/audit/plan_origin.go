@@ -11,22 +11,22 @@ import (
 // disks loses power, and brings back disks that are a little or a lot behind, with the audience there to say so.
 var disks = &plan{name: "disks", cores: 1, originKbps: 8000, blockDevice: true, tests: append(slices.Clip(usual), nothingLost), write: func(s *script) {
 	s.begin(8, s.encoder.restart)
-	s.crash(14.02, 15, s.cutPower)
-	s.crash(22.6, 23.5, s.cutPower)
+	s.crash(14.02, 15, s.disk.cutPower)
+	s.crash(22.6, 23.5, s.disk.cutPower)
 
-	s.at(32.5, s.snapshot)
-	s.crash(35.5, 35.5, s.rollBack, s.encoder.restart)
+	s.at(32.5, s.disk.snapshot)
+	s.crash(35.5, 35.5, s.disk.rollBack, s.encoder.restart)
 	s.join(36, 8, middling)
 
 	// Nothing is lost here, so nothing excuses a gap.
-	s.at(60, s.touchDisk)
+	s.at(60, s.disk.touch)
 	s.crash(62, 63, s.encoder.restart)
 
-	s.at(80, s.backUp)
-	s.crash(90.5, 91.5, s.restoreInPlace, s.encoder.restart)
+	s.at(80, s.disk.backUp)
+	s.crash(90.5, 91.5, s.disk.restoreInPlace, s.encoder.restart)
 
-	s.at(112, s.snapshot)
-	s.crash(118.6, 119.6, s.rollBack)
+	s.at(112, s.disk.snapshot)
+	s.crash(118.6, 119.6, s.disk.rollBack)
 	s.at(150, s.stopOrigin)
 }}
 
@@ -38,9 +38,9 @@ var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: 
 	bug: "num-5", symptom: `^ ((49\.[5-9]|5[0-2]\.\d) s: segment \d+ is due \d+ ms after|(49\.[5-9]|5\d\.\d) s: the number \d+ was used again|(59|6[0-2])\.\d s: (segment \d+ (follows|is due \d+ ms after)|\S+ got 410))`,
 	write: func(s *script) {
 		s.begin(6, s.encoder.restart)
-		s.at(15.5, s.snapshot)
+		s.at(15.5, s.disk.snapshot)
 		s.cutOff(45, 59, 0, 1, 2, 3, 4, 5)
-		s.crash(45.5, 46.5, s.rollBack, s.encoder.restart)
+		s.crash(45.5, 46.5, s.disk.rollBack, s.encoder.restart)
 		s.at(100, s.stopOrigin)
 	}}
 
@@ -49,12 +49,12 @@ var rollback = &plan{name: "rollback", cores: 1, originKbps: 8000, blockDevice: 
 var standbys = &plan{name: "standbys", cores: 1, originKbps: 8000, tests: usual, write: func(s *script) {
 	s.begin(6, s.encoder.restart)
 	s.at(15.25, s.encoder.addStandby)
-	s.crash(22.5, 23.5, s.emptyDisk, func() { s.encoder.holdUp(1700) })
+	s.crash(22.5, 23.5, s.disk.empty, func() { s.encoder.holdUp(1700) })
 
 	var first *feed
 	s.at(45.5, s.encoder.pause, func() { first = s.encoder.feed })
 	s.at(48, s.encoder.restart)
-	s.crash(68.5, 70.5, s.emptyDisk, func() { s.encoder.resume(first) })
+	s.crash(68.5, 70.5, s.disk.empty, func() { s.encoder.resume(first) })
 	s.cutOff(70.4, 71, 0, 1, 2, 3, 4, 5) // so that the encoder is heard first
 	s.at(105, s.stopOrigin)
 }}
@@ -76,7 +76,7 @@ var outages = &plan{name: "outages", cores: 1, originKbps: 8000, settings: []str
 var realEncoder = &plan{name: "encoder", cores: 2, originKbps: 8000, tests: append(slices.Clip(usual), nothingLost), write: func(s *script) {
 	s.begin(6, s.startEncoder)
 	for _, second := range []float64{25, 45} {
-		s.at(second, s.encoder.awaitAck, s.killOrigin, s.emptyDisk, s.startOrigin)
+		s.at(second, s.encoder.awaitAck, s.killOrigin, s.disk.empty, s.startOrigin)
 	}
 	s.crash(65, 80)
 	s.at(95, s.killEncoder)
@@ -90,7 +90,7 @@ var bothKilled = &plan{name: "both", cores: 2, originKbps: 8000, settings: []str
 		s.begin(6, s.startEncoder)
 		s.at(0, s.startTracker)
 		for i, after := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 800 * time.Millisecond} {
-			s.at(float64(25+25*i), s.encoder.awaitAck, func() { time.Sleep(after) }, s.killEncoder, s.killOrigin, s.emptyDisk, s.startOrigin, s.startEncoder)
+			s.at(float64(25+25*i), s.encoder.awaitAck, func() { time.Sleep(after) }, s.killEncoder, s.killOrigin, s.disk.empty, s.startOrigin, s.startEncoder)
 		}
 		s.at(100, s.stopOrigin)
 	}}
@@ -109,7 +109,7 @@ func writeTwins(s *script) {
 	const folder = "/run/twin"
 	second := newEncoder(s.recorder, s.plan, twinHost)
 	s.begin(2, s.encoder.restart)
-	s.at(8.5, s.backUp, func() {
+	s.at(8.5, s.disk.backUp, func() {
 		shell("mv %s %s", backup, folder)
 		s.start(twinHost, twin, 0, ignore, "origin", "--data", folder, "--key", keyFile,
 			"--listen", address(twinHost)+":8080", "--admin", address(twinHost)+":8081")

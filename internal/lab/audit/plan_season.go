@@ -124,7 +124,7 @@ func (d *desk) give(m int, action, title string) (status int) {
 
 // insist gives the leader an order, which must be confirmed.
 func (d *desk) insist(action, title string) {
-	leader := d.leader()
+	leader := d.group.leader()
 	switch action {
 	case "start":
 		d.note(event{Kind: newFeed})
@@ -147,7 +147,7 @@ func (d *desk) after(action, title string, f fault) fault {
 
 // find returns a match as the leader lists it.
 func (d *desk) find(title string) listedMatch {
-	matches := d.ask(d.leader(), event{Kind: read}, http.MethodGet, "").Matches
+	matches := d.ask(d.group.leader(), event{Kind: read}, http.MethodGet, "").Matches
 	i := slices.IndexFunc(matches, func(m listedMatch) bool { return m.Title == title })
 	if i < 0 {
 		must(fmt.Errorf("the leader does not list the match %q", title))

@@ -50,6 +50,8 @@ type world struct {
 	settings      []string
 	program, logs string
 	encoder       *encoder
+	disk          loneDisk
+	group         originGroup
 	link          string
 	running       [hostCount]*process
 	lives         [hostCount]int
@@ -78,6 +80,7 @@ func perform(p *plan, program, path string) error {
 	defer f.Close()
 	r := &recorder{out: json.NewEncoder(f)}
 	w := &world{recorder: r, plan: p, settings: p.settings, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
+	w.disk, w.group = loneDisk{r, p, w.encoder}, originGroup{w}
 	w.build()
 	go w.watchClock()
 	go w.countUploads()
@@ -136,7 +139,7 @@ func (w *world) build() {
 			printf '%%s\n' 'link set lo up' 'link set eth0 up gso_max_segs 1' 'addr add %[2]s.2/24 dev eth0' \
 				'route add default via %[2]s.1' | ip -n h%[1]d -batch -`, host, network(host))
 	}
-	w.makeDisk()
+	w.disk.mount()
 }
 
 // command prepares a program to run on a host.
@@ -288,13 +291,13 @@ func (w *world) countUploads() {
 
 func (w *world) killOrigin() {
 	w.signal(killed, originHost)
-	w.survey()
+	w.disk.survey()
 }
 
 func (w *world) stopOrigin() {
 	w.terminate(originHost)
 	w.note(event{Kind: killed, Node: origin})
-	w.survey()
+	w.disk.survey()
 }
 
 // terminate asks a process to end, which it must do with no error.
