@@ -16,7 +16,7 @@ By 47688dc1, nineteen checks had been loosened after they failed. Most are stric
 | The siege of a relay | Viewers share addresses again. **This found** [relay-233](bugs/relay-233.md). |
 | hls.js through a cache | It has its default settings, unless an answer was really cut short. |
 | The package's lost disk | It no longer sleeps. That stage has been run only on plain processes. |
-| Tests of the download | They run on many seeds again. The old test's bursts of late adverts are **not** back. |
+| Tests of the download | They run on many seeds again. The old test of late adverts is back, with one change: they come 25 ms apart, and not in one instant, which no full link can do. The instant case is now a test that a stall sets no limit. |
 | Tests that became rates | Unchanged. Each is the expected failure of a listed bug. |
 | The explorer's excuse for a backlog | It covers only so many of the oldest segments that a flow could deliver the rest. |
 | A viewer left with an idle origin | It had already been restored. |
