@@ -60,14 +60,22 @@ func Append(base []byte, events []Event, log *slog.Logger) []byte {
 	return base
 }
 
+// splice returns what an event says of a break, if anything.
+func (e Event) splice() (s Splice) {
+	switch e.Kind {
+	case SCTE35:
+		s, _ = ParseSplice(e.Data)
+	case DateRange:
+		s = ParseAttributes(string(e.Data)).splice()
+	}
+	return s
+}
+
 // box returns an emsg box of version 0 (ISO/IEC 23009-1, 5.10.3.3). Its fields repeat what a splice says, for players that do not read SCTE-35.
 func (e Event) box() []byte {
 	const perSecond, unknown = 10_000, math.MaxUint32
 	ticks := func(d time.Duration) uint32 { return uint32(d / (time.Second / perSecond)) }
-	var splice Splice
-	if e.Kind == SCTE35 {
-		splice, _ = ParseSplice(e.Data)
-	}
+	splice := e.splice()
 	duration := uint32(unknown)
 	if splice.Duration > 0 {
 		duration = ticks(splice.Duration)

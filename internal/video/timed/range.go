@@ -1,6 +1,8 @@
 package timed
 
 import (
+	"cmp"
+	"encoding/hex"
 	"regexp"
 	"slices"
 	"strconv"
@@ -38,6 +40,24 @@ func (a Attributes) Get(name string) string {
 func (a Attributes) Seconds(name string) time.Duration {
 	d, _ := time.ParseDuration(a.Get(name) + "s")
 	return max(d, 0)
+}
+
+// splice returns what a range's SCTE-35 says (RFC 8216, 4.3.2.7.1). The attribute's name gives the way, since a time_signal has none.
+func (a Attributes) splice() Splice {
+	digits := cmp.Or(a.Get("SCTE35-OUT"), a.Get("SCTE35-IN"), a.Get("SCTE35-CMD"))
+	section, _ := hex.DecodeString(strings.TrimPrefix(strings.ToLower(digits), "0x"))
+	s, _ := ParseSplice(section) // the name holds good even if this is damaged
+	if events := eventsOf(section); len(events) > 0 {
+		s.ID = events[0].id.number
+	}
+	switch {
+	case a.Get("SCTE35-OUT") != "":
+		s.Way = Out
+		s.Duration = cmp.Or(a.Seconds("DURATION"), s.Duration, a.Seconds("PLANNED-DURATION"))
+	case a.Get("SCTE35-IN") != "":
+		s.Way, s.Duration = In, 0
+	}
+	return s
 }
 
 // With returns the list with another value, at its end. An empty one takes the name out.

@@ -64,7 +64,7 @@ export interface TimedData {
   offset: number;
   /** A splice_info_section, an ID3v2 tag, or a date range's attributes as text. */
   data: Uint8Array;
-  /** What a splice_insert says. A break begins with "out", and `duration` is the seconds that it is planned to last. */
+  /** What a splice_insert says, or a date range's SCTE35-OUT or SCTE35-IN. A break begins with "out", and `duration` is the seconds that it is planned to last. */
   splice?: { way: "out" | "in"; id: number; duration: number | null };
   /** A date range's, without their quotes. */
   attributes?: Record<string, string>;

@@ -58,7 +58,7 @@ export class Timed {
       /** @type {TimedData} */
       const detail = { type, seq, offset, data };
       if (type === "daterange") detail.attributes = attributes(data);
-      if (type === "scte35" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
+      if (type !== "id3" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
       this.#waiting.push({ at: start + offset, index, detail });
     }
     this.#look();
