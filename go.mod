@@ -16,6 +16,7 @@ require (
 	github.com/coder/websocket v1.8.17
 	github.com/datarhei/gosrt v0.17.0
 	github.com/evanw/esbuild v0.28.2
+	github.com/fzipp/gocyclo v0.6.0
 	github.com/gobwas/ws v1.6.1
 	github.com/gofrs/flock v0.13.2
 	github.com/golang-jwt/jwt/v5 v5.4.0

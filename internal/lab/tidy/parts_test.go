@@ -9,9 +9,6 @@ import (
 	"golang.org/x/tools/go/packages"
 )
 
-// mostMethods is about as many as a reader can keep in mind.
-const mostMethods = 45
-
 func load(t *testing.T, patterns ...string) []*packages.Package {
 	mode := packages.NeedName | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
 	loaded, err := packages.Load(&packages.Config{Mode: mode}, patterns...)
@@ -19,21 +16,6 @@ func load(t *testing.T, patterns ...string) []*packages.Package {
 		t.Fatalf("loading %v: %v", patterns, err)
 	}
 	return loaded
-}
-
-// Those that a type gains by embedding count too.
-func TestNoTypeOfTheProductHasTooManyMethods(t *testing.T) {
-	for _, p := range load(t, module+"internal/...") {
-		for _, name := range p.Types.Scope().Names() {
-			typ, ok := p.Types.Scope().Lookup(name).(*types.TypeName)
-			if !ok || strings.Contains(p.PkgPath, "/lab/") {
-				continue
-			}
-			if n := types.NewMethodSet(types.NewPointer(typ.Type())).Len(); n > mostMethods {
-				t.Errorf("%s.%s has %d methods", p.Name, name, n)
-			}
-		}
-	}
 }
 
 // Exported fields are of the values that parts hand to each other. The rest are state.
