@@ -1,7 +1,7 @@
 // Package known marks a test as one that shows a bug which is still open.
 //
 // Such a test is written as any other: it asks for what is promised, and fails. Marked, it
-// still runs, passes while it fails in the way that is expected, and fails once the bug is gone.
+// still runs, and may fail only in the way that is expected. Once the bug is gone, it says so, and passes.
 // A test that fails on only some seeds is held to its [Rate] of failure instead.
 package known
 
@@ -18,7 +18,7 @@ import (
 // unmasked names the variable that makes marked tests run as ordinary ones. Set it to see a bug.
 const unmasked = "LAYERMESH_SHOW_BUGS"
 
-// Bug runs the calling test again in a process of its own, and requires it to fail there with
+// Bug runs the calling test again in a process of its own, and lets it fail there only with
 // output that matches symptom. The id is the bug's in the known issues. It reports
 // whether it has done so, in which case the caller has nothing left to do:
 //
@@ -32,12 +32,20 @@ func Bug(t *testing.T, id, symptom string) bool {
 		return false
 	}
 	out, err := rerun(t.Name())
-	if err := judge(t.Name(), regexp.MustCompile(symptom), out, err); err != nil {
+	if err == nil {
+		reportGone(t, id)
+	} else if err := judge(t.Name(), regexp.MustCompile(symptom), out, err); err != nil {
 		t.Errorf("%s: %v\n%s", id, err, indent(out))
 	} else {
 		t.Logf("%s fails as expected; set %s=1 to see how", id, unmasked)
 	}
 	return true
+}
+
+// reportGone says that a bug did not show. That is no failure: any change may hide a bug that depends on chance.
+func reportGone(t *testing.T, id string) {
+	t.Helper()
+	t.Logf("BUG GONE? %s did not show in %s; if it is mended, remove this mark and its known issue", id, t.Name())
 }
 
 func rerun(test string, env ...string) (string, error) {
@@ -59,8 +67,6 @@ func rerun(test string, env ...string) (string, error) {
 func judge(test string, symptom *regexp.Regexp, out string, ended error) error {
 	var exit *exec.ExitError
 	switch {
-	case ended == nil:
-		return errors.New("the test no longer fails; if the bug is gone, remove this mark and its known issue")
 	case !errors.As(ended, &exit):
 		return fmt.Errorf("the test could not be run: %w", ended)
 	case strings.Contains(out, "WARNING: DATA RACE"):

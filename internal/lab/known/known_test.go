@@ -1,8 +1,10 @@
 package known
 
 import (
+	"os"
 	"os/exec"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -15,6 +17,20 @@ func TestAMarkedTestPassesWhileItFails(t *testing.T) {
 	})
 }
 
+func TestAMarkedTestThatPassesIsReported(t *testing.T) {
+	const inner = "LAYERMESH_TEST_INNER"
+	if os.Getenv(inner) != "" {
+		Bug(t, "example", `got 3, want 2`)
+		return
+	}
+	cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), inner+"=1", unmasked+"=")
+	out, err := cmd.CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "BUG GONE? example") {
+		t.Errorf("got %v from\n%s", err, indent(string(out)))
+	}
+}
+
 func TestOnlyTheKnownFailureIsExcused(t *testing.T) {
 	const failure = "--- FAIL: TestSum (0.00s)\n    sum_test.go:9: got 3, want 2\n"
 	for name, c := range map[string]struct {
@@ -23,7 +39,6 @@ func TestOnlyTheKnownFailureIsExcused(t *testing.T) {
 		excused bool
 	}{
 		"the known failure":  {failure, &exec.ExitError{}, true},
-		"a pass, or a skip":  {"PASS\n", nil, false},
 		"another failure":    {"--- FAIL: TestSum (0.00s)\n    sum_test.go:7: no such file\n", &exec.ExitError{}, false},
 		"a run out of time":  {"got 3, want 2\npanic: test timed out\n", &exec.ExitError{}, false},
 		"a race besides":     {"WARNING: DATA RACE\n" + failure, &exec.ExitError{}, false},

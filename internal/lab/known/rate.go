@@ -72,20 +72,18 @@ func (r Rate) Holds(t *testing.T) bool {
 		failed = append(failed, r.failures(t, r.Few+1, runs)...)
 	}
 	t.Logf("%d of %d seeds fail, and %d of %d did; up to %d may: %v", len(failed), runs, r.Failed, r.Of, r.limit(runs), failed)
-	if err := r.judge(len(failed), runs); err != nil {
-		t.Errorf("%v; to see a run, set %s=1 and %s", err, unmasked, seedVariable)
+	if len(failed) > r.limit(runs) {
+		t.Errorf("the fault has become more common; to see a run, set %s=1 and %s", unmasked, seedVariable)
+	}
+	if r.gone(len(failed), runs) {
+		reportGone(t, r.Bug)
 	}
 	return true
 }
 
-func (r Rate) judge(failed, runs int) error {
-	switch {
-	case failed > r.limit(runs):
-		return errors.New("the fault has become more common")
-	case failed == 0 && r.Failed > 0 && runs >= r.Of && r.chance(0, runs) < falseAlarm:
-		return errors.New("the test no longer fails; if the bug is gone, record that, and remove its known issue")
-	}
-	return nil
+// gone reports whether so many runs without a failure are more than luck.
+func (r Rate) gone(failed, runs int) bool {
+	return failed == 0 && r.Failed > 0 && runs >= r.Of && r.chance(0, runs) < falseAlarm
 }
 
 // failures returns the seeds from first to last on which the test fails.

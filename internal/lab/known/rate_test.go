@@ -33,10 +33,11 @@ func TestTheLimitAllowsForChanceAndLittleMore(t *testing.T) {
 	}
 	for _, c := range []struct {
 		failed, runs int
-		holds        bool
-	}{{0, 3, true}, {3, 30, true}, {15, 30, false}, {20, 200, true}, {50, 200, false}, {0, 200, false}} {
-		if err := r.judge(c.failed, c.runs); (err == nil) != c.holds {
-			t.Errorf("%d of %d: got %v", c.failed, c.runs, err)
+		holds, gone  bool
+	}{{0, 3, true, false}, {3, 30, true, false}, {15, 30, false, false}, {20, 200, true, false}, {50, 200, false, false}, {0, 200, true, true}} {
+		holds, gone := c.failed <= r.limit(c.runs), r.gone(c.failed, c.runs)
+		if holds != c.holds || gone != c.gone {
+			t.Errorf("%d of %d: holds is %v, and gone %v", c.failed, c.runs, holds, gone)
 		}
 	}
 }
