@@ -26,6 +26,8 @@ var Glossary = []Term{
 	{"base_on_time", "base segments played, of those owed"},
 	{"base_worst_segment", "the same, for the worst segment"},
 	{"viewers_under_99", "viewers who got under 99% of the base that they were owed"},
+	{"watchers_short", "viewers who lost over 1% of the base after their first picture, in the whole run"},
+	{"wait_max_s", "the longest wait for a first picture in the whole run, queued or not"},
 	{"join_p50_s", "seconds from arrival to first picture, at the median"},
 	{"join_p99_s", "the same, at the 99th percentile"},
 	{"settle_p50_s", "seconds from first picture to a newcomer's lasting quality, at the median"},
@@ -127,14 +129,17 @@ func efficiency(moments []*Moment) float64 {
 }
 
 func (s *scorer) summariseOutcomes() {
-	var under99, evicted, played, fetched float64
+	var under99, watchersShort, longestWait, evicted, played, fetched float64
 	var settles []float64
 	for i, o := range s.Outcomes {
 		played, fetched = played+float64(o.PlayedBytes), fetched+float64(s.Viewers[i].CDNBytes)
-		// One miss is forgiven even to those owed under a hundred.
-		if o.Missed > 1 && 100*o.Missed > o.Owed {
+		if short(o.Missed, o.Owed) {
 			under99++
 		}
+		if short(o.Lost, o.Watched) {
+			watchersShort++
+		}
+		longestWait = max(longestWait, o.WaitS)
 		if o.Evicted {
 			evicted++
 		}
@@ -145,10 +150,14 @@ func (s *scorer) summariseOutcomes() {
 	f, joins := s.Figures, s.Joins()
 	f["worst_1pct"], f["viewers_under_99"], f["evicted"] = Quantile(s.Shares(), 0.01), under99, evicted
 	f["join_p50_s"], f["join_p99_s"] = Quantile(joins, 0.5), Quantile(joins, 0.99)
+	f["watchers_short"], f["wait_max_s"] = watchersShort, longestWait
 	f["cdn_share"] = ratio(fetched, played)
 	slices.Sort(settles)
 	f["settle_p50_s"] = Quantile(settles, 0.5)
 }
+
+// short reports whether over 1% of some segments were missed. One miss is forgiven even among under a hundred.
+func short(missed, of int) bool { return missed > 1 && 100*missed > of }
 
 // summariseUpload ranks the honest viewers, and compares the two ends.
 func (s *scorer) summariseUpload() {

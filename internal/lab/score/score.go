@@ -76,9 +76,11 @@ type Outcome struct {
 	SettleS  float64 // from then until it first played its median number of layers, or -1 if it was not timed
 
 	// Over its whole stay, scored or not.
-	CanSend     float64 // bytes that its upload allowed
-	PlayedBytes int64
-	MeshBytes   int64 // those of them that did not come from the CDN
+	Watched, Lost int     // segments for which it was live after its first picture, and those of them with no picture
+	WaitS         float64 // for a first picture, or until it gave up; 0 unless it was live for its first ten seconds
+	CanSend       float64 // bytes that its upload allowed
+	PlayedBytes   int64
+	MeshBytes     int64 // those of them that did not come from the CDN
 }
 
 // NoPicture is the time to a first picture of a viewer who never had one.

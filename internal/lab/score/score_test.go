@@ -67,6 +67,14 @@ func TestFigures(t *testing.T) {
 		"one miss in a hundred is allowed": {even, except(10, 40, 41, 0), Figures{
 			"base_on_time": 0.999, "base_worst_segment": 0.9, "viewers_under_99": 0}},
 		"two are not": {even, except(10, 40, 42, 0), Figures{"viewers_under_99": 10, "violations": 0}},
+		"a watcher is short for what it lost before the score began": {even, except(10, 6, 8, 0), Figures{
+			"viewers_under_99": 0, "watchers_short": 10}},
+		"and for time in a rightful queue": {tight, except(3, 50, 60, queued), Figures{"viewers_under_99": 0, "watchers_short": 3}},
+		"but not for one segment":          {even, except(10, 40, 41, 0), Figures{"watchers_short": 0}},
+		"the longest wait counts a rightful queue": {tight, except(10, 0, 22, queued), Figures{
+			"wait_max_s": 30, "watchers_short": 0}},
+		"one who gives up waited until then": {tight + `event = [{ do = "leave", at_s = 50, share = 1 }]`, except(10, 0, 999, queued), Figures{
+			"wait_max_s": 50}},
 		"layers beyond a viewer's cap earn nothing": {strings.Replace(even, "[10, 10]", "[1.1, 1.1]", 1), steady, Figures{
 			"efficiency": 1, "mean_kbps": 500}},
 		"a queue is no excuse while upload is ample": {even, except(10, 0, 22, queued), Figures{
@@ -88,7 +96,7 @@ func TestFigures(t *testing.T) {
 		"than the plain wire does": {strings.Replace(even, "[1.2, 1.2]", "[0.6, 0.6]", 1), except(10, 0, 22, queued), Figures{
 			"queued_share": 0, "viewers_under_99": 10}},
 		"newcomers who never see a picture": {even + `event = [{ do = "join", at_s = 50, share = 0.1 }]`, except(110, 40, 999, queued), Figures{
-			"join_p50_s": NoPicture}},
+			"join_p50_s": NoPicture, "wait_max_s": NoPicture}},
 		"nothing is owed to the paused": {even + `event = [{ do = "pause", at_s = 50, share = 1, for_s = 20 }]`, except(100, 43, 70, 0), Figures{
 			"base_on_time": 1, "violations": 0}},
 		"nor while the origin is down": {even + `event = [{ do = "origin_crash", at_s = 50, for_s = 10 }]`, except(100, 46, 57, 0), Figures{
@@ -112,7 +120,13 @@ func TestBuiltinScenariosHaveTargetsAndPassTheAudit(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := Of(recordtest.Make(s, func(*scenario.Viewer, uint32) int { return 1 })).Check(); err != nil {
+		base := func(v *scenario.Viewer, _ uint32) int {
+			if name == "rtc-crowd" && v.ID%10 == 0 { // its upload cannot give everyone the base
+				return queued
+			}
+			return 1
+		}
+		if err := Of(recordtest.Make(s, base)).Check(); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 		if len(Targets(name)) == 0 {
