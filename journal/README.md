@@ -140,6 +140,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [hls-from-manifests](hls-from-manifests.md) | The origin signs each segment's run, and a relay's HLS follows from that alone. |
 | [hls-players](hls-players.md) | A relay holds an early reload by Chromium's own player. hls.js needs a setting to return to a variant that has failed. |
 | [unknown-is-not-none](unknown-is-not-none.md) | "I cannot tell" is a value of its own, from the object server to the screen. |
+| [what-a-restore-may-assume](what-a-restore-may-assume.md) | A restore lists no relay until a command does, and keeps the link secret until a receipt shows otherwise. |
 | [live-viewers-come-first](live-viewers-come-first.md) | Live viewers and the encoder come first. |
 
 ## The page

@@ -19,3 +19,10 @@ Timestamps were first believed up to 30 s apart. Two packagers at one address th
 A standby whose input is 4 s behind does not have the next moment for another 4 s. Meanwhile viewers must wait, see 4 s again, or lose half of the delay for good. They wait, so that each moment goes out once.
 
 An encoder that sends neither timestamps nor `Layermesh-Making-Ms`, and hands a segment over a second late, may have been slow or may have dropped a second. The requests are the same, so the origin must repeat in one case or leave out in the other.
+
+## Encoders that give no dates
+
+That doubt used to be settled by the next segment: one that came on time meant that the feed had dropped the difference. An encoder that was held up for 2.5 s and then only kept time was therefore thought to be live, and its standby left out two segments.
+
+It is now settled so that nothing is left out. For a delay and a segment, the feed on air is taken to be as far behind as its `INDEX` says. The standby is too, but only as far as it has begun to make that up, or as the first one also is.
+In a model of two erratic encoders, 2 of 1,000 fresh seeds failed before. One does now, with two take-overs that each repeat one segment. That model seldom has the case, so `TestATakeOverFromAnEncoderThatWasHeldUpLeavesNothingOut` scripts it.

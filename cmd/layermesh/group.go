@@ -57,6 +57,9 @@ func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *origin.Cha
 	for _, address := range g.Relays {
 		fmt.Fprintf(table, "%s\t%s\n", origin.RoleRelay, address)
 	}
+	for _, address := range g.Withheld {
+		fmt.Fprintf(table, "%s\t%s\t\tnot listed since the restore: add it again, or retire it\n", origin.RoleRelay, address)
+	}
 	if g.Link != "" {
 		fmt.Fprintf(table, "\n%s\n", g.Link)
 	}

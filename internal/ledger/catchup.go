@@ -140,7 +140,11 @@ func (m *member) found(now mesh.Time, answers map[string]*beacon) {
 	}
 	isNew := slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].New })
 	waits := programme.Programme{Held: slices.ContainsFunc(m.seeds, func(address string) bool { return answers[address].OffAir })}
-	m.book.restart(state{Lineage: m.boot, Members: m.seeds, Novices: m.seeds, Doubt: !isNew, Programme: waits}, 1, 1)
+	first := state{Lineage: m.boot, Members: m.seeds, Novices: m.seeds, Programme: waits}
+	if !isNew {
+		first.Doubt, first.Doubts = true, 1
+	}
+	m.book.restart(first, 1, 1)
 	m.book.Term, m.dirty, m.suspect = max(m.book.Term, 1), true, false
 	m.catchUp(now)
 }

@@ -170,7 +170,7 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	if last := m.book.now.Turn; l.paces[next.Feed] == (pace{}) && last.Feed == next.Feed && last.Index+1 == next.Index {
 		p.making = pace{index: last.Index, ready: last.Handed, steady: last.Handed, late: last.Late}.after(f, next.Index, next.Handed).making
 	}
-	l.paces[next.Feed], next.Late = p, p.late
+	l.paces[next.Feed], next.Late = p, p.owed
 	return next, p
 }
 
@@ -203,7 +203,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		}
 		at, err = s.follow(f, t, natural, int(skipped))
 		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.came-l.turnSeen)
-	case s.covers(f, next, p.hasty):
+	case s.covers(f, next, p):
 		err = ErrCovered
 	case now < l.turnEnds(f, natural, p):
 		l.nextLook = min(l.nextLook, l.turnEnds(f, natural, p))
@@ -213,7 +213,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		at.broke = true
 	}
 	// The disk may be an image, and this number used already. In a new run, it at least has another address in HLS, which caches keep.
-	at.broke = at.broke || m.alone() && l.firstMade == 0 && h.Receipt.Seq == 0
+	at.broke = at.broke || m.alone() && l.mayReuse(s, at.Seq, next.Index, h.Receipt)
 	if own && errors.Is(err, ErrEarly) {
 		l.turnSeen = now
 	}
@@ -227,6 +227,16 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h.Long)
 	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq)}, errWait
+}
+
+// mayReuse reports whether a later state of this disk can have given a number to other video, with no receipt to show it.
+// An encoder that has one has had no answer only for the few segments that follow it, and each index has one content.
+func (l *Ledger) mayReuse(s *state, seq uint32, index int64, last Receipt) bool {
+	if l.firstMade == 0 && last.Seq == 0 {
+		return true
+	}
+	dropped := index-s.Turn.Index != int64(seq-s.Last.Seq)
+	return dropped && (l.firstMade == 0 || index >= 0 && seq <= l.firstMade+MostAhead)
 }
 
 // turnEnds returns when another feed may take over, with a segment that would naturally be due at a time: once the one whose turn

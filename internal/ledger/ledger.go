@@ -107,12 +107,14 @@ func resume(b *book, cfg Config, owner string, original bool) bool {
 	lone := len(b.now.Members) == 1 && len(s.Members) == 1 && !retired
 	switch {
 	case b.BaseIndex == 0 && cfg.Alone:
-		s = state{Doubt: true, Epoch: 1}
+		s = state{Doubt: true, Doubts: 1, Epoch: 1}
 	case lone && !cfg.Alone:
 		if !original {
 			s.suspect()
 		}
-		s.Doubt = s.Doubt && !(cfg.New && s.Last.Seq == 0)
+		if cfg.New && s.Last.Seq == 0 {
+			s.Doubt, s.Doubts = false, 0
+		}
 		if original && s.Doubt == b.tip().Doubt && s.Members[0] == cfg.Self {
 			b.Commit = b.last() // whatever is on the only disk is committed
 			b.open(b.keep, b.videos)

@@ -19,12 +19,14 @@ type pace struct {
 	hasty  bool          // it came much sooner after the one before than it lasts
 	rested mesh.Time     // when it will have got over the last time that it was held up
 	steady mesh.Time     // when the feed was last keeping time
+	owed   time.Duration // how far it is behind its own count of segments, whether it was held up or has lost some of its input
+	square mesh.Time     // when it last owed next to nothing
 }
 
 // after returns the pace once there has been another segment.
 func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	if p == (pace{}) {
-		p = pace{index: index, ready: ready, steady: ready}
+		p = pace{index: index, ready: ready, steady: ready, square: ready}
 		if index > 0 {
 			p.making = f.Segment
 		}
@@ -32,11 +34,17 @@ func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	} else if index >= 0 && index <= p.index {
 		return p
 	}
-	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, rested: p.rested}
+	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, square: ready, rested: p.rested}
 	slip := ready - p.ready - time.Duration(min(index-p.index, mostVoids))*f.Segment
 	// One that keeps time again, or never makes the time up, has left that much out.
 	if late := p.late + slip; index >= 0 && late > 0 && slip.Abs() > f.Segment/4 && ready < p.steady+f.Delay+f.Segment {
 		next.late, next.steady = late, p.steady
+	}
+	if index >= 0 && ready < p.square+f.Delay+f.Segment { // or else it has lost that much for good
+		next.owed = max(p.owed+slip-slew(f), 0)
+	}
+	if next.owed > f.Segment/2 {
+		next.square = p.square
 	}
 	if p.late+slip > -f.Segment/2 { // or else it is a recording, which takes no time to make
 		next.making = next.late + f.Segment
@@ -69,31 +77,41 @@ func (s Source) since(other Source) (time.Duration, bool) {
 	return d, slices.ContainsFunc(strings.Split(s.Name, ","), common) && d.Abs() <= furthestApart
 }
 
-// covers reports whether the broadcast has already had the moment that another feed's segment shows. Hasty is as in [pace].
-func (s *state) covers(f stream.Format, other turn, hasty bool) bool {
-	own, theirs := s.Turn.Source.Making, other.Source.Making
-	dated := own > 0 && theirs > 0 && (own-theirs).Abs() <= furthestApart // or they could not be joined without a long pause
+// covers reports whether the broadcast has already had the moment that another feed's segment shows.
+func (s *state) covers(f stream.Format, other turn, p pace) bool {
+	ours, theirs, dated := s.Turn.ages(other, p)
 	d, known := other.Source.since(s.Turn.Source)
 	// Whatever a take-over repeats puts the broadcast further behind its feed. Once that has added up, the next leaves some out instead.
 	lag := s.Last.Due + f.Segment - f.Delay - other.Handed
-	if dated && own > theirs+f.Segment/2 { // that much is the lead of its input
-		lag -= own - theirs
+	if ours > theirs+f.Segment/2 { // that much is the lead of its input
+		lag -= ours - theirs
 	}
 	switch {
-	case s.Turn.Feed != "" && other.Index != 0 && !hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
+	case s.Turn.Feed != "" && other.Index != 0 && !p.hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
 		return true
 	case known:
 		return d <= f.Segment/10
 	case dated:
-		return other.Handed-theirs <= s.Turn.Handed-own+f.Segment/10
+		return other.Handed-theirs <= s.Turn.Handed-ours+f.Segment/10
 	}
 	// Two encoders are seldom in step. The standby takes over with the last segment that it had ready by the time
 	// that the other's was expected, and not the first after. Under a segment is shown twice, and none of the delay is lost.
-	reached := min(s.Turn.Handed-s.Turn.Late, s.Last.Due-f.Delay)
-	if !hasty { // a whole file can be handed over in that time
+	reached := min(s.Turn.Handed-ours, s.Last.Due-f.Delay)
+	if !p.hasty { // a whole file can be handed over in that time
 		reached += f.Segment / 10
 	}
-	return s.Turn.Feed != "" && other.Handed-other.Late <= reached
+	return s.Turn.Feed != "" && other.Handed-theirs <= reached
+}
+
+// ages returns how long before they were ready the feed's last segment and another feed's were made, by their encoders' dates if it can.
+// Otherwise the doubt is settled so that nothing is left out. This feed was held up for all that it owes,
+// and the other only if it has begun to make that up, or if both were.
+func (last turn) ages(other turn, p pace) (ours, theirs time.Duration, dated bool) {
+	ours, theirs = last.Source.Making, other.Source.Making
+	if ours > 0 && theirs > 0 && (ours-theirs).Abs() <= furthestApart { // or they could not be joined without a long pause
+		return ours, theirs, true
+	}
+	return last.Late, max(p.late, min(p.owed, last.Late)), false
 }
 
 // lagsAfter returns Lags once the feed's next segment is taken, at a time, and given a due time. It counts if it is late, and has made up

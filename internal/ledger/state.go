@@ -38,6 +38,7 @@ type state struct {
 	Doubt   bool   // numbers after Last may have been used
 	Claimed bool   `json:",omitzero"` // but the operator or an encoder has since shown that this log is the one in use
 	Jumped  uint32 // the first number after the last jump
+	Doubts  uint32 `json:",omitzero"` // how often the log has been found to be blank, a copy or old
 
 	Bulletins []Bulletin
 	Programme programme.Programme `json:",omitzero"`
@@ -53,7 +54,7 @@ type turn struct {
 	Feed   string
 	Index  int64         // or -1 if it does not count its segments
 	Handed mesh.Time     // when that segment was ready
-	Late   time.Duration `json:",omitzero"` // as in [pace]
+	Late   time.Duration `json:",omitzero"` // what its [pace] owed
 	Lags   int           `json:",omitzero"` // for how many segments in a row its line has not kept up
 	Source Source        `json:",omitzero"`
 	Taken  mesh.Time     // when it was taken
@@ -198,6 +199,7 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 
 // suspect takes in that the log may have missed entries.
 func (s *state) suspect() {
+	s.Doubts++
 	s.Doubt, s.Claimed, s.Ordered, s.Renumber, s.Paused = true, false, false, true, 0
 	if s.Last.Seq > 0 || s.Programme.Count > 0 {
 		s.Programme = s.Programme.Hold()

@@ -19,6 +19,8 @@ type Status struct {
 	Serving bool
 	// Lost says that the log has no trace of the broadcast, whatever else is wrong.
 	Lost bool
+	// Doubts counts the times that the log has been found to be blank, a copy or old. What it says of earlier orders may be out of date.
+	Doubts uint32
 	// Damage lists what the disk was found to have damaged, at the start.
 	Damage error
 
@@ -68,7 +70,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 	m := &l.member
 	s := &m.book.now
 	st := Status{
-		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Lost: s.lost(), Damage: l.damage,
+		Problem: l.problem(now), Serving: m.raft != nil && !m.behind(now) && !s.unclaimed() && !l.rival, Lost: s.lost(), Doubts: s.Doubts, Damage: l.damage,
 		Time: m.clock.time(now), Clock: m.clock.name(), Timed: m.clock.set,
 		Format: s.format(m.clock.time(now), l.cfg.Format), Ladder: s.Format.Ladder, Last: s.Last, Fed: s.Turn.Taken, Paused: s.Paused != 0, Jumped: s.Jumped, Reused: l.reused,
 		Programme: s.Programme, Turn: s.Turn.Feed, Feeds: l.feeds, Leads: m.leads(), Fuller: m.peers.fuller(now, m.book.position()),

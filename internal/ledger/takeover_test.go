@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"layermesh/internal/lab/known"
 )
 
 func TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole(t *testing.T) {
@@ -15,10 +13,31 @@ func TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole(t *testing.T) {
 }
 
 func TestATakeOverBetweenErraticEncodersThatGiveNoDatesKeepsTheMatchWhole(t *testing.T) {
-	if t.Parallel(); known.Bug(t, "order-42", "segments went out as") {
-		return
-	}
+	t.Parallel()
 	wantErraticTakeOvers(t, false)
+}
+
+// The feed stalls. The encoder on air then only keeps time, and dies, while the standby works its backlog off. Neither gives dates.
+func TestATakeOverFromAnEncoderThatWasHeldUpLeavesNothingOut(t *testing.T) {
+	for stall := 1500 * ms; stall <= 4*sec; stall += 500 * ms {
+		for survives := range time.Duration(4) {
+			w := newWorld(1, 1, format)
+			w.startAll()
+			active, standby := w.addEncoder(time.Hour), w.addEncoder(time.Hour)
+			for i := time.Duration(1); i < 30; i++ {
+				ready, standbyReady := i*sec, i*sec+50*ms
+				if i > 10 {
+					ready, standbyReady = ready+stall, max(standbyReady, 11400*ms+stall+(i-11)*400*ms)
+				}
+				if i <= 11+survives {
+					w.after(ready, active.make)
+				}
+				w.after(standbyReady, standby.make)
+			}
+			w.run(28 * sec)
+			t.Run(fmt.Sprint(stall, survives.Nanoseconds()), w.wantWholeMatch)
+		}
+	}
 }
 
 func wantErraticTakeOvers(t *testing.T, dated bool) {

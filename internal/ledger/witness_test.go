@@ -81,6 +81,34 @@ func TestAnOriginKilledAtRandomTakesEverySegment(t *testing.T) {
 	}
 }
 
+// An image is taken. The next segment is signed, but its answer is lost, and the encoder drops it. HLS names a segment by its number and its run.
+func TestANumberThatAnImageUsesAgainHasAnotherAddress(t *testing.T) {
+	for _, dropped := range []bool{true, false} {
+		w, n := quietOrigin()
+		last, _ := n.submit(segment(0))
+		disk := n.disk.Snapshot()
+		w.run(sec)
+		next := segment(1)
+		next.Receipt = last
+		first, _ := n.submit(next)
+		signed := n.status().Time
+		n.kill()
+		n.restartOn(disk)
+		w.run(500 * ms)
+		if dropped {
+			next = segment(2)
+		}
+		next.Receipt, next.Clock = last, signed+500*ms
+		n.submit(next) // its first request is asked for again, with a fresh time
+		w.run(100 * ms)
+		next.Clock += 100 * ms
+		again, err := n.submit(next)
+		if err != nil || again.Seq != first.Seq || (again.Run.Due != first.Run.Due) != dropped {
+			t.Errorf("with a segment dropped %v, %+v was followed by %+v, %v", dropped, first, again, err)
+		}
+	}
+}
+
 func TestAnOldDiskWithNoWitnessReusesNoNumber(t *testing.T) {
 	for name, slow := range map[string]time.Duration{"an image": 0, "a copy on a slow clock": 30 * sec} {
 		t.Run(name, func(t *testing.T) {

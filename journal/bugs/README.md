@@ -353,7 +353,7 @@ The design decisions are in [the journal](../README.md).
 | [ops-102](ops-102.md) | The doctor passed a CDN that served nothing. |
 | [ops-103](ops-103.md) | The doctor passed an exported page that lacked its WebAssembly. |
 | [relay-104](relay-104.md) | A rush at a relay with a small link made its first viewers skip (partly open). |
-| [relay-230](relay-230.md) | A number that is used twice in one run gives an HLS address two contents (open). |
+| [relay-230](relay-230.md) | A number that is used twice in one run gives an HLS address two contents. |
 | [relay-231](relay-231.md) | A relay under a path gave televisions 404 in an outage. |
 | [relay-232](relay-232.md) | Older video was denied after a pause, or by a member that had been away. |
 | [relay-233](relay-233.md) | Idle strangers kept a household's second viewer out of a relay. |
@@ -388,7 +388,7 @@ The design decisions are in [the journal](../README.md).
 | [new-26](new-26.md) | A flood of the admin port kept a new encoder out. |
 | [sec-200](sec-200.md) | Passes for older video opened the start of the next match. |
 | [sec-201](sec-201.md) | A retired relay kept the secrets of paid video. |
-| [sec-202](sec-202.md) | A restore brought back a retired relay (partly open). |
+| [sec-202](sec-202.md) | A restore brought back a retired relay. |
 | [sec-203](sec-203.md) | One machine's missing setting gave paid video away. |
 | [sec-204](sec-204.md) | A redirect told viewers the CDN's secret path. |
 | [sec-205](sec-205.md) | A relay's /healthz gave an unlisted broadcast away. |

@@ -4,6 +4,6 @@
 
 **Cause.** With no source timestamps, the moment that a segment shows is guessed from when it was ready. See [Which segment a standby takes over with](../take-overs.md).
 
-**Fix.** The encoder says when its frames arrived. One that does not is still matched by the guess, so for those the bug is open, with a test that is expected to fail. See [Each picture knows when it was made](../when-a-picture-was-made.md).
+**Fix.** The encoder says when its frames arrived. One that does not is matched by a guess, which now [errs towards a repeat](../take-overs.md#encoders-that-give-no-dates). See [Each picture knows when it was made](../when-a-picture-was-made.md).
 
 **Test:** `TestATakeOverBetweenErraticEncodersKeepsTheMatchWhole`.

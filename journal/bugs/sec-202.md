@@ -1,4 +1,6 @@
-# sec-202: a restore brought back a retired relay (partly open)
+# sec-202: a restore brought back a retired relay
+
+**Superseded** by [What a restore may assume](../what-a-restore-may-assume.md).
 
 **Found by** a review of what a restore forgets. **Cause.** A single origin made its list from the old disk, or from the settings, and signed it as the newest.
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -27,8 +26,7 @@ type Bulletins struct {
 
 type posting struct {
 	wire.Bulletin
-	change  int
-	revised bool // it replaced another here
+	change int
 }
 
 // Post keeps a bulletin, and reports whether it is news. One that claims to be, but is not the broadcaster's, is an error.
@@ -45,7 +43,7 @@ func (b *Bulletins) Post(id stream.Identity, m stream.Bulletin) (news bool, err 
 		return false, stream.ErrForged
 	}
 	b.changes++
-	b.held = append(kept, posting{wire.Bulletin(m), b.changes, len(kept) < len(b.held)})
+	b.held = append(kept, posting{wire.Bulletin(m), b.changes})
 	var versions [8 * stream.Topics]byte
 	for _, p := range b.held {
 		binary.BigEndian.PutUint64(versions[8*p.Topic:], p.Version)
@@ -62,22 +60,6 @@ func (b *Bulletins) Of(topic stream.Topic) iter.Seq[*wire.Bulletin] {
 			if b.held[i].Topic == topic {
 				yield(&b.held[i].Bulletin)
 			}
-		}
-	}
-}
-
-// Evidence yields those that an origin with an old disk needs to see. A list of members alone is not worth a slow uplink's
-// time, unless it may be what a retire has left.
-func (b *Bulletins) Evidence(yield func(*wire.Bulletin) bool) {
-	for i := range b.held {
-		p := &b.held[i]
-		if p.Topic == stream.Servers {
-			if list, _ := servers.Decode(p.Body); !p.revised && len(list.Addresses(servers.Tracker, servers.Relay)) == 0 {
-				continue
-			}
-		}
-		if p.Topic <= stream.Programme && !yield(&p.Bulletin) {
-			return
 		}
 	}
 }

@@ -45,9 +45,9 @@ type Handler struct {
 	Stream stream.Identity
 	Token  string
 	Ledger Ledger
-	// Secret, if set, reports whether only the disk knows that the link is. Receipts then say so, and Recall, if set, is called when one that does is shown.
-	Secret func() bool
-	Recall func()
+	// Secret, if set, reports whether the disk keeps the link secret. Receipts say so, and WasPublic, if set, is called when one says otherwise.
+	Secret    func() bool
+	WasPublic func()
 
 	mu    sync.Mutex
 	heard mesh.Time // when a segment last arrived here

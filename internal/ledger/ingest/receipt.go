@@ -73,7 +73,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	head := []any{&r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own}
 	if strings.Count(text, ".") == strings.Count(receiptFormat02, ".") {
 		_, err = fmt.Sscanf(text, receiptFormat02, append(head, new(uint64), new(uint64), &ladder)...)
-		r.run.Count, runMs = 1, dueMs
+		r.run.Count, runMs, r.secret = 1, dueMs, true // that release gave the link to nobody
 	} else {
 		_, err = fmt.Sscanf(text, receiptFormat, append(head, &r.format.Clock, &r.breaks, &r.run.Count, &r.run.Vacant, &runMs, &r.run.Long, &ladder)...)
 	}
@@ -106,8 +106,8 @@ func (h *Handler) readPast(r *http.Request, out *ledger.Handover) (receipt, erro
 	}
 	for _, text := range append([]string{last}, strings.Fields(r.Header.Get(formerHeader))...) {
 		if given, ok := parseReceipt(text); ok && given.tag == h.Stream.Tag() {
-			if given.secret && h.Recall != nil {
-				h.Recall()
+			if !given.secret && h.WasPublic != nil {
+				h.WasPublic()
 			}
 			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run, Within: given.within}
 			if out.Former = text != last; !out.Former { // or else its segments and its clock are another broadcast's

@@ -215,7 +215,7 @@ func judgeOrigin(f facts) (found []Finding) {
 		found = append(found, quoting(EncoderRefused, graveIf(!f.onAir()), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason).or("Correct the encoder's settings, and restart it."))
 	}
 	switch {
-	case f.Status == OnAir && f.Problem != "":
+	case slices.Contains([]Status{OnAir, OffAir}, f.Status) && f.Problem != "":
 		return append(found, quoting(OriginWarning, Warn, "Origin needs attention", "", f.Problem))
 	case f.onAir():
 		return found

@@ -77,6 +77,7 @@ func (s *Server) condition() condition {
 	default:
 		c.status, c.problem = dashboard.NoFeed, "no segments are arriving; start the encoder, or see its log"
 	}
+	c.problem = cmp.Or(c.problem, s.roster.withheld(st))
 	return c
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/streamlink"
 )
@@ -59,6 +60,8 @@ type Group struct {
 	Members  []Member `json:"members"`
 	Trackers []string `json:"trackers"`
 	Relays   []string `json:"relays"`
+	// Withheld are the relays that a lost or restored disk does not list, until a command adds each again.
+	Withheld []string `json:"withheld,omitempty"`
 }
 
 // Member is one of a [Group].
@@ -108,8 +111,10 @@ func control[Change, State any](path, example string, change func(context.Contex
 
 func (s *Server) describe() Group {
 	st, c := s.keeper.Status(), s.condition()
-	list := s.roster.wanted(st) // the signed one may be a moment behind a change of members
+	d := s.roster.revise(s.keeper.Bulletin(stream.Servers), st) // the signed list may be a moment behind a change of members
+	list := d.list
 	g := Group{Name: s.broadcast.Name, Link: s.linkText(), Status: string(c.status), Problem: c.problem, Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay)}
+	g.Withheld = d.memo.Withheld.Addresses(servers.Relay)
 	if link, err := s.roster.link(list); err == nil && g.Link != "" { // the folder's may be a moment behind a change
 		g.Link = link.String()
 	}
@@ -168,7 +173,7 @@ func (o orders) changeServer(e *errand, role servers.Role, c Change) (err error)
 			return invalid("%v", err)
 		}
 	}
-	if c.Retire != "" && !has(s.roster.wanted(e.found), retired) {
+	if d := s.roster.draft(); c.Retire != "" && !has(d.list, retired) && !has(d.memo.Withheld, retired) {
 		return invalid("%s is not a %s of this broadcast; see `layermesh group list`", retired.Address, c.Role)
 	}
 	return e.amend(func() (ledger.Amendment, error) {
@@ -179,6 +184,7 @@ func (o orders) changeServer(e *errand, role servers.Role, c Change) (err error)
 		if c.Add != "" {
 			d.list, d.memo.Commanded = with(d.list, added), with(d.memo.Commanded, added)
 		}
+		d.memo.Withheld = without(without(d.memo.Withheld, same(retired)), same(added))
 		if _, err := s.roster.link(d.list); err != nil {
 			return ledger.Amendment{}, invalid("%v", err)
 		}

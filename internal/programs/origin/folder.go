@@ -14,7 +14,6 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/textfile"
 )
@@ -86,22 +85,6 @@ func (f folder) dropTokens(b ledger.Config) error {
 		}
 	}
 	return nil
-}
-
-const unlistedText = "The link was secret before this folder was upgraded, and stays so. Delete this file and restart the origin to let its bare address play."
-
-// keepUnlisted reports whether the folder is one of release 0.1 or 0.2, which gave the link to nobody, or has been. It must be called before the conversion.
-func (f folder) keepUnlisted() (bool, error) {
-	broadcasts, _ := os.ReadDir(filepath.Join(f.path, broadcastsDir)) // a new folder has none
-	var names []string
-	for _, b := range broadcasts {
-		its, _ := store.Peek(filepath.Join(f.path, broadcastsDir, b.Name())).List()
-		names = append(names, its...)
-	}
-	if upgrade.IsDue(names) {
-		return true, f.note(unlistedFile, unlistedText)
-	}
-	return f.has(unlistedFile), nil
 }
 
 // checkOwn refuses a folder that no origin has used, if it has a file of someone else's that one would replace.

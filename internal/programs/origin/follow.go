@@ -86,7 +86,6 @@ func (f *follower) step() {
 		return
 	}
 	shown, billed := g.follow(news, st, ahead, serving)
-	s.roster.hearsay.hear(billed[stream.Servers], news.Bulletins)
 	if b := billed[stream.Programme]; b.Version > f.bulletins[stream.Programme].Version {
 		s.keeper.WitnessProgramme(b)
 	}

@@ -3,8 +3,10 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/peer/cdn"
@@ -13,12 +15,8 @@ import (
 	"layermesh/internal/ledger"
 )
 
-const (
-	// relearnFor is how long a disk that is in doubt waits for any server to answer.
-	relearnFor = 15 * time.Second
-	// It then waits listenFor for a viewer, and listenOn more after the first, whose list may not be the latest.
-	listenFor, listenOn = 10 * time.Second, 3 * time.Second
-)
+// relearnFor is how long a disk that is in doubt waits for any server to answer.
+const relearnFor = 15 * time.Second
 
 // forgotten is a list of servers that an origin signed, and that its disk does not have.
 type forgotten struct {
@@ -27,7 +25,7 @@ type forgotten struct {
 }
 
 // relearn asks the trackers and relays for the list that they hold.
-// The origin's disk, or every member's, may be blank or old, and so name a relay that has been retired.
+// The origin's disk, or every member's, may be blank or old, and so have missed commands.
 func (r *roster) relearn(server context.Context, b ledger.Config, log *slog.Logger) {
 	if b.New {
 		return
@@ -59,37 +57,7 @@ func (r *roster) relearn(server context.Context, b ledger.Config, log *slog.Logg
 			}
 		}
 	}
-	switch {
-	case !st.Lost && !errors.Is(st.Problem, ledger.ErrDoubt):
-		r.adopt(latest, r.draft(), log)
-	case latest.Version > 0:
-		r.adopt(latest, found, log)
-	default:
-		r.listening.Store(true)
-		go r.listen(server, found, log)
-	}
-}
-
-// listen gives viewers a moment to show the list, when no server has. Those that commands added are not in the settings.
-func (r *roster) listen(ctx context.Context, found draft, log *slog.Logger) {
-	defer r.listening.Store(false)
-	for left := listenFor; left > 0; {
-		select {
-		case <-time.After(followEvery):
-		case <-ctx.Done():
-			return
-		}
-		if r.hearsay.latest().Version > 0 {
-			left = min(left, listenOn) - followEvery
-		} else if r.keeper.Status().Serving {
-			left -= followEvery
-		}
-	}
-	shown := r.hearsay.latest()
-	if relays := r.wanted(r.keeper.Status()).Addresses(servers.Relay); shown.Version == 0 && len(relays) > 0 {
-		log.Warn("the disk may be old, and no server has confirmed these relays; retire again any that you had retired", "relays", relays)
-	}
-	r.adopt(shown, found, log)
+	r.adopt(latest, found, log)
 }
 
 // adopt goes by the latest list that has been shown, if that is later than the one found on the disk. A command since the start is later still.
@@ -101,9 +69,8 @@ func (r *roster) adopt(latest stream.Bulletin, found draft, log *slog.Logger) {
 	if list, err := servers.Decode(latest.Body); err == nil && latest.Version > own {
 		list.Servers = append(without(list, named).Servers, without(now.list, func(s servers.Server) bool { return !named(s) }).Servers...)
 		r.forgotten.Store(&forgotten{list, now.from.Version})
-		log.Warn("the disk lacks the latest list of servers, so it was taken from one of them, or from a viewer", "relays", list.Addresses(servers.Relay))
+		log.Warn("the disk lacks the latest list of servers, so it was taken from one of them", "trackers", list.Addresses(servers.Tracker))
 	}
-	r.hearsay.doubt(without(r.draft().list, named).Addresses(servers.Relay), max(own+1, latest.Version)-1)
 }
 
 // recover redoes the commands that a forgotten list shows. A tracker that is only in the settings may be one for a new machine.
@@ -116,8 +83,38 @@ func (d *draft) recover(f *forgotten, settings servers.List) {
 		case s.Role == servers.Member:
 		case !has(f.List, s) && (s.Role == servers.Relay || has(d.list, s)):
 			d.list, d.memo.Commanded = without(d.list, same(s)), with(d.memo.Commanded, s)
-		case !has(d.list, s) && !has(settings, s):
+			d.memo.Withheld = without(d.memo.Withheld, same(s))
+		case has(d.list, s), has(settings, s):
+		case s.Role == servers.Relay:
+			d.memo.Withheld = with(d.memo.Withheld, s)
+		default:
 			d.list, d.memo.Commanded = with(d.list, s), with(d.memo.Commanded, s)
 		}
 	}
+}
+
+// withhold takes every relay off the list, once for each time that the log has been put in doubt. A relay is trusted with secrets and with the base,
+// and no witness can prove that one has not been retired since it last heard. So each stays off until a command adds it again.
+func (d *draft) withhold(doubts uint32) {
+	if d.memo.Doubts >= doubts {
+		return
+	}
+	d.memo.Doubts = doubts
+	for _, s := range d.list.Servers {
+		if s.Role == servers.Relay {
+			d.list = without(d.list, same(s))
+			d.memo.Commanded = with(d.memo.Commanded, s)
+			d.memo.Withheld = with(d.memo.Withheld, s)
+		}
+	}
+}
+
+// withheld tells the operator of the relays that wait for a command, or returns "".
+func (r *roster) withheld(st ledger.Status) string {
+	relays := r.revise(r.keeper.Bulletin(stream.Servers), st).memo.Withheld.Addresses(servers.Relay)
+	if len(relays) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("a lost or restored disk cannot tell which relays were retired, so these are not listed: %s; "+
+		"run `layermesh group add relay URL` for each that is in use, and `group retire` for the rest", strings.Join(relays, ", "))
 }

@@ -90,7 +90,7 @@ func (s *Server) publicRoutes() *router {
 
 // adminRoutes serves the encoder and the operator.
 func adminRoutes(s *Server, ingestToken, adminToken string) *router {
-	var feed http.Handler = &ingest.Handler{Stream: s.broadcast.Identity(), Token: ingestToken, Ledger: s.intake, Secret: s.secrecy.marked.Load, Recall: s.secrecy.recall}
+	var feed http.Handler = &ingest.Handler{Stream: s.broadcast.Identity(), Token: ingestToken, Ledger: s.intake, Secret: s.secrecy.kept.Load, WasPublic: s.secrecy.wasPublic}
 	if s.cfg.Synthetic {
 		feed = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)

@@ -14,9 +14,6 @@ type lease struct {
 	// Salt goes into those secrets. It is drawn afresh whenever a relay ceases to be the operator's, so none comes round again.
 	Salt string
 	Keys map[uint64][]string // each member's relay_keys, by its ID
-	// Shown is the version of the last [hearsay] that was acted on, and Struck the relays that are out on its word alone.
-	Shown  uint64   `json:",omitzero"`
-	Struck []string `json:",omitempty"`
 }
 
 // list follows a change to the list of servers. A log that has had none may have forgotten some.

@@ -4,17 +4,13 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 
-	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/known"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
@@ -113,78 +109,6 @@ func TestARetiredRelaysSecretsOpenNothing(t *testing.T) {
 	cfg.RelayKeys = cfg.RelayKeys[:1]
 	o = start(t, cfg, false)
 	wantShutOut(named, had)
-}
-
-// relaysAfterARestore replaces one relay with another, and then gives the origin the disk that it had before, or a blank one.
-func relaysAfterARestore(t *testing.T, blank, witness bool) (listed []string, added string) {
-	cfg, old, backup := testConfig(t), newTenant(t), t.TempDir()
-	cfg.Relays, added = []string{old.URL}, newTenant(t).URL
-	ledgers := filepath.Join(cfg.Data, broadcastsDir)
-	o := start(t, cfg, true)
-	await(t, "the settings are noted", o.hasNotedSettings)
-	if o.stop(); !blank {
-		must(0, os.CopyFS(backup, os.DirFS(ledgers)))
-	}
-	o = start(t, cfg, false)
-	if o.changeRelays(t, old.URL, added); witness {
-		await(t, "the relay hears of it", func() bool {
-			code, body := get(http.DefaultClient, o.public.url+o.objects.Folder()+objects.NowName)
-			old.now.Store(body)
-			return code == http.StatusOK
-		})
-	}
-	o.stop()
-	must(0, errors.Join(os.RemoveAll(ledgers), os.RemoveAll(filepath.Join(cfg.Data, commandedFile))))
-	must(0, os.CopyFS(ledgers, os.DirFS(backup)))
-	o = start(t, cfg, false)
-	if witness {
-		await(t, "the relay has been asked", func() bool { return o.roster.forgotten.Load() != nil })
-	}
-	return o.roster.wanted(o.keeper.Status()).Addresses(servers.Relay), added
-}
-
-func TestARestoreUndoesNoRetireThatAServerRemembers(t *testing.T) {
-	for name, blank := range map[string]bool{"backup": false, "blank": true} {
-		t.Run(name, func(t *testing.T) {
-			if listed, added := relaysAfterARestore(t, blank, true); !slices.Equal(listed, []string{added}) {
-				t.Errorf("it lists %v, want only %s", listed, added)
-			}
-		})
-	}
-}
-
-func TestAGroupThatLosesEveryDiskUndoesNoRetireThatAServerRemembers(t *testing.T) {
-	g, cfg, old, added := &team{T: t}, testConfig(t), newTenant(t), newTenant(t).URL
-	cfg.Relays = []string{old.URL}
-	g.begin(cfg, 3, nil)
-	o := g.members[0]
-	o.changeRelays(t, old.URL, added)
-	await(t, "the relay hears of it", func() bool {
-		code, body := get(http.DefaultClient, o.public.url+o.objects.Folder()+objects.NowName)
-		old.now.Store(body)
-		return code == http.StatusOK
-	})
-	for i, cfg := range g.cfgs {
-		g.crash(i)
-		must(0, errors.Join(os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)), os.RemoveAll(filepath.Join(cfg.Data, commandedFile))))
-	}
-	for i := range g.cfgs {
-		g.start(i)
-	}
-	for _, m := range g.members {
-		await(t, "each member would list only the new relay", func() bool {
-			return slices.Equal(m.roster.wanted(m.keeper.Status()).Addresses(servers.Relay), []string{added})
-		})
-	}
-}
-
-func TestARestoreUndoesNoRetireThatNoServerRemembers(t *testing.T) {
-	if known.Bug(t, "sec-202", `it lists`) {
-		return
-	}
-	if listed, added := relaysAfterARestore(t, false, false); len(listed) > 0 && listed[0] != added {
-		t.Errorf("it lists %v, which was retired", listed)
-	}
 }
 
 func TestARetiredMemberCanSignNothing(t *testing.T) {

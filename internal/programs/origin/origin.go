@@ -116,10 +116,10 @@ func (s *Server) start(o Options) error {
 	if err := s.openFolder(o); err != nil {
 		return err
 	}
-	unlisted, err := s.folder.keepUnlisted()
-	if s.cfg.Unlisted = s.cfg.Unlisted || unlisted; err != nil {
+	if err := s.secrecy.open(s.folder, s.saved, s.broadcast, s.log); err != nil {
 		return err
 	}
+	s.cfg.Unlisted = s.cfg.Unlisted || s.secrecy.kept.Load() && !s.secrecy.unknown.Load()
 	var manager *httpd.Manager
 	if cfg.Host != "" {
 		if manager, err = httpd.NewManager(cfg.ACME(), s.log); err != nil {
@@ -133,8 +133,6 @@ func (s *Server) start(o Options) error {
 	if s.roster, err = newRoster(cfg, s.broadcast, cmp.Or(cfg.URL, s.public.url), s.saved); err != nil {
 		return err
 	}
-	s.secrecy.folder, s.secrecy.forgotten = s.folder, s.roster.blank && !s.broadcast.New
-	s.secrecy.marked.Store(unlisted)
 	ingestToken, adminToken, err := s.folder.tokens()
 	if err != nil {
 		return err

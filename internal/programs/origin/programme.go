@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
@@ -25,20 +24,6 @@ func (c channel) programmeControls() http.Handler {
 	})
 }
 
-// secrecy is what is known of the unlistedFile, which encoders' receipts bring back after a lost disk.
-type secrecy struct {
-	folder    folder
-	forgotten bool // the disk was blank at the start
-	marked    atomic.Bool
-}
-
-func (s *secrecy) recall() {
-	if s.forgotten {
-		s.marked.Store(true)
-		_ = s.folder.note(unlistedFile, unlistedText) // the next receipt tries again
-	}
-}
-
 // serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
 // elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
 func (c channel) serveLink(w http.ResponseWriter, _ *http.Request) {
@@ -47,9 +32,11 @@ func (c channel) serveLink(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	switch link := s.linkText(); {
-	case s.cfg.Unlisted || s.secrecy.marked.Load():
+	case s.secrecy.unknown.Load() && !s.cfg.Unlisted && !s.keeper.Status().Serving:
+		http.Error(w, notServing, http.StatusServiceUnavailable)
+	case s.cfg.Unlisted || s.secrecy.kept.Load():
 		http.Error(w, "this broadcast is only for those who have its whole link", http.StatusNotFound)
-	case link == "" || s.secrecy.forgotten && !s.keeper.Status().Serving:
+	case link == "":
 		http.Error(w, notServing, http.StatusServiceUnavailable)
 	case s.cfg.Page == "":
 		fmt.Fprint(w, link[strings.Index(link, "#"):])

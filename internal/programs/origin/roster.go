@@ -42,8 +42,6 @@ type roster struct {
 	keeper   *keeper.Keeper // set once that is running
 
 	forgotten atomic.Pointer[forgotten]
-	hearsay   hearsay
-	listening atomic.Bool // for viewers' lists, which a new one would replace
 }
 
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
@@ -52,6 +50,8 @@ type memo struct {
 	Settings    map[uint64]servers.List // each member's, by its ID, as they were last applied
 	Dropped     servers.List            `json:",omitzero"` // the servers and the CDN that an edit of one member's settings has taken out, while another's have them
 	Unexplained servers.List            `json:",omitzero"` // see [draft.recallCommands]
+	Withheld    servers.List            `json:",omitzero"` // see [draft.withhold]
+	Doubts      uint32                  `json:",omitzero"` // the ledger's count of them, when that was last done
 	Lease       lease
 	Carried     *commanded `json:",omitzero"` // the latest that any member has brought from the last broadcast, until all have had their say
 }
@@ -204,7 +204,7 @@ func (r *roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	}
 	d.recover(r.forgotten.Load(), r.settings)
 	d.apply(r.applied(d, st), r.settings)
-	r.hearsay.amend(&d, st)
+	d.withhold(st.Doubts)
 	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
 		return !has(members, servers.Server{Role: servers.Member, ID: id})
 	})
@@ -312,7 +312,7 @@ func (d draft) amendment() (ledger.Amendment, error) {
 func (r *roster) settle() (overruled []string, err error) {
 	d := r.draft()
 	a, err := d.amendment()
-	if err != nil || r.listening.Load() || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
+	if err != nil || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
 		return nil, err
 	} else if err := r.keeper.Amend(a); err != nil {
 		return nil, err

@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -21,30 +23,58 @@ func TestAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
 	}
 }
 
-func TestALinkThatAnUpgradeKeptSecretStaysSoAfterALostDisk(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.Name = "final"
-	marker := filepath.Join(cfg.Data, unlistedFile)
-	must(0, os.WriteFile(marker, nil, 0o600))
-	hand := func(s running, index int, receipt string) (ingest.Ack, error) {
-		client := must(ingest.NewClient(s.admin.url, must(ingest.ReadToken(filepath.Join(cfg.Data, ingestTokenFile)))))
-		return client.Put(t.Context(), ingest.Segment{Feed: "main", Index: index, Ready: time.Now(), Layers: [][]byte{{1}, {2}}}, receipt)
+// The operator has kept only the key and the tokens.
+func TestAfterALostDiskTheLinkIsPublicOnlyIfAReceiptShowsThatItWas(t *testing.T) {
+	for name, c := range map[string]struct {
+		secret, receipt bool
+		want            int
+	}{
+		"secret":                  {true, true, http.StatusNotFound},
+		"secret, with no receipt": {true, false, http.StatusNotFound},
+		"public":                  {false, true, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cfg := testConfig(t)
+			cfg.Name = "final"
+			marker := filepath.Join(cfg.Data, unlistedFile)
+			if c.secret {
+				must(0, os.WriteFile(marker, nil, 0o600))
+			}
+			s := start(t, cfg, true)
+			hand := func(index int, receipt string) ingest.Ack {
+				client := must(ingest.NewClient(s.admin.url, must(ingest.ReadToken(filepath.Join(cfg.Data, ingestTokenFile)))))
+				ack, _ := client.Put(t.Context(), ingest.Segment{Feed: "main", Index: index, Ready: time.Now(), Layers: [][]byte{{1}, {2}}}, receipt)
+				return ack
+			}
+			var ack ingest.Ack
+			await(t, "a segment is taken", func() bool {
+				ack = hand(0, "")
+				return ack.Seq > 0
+			})
+			st := s.keeper.Status()
+			last := must(stream.Heading{Seq: st.Last.Seq, Due: st.Last.Due, Format: st.Format}.Sign(s.broadcast.Key, cfg.Name, [][]byte{{1}, {2}}))
+			must(0, errors.Join(s.stop(), os.RemoveAll(marker), os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))))
+
+			s = start(t, cfg, false)
+			if status, body := get(http.DefaultClient, s.public.url+streamlink.LinkPath); status == http.StatusOK {
+				t.Fatalf("before any witness, a stranger got %s", body)
+			}
+			if !c.receipt {
+				ack.Receipt = ""
+				s.keeper.Witness(last.Manifest)
+			}
+			for range 2 {
+				await(t, "it is serving", func() bool {
+					hand(1, ack.Receipt)
+					_ = orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}) // it is refused until there has been a witness, and once it is on air
+					return s.keeper.Status().Serving
+				})
+				if status, body := get(http.DefaultClient, s.public.url+streamlink.LinkPath); status != c.want {
+					t.Fatalf("a stranger got %d %s, want %d", status, body, c.want)
+				}
+				must(0, s.stop())
+				s = start(t, cfg, false)
+			}
+		})
 	}
-	s := start(t, cfg, true)
-	var ack ingest.Ack
-	await(t, "a segment is taken", func() bool {
-		ack, _ = hand(s, 0, "")
-		return ack.Seq > 0
-	})
-	must(0, errors.Join(s.stop(), os.Remove(marker), os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))))
-	s = start(t, cfg, false)
-	await(t, "it knows that the link is secret", func() bool {
-		status, body := get(http.DefaultClient, s.public.url+streamlink.LinkPath)
-		if status == http.StatusOK {
-			t.Fatalf("a stranger got %s", body)
-		}
-		hand(s, 1, ack.Receipt)
-		return status == http.StatusNotFound
-	})
-	must(os.Stat(marker))
 }
