@@ -44,19 +44,8 @@ race-tools:
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
-# These packages fill every core, so they run apart from those that wait in real time.
-HEAVY := internal/(core/.*|lab/(emulate|explore|hostile|published|score|sim)|ledger/upgrade)
-# These have real viewers, with deadlines.
-TIMED := internal/(lab/swarm|programs/(origin|relay|replica|watch))
-
-test: lint player video-tools race-tools ## Lint, then run tests under the race detector, simulations and real browsers
-	go test -race -count=1 -timeout 30m $$(go list ./... | grep -E '$(HEAVY)$$')
-	go test -race -count=1 -timeout 30m -p 3 $$(go list ./... | grep -vE '($(HEAVY)|$(TIMED)|internal/ledger)$$')
-	go test -race -count=1 -timeout 30m -p 1 -exec $(CURDIR)/make/each-apart $$(go list ./... | grep -E '$(TIMED)$$')
-	go test -count=1 -timeout 30m -exec $(CURDIR)/make/each-apart ./internal/programs/origin # the race detector's own stalls would make its viewers skip
-	go test -count=1 -timeout 30m -run ^TestSimulated ./internal/lab/sim ./internal/lab/explore
-	go test -count=1 -timeout 30m ./internal/core/... ./internal/ledger # the failure rates, the attacks on whole meshes and the ledger have no goroutines, and are too slow under the race detector
-	$(MAKE) test-browser
+test: build video-tools race-tools browser-tools lint-tools ## Lint, and run the tests, the simulations and real browsers; see SUITE=-h (Linux; 5 minutes on 32 cores)
+	go run ./internal/lab/suite -lint $(SUITE)
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
 	@failed=; for seed in $(SEEDS); do \
@@ -65,7 +54,7 @@ test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
 	done; test -z "$$failed" || { echo "failed on seeds$$failed"; exit 1; }
 
 test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
-	go test -tags browser -count=1 -timeout 30m -v ./internal/programs/web/e2e
+	go run ./internal/lab/suite -packages ./internal/programs/web/e2e $(SUITE)
 
 .PHONY: test-relay bench-relay
 test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 20 minutes)

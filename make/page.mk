@@ -1,5 +1,7 @@
-.PHONY: lint-js
-lint-js: .lint/node_modules/.package-lock.json ## Check all JavaScript with ESLint, and its types with tsc
+.PHONY: lint-js lint-tools
+lint-tools: .lint/node_modules/.package-lock.json
+
+lint-js: lint-tools ## Check all JavaScript with ESLint, and its types with tsc
 	.lint/node_modules/.bin/eslint --config .lint/eslint.config.js --max-warnings 0 .
 	for project in .lint/tsconfig*.json; do .lint/node_modules/.bin/tsc --project $$project || exit 1; done
 

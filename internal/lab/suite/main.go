@@ -1,0 +1,79 @@
+//go:build linux
+
+// Suite runs the tests of `make test`. It builds each test binary once, and runs each test in a process of its own,
+// the longest first, with pure computation, drivers and browsers side by side on cores of their own.
+//
+// Run it from the root of the repository, after `make build`.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"time"
+)
+
+var (
+	packages  = flag.String("packages", "./...", "the packages to test")
+	only      = flag.String("run", "", "run only the tests whose `PACKAGE BUILD NAME` matches this regular expression")
+	count     = flag.Int("count", 1, "run each test this many times")
+	newFFmpeg = flag.String("ffmpeg", "", "a second ffmpeg, with which the encoder's tests run as well")
+	lint      = flag.Bool("lint", false, "run `make lint` beside the tests")
+	record    = flag.Bool("record", false, "replace "+costsFile+" with what the tests of this run cost")
+)
+
+func main() {
+	log.SetFlags(0)
+	flag.Parse()
+	failed, err := run()
+	if err != nil {
+		log.Fatal(err)
+	}
+	if failed > 0 {
+		os.Exit(1)
+	}
+}
+
+func run() (failed int, err error) {
+	began := time.Now()
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return 0, err
+	}
+	costs, err := readCosts()
+	if err != nil {
+		return 0, err
+	}
+	cores, err := ownCores()
+	if err != nil {
+		return 0, err
+	}
+	dir, err := os.MkdirTemp("", "layermesh-suite-")
+	if err != nil {
+		return 0, err
+	}
+	defer os.RemoveAll(dir)
+	jobs, err := buildTests(dir, wanted)
+	if err != nil {
+		return 0, err
+	}
+	if *lint {
+		jobs = append(jobs, job{name: "make lint", lane: computation, command: []string{"make", "--no-print-directory", "lint"}})
+	}
+	for i := range jobs {
+		jobs[i].cost = costs.of(jobs[i].name)
+	}
+	jobs = slices.Repeat(jobs, *count)
+	fmt.Printf("built in %.0f s; running %d tests on %d cores\n", time.Since(began).Seconds(), len(jobs), len(cores))
+
+	usable := min(float64(runtime.GOMAXPROCS(0))/float64(len(cores)), 1) // a container's quota may be less than its cores
+	results := runAll(jobs, cores, usable, execute)
+	if *record {
+		err = writeCosts(results)
+	}
+	return report(os.Stdout, results), err
+}
