@@ -13,3 +13,8 @@ var Files embed.FS
 //
 //go:embed targets.txt
 var Targets string
+
+// Causes holds causes/CAUSE/NAME.toml for each scenario on which two versions of the mesh are compared.
+//
+//go:embed causes/*/*.toml
+var Causes embed.FS

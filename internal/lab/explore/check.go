@@ -45,8 +45,8 @@ type Verdict struct {
 	Queued   bool      // viewers were queued, as the score allows in a tight mesh, though a flow could have served them all
 }
 
-// check holds the record of a drawn scenario to every promise, and to recovery.
-func check(r *record.Record) (v Verdict) {
+// Check holds the record of a drawn scenario to every promise, and to recovery.
+func Check(r *record.Record) (v Verdict) {
 	fail := func(kind score.Kind, format string, args ...any) {
 		v.Failures = append(v.Failures, Failure{Kind: kind, Detail: fmt.Sprintf(format, args...)})
 	}

@@ -33,7 +33,7 @@ func Try(ctx context.Context, seed int64, o emulate.Options) (_ *record.Record, 
 	if err != nil {
 		return nil, Verdict{Failures: []Failure{{Kind: OriginStopped, Detail: err.Error()}}}
 	}
-	return r.Record, check(r.Record)
+	return r.Record, Check(r.Record)
 }
 
 // Replay returns the command that runs a seed again, and keeps its record.

@@ -34,7 +34,7 @@ func replay(t *testing.T, seeds int64, judge func(*testing.T, *record.Record), d
 }
 
 func breaksNoPromise(t *testing.T, r *record.Record) {
-	for _, f := range check(r).Failures {
+	for _, f := range Check(r).Failures {
 		t.Errorf("%s: %s", f.Kind, f.Detail)
 	}
 }
@@ -67,7 +67,7 @@ func TestSimulatedThinStreamInShortSegmentsHoldsAtACoverOf166(t *testing.T) {
 func TestSimulatedFewViewersOnThinLinksRecoverBesideAnAmpleOrigin(t *testing.T) {
 	t.Parallel()
 	replay(t, 2, func(t *testing.T, r *record.Record) {
-		for _, f := range check(r).Failures {
+		for _, f := range Check(r).Failures {
 			if f.Kind != BaseMissed {
 				t.Errorf("%s: %s", f.Kind, f.Detail)
 			}

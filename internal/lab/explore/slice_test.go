@@ -98,7 +98,7 @@ func TestSimulatedNewcomersWhoShareNothingAndSoonLeaveOweNothing(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, failure := range check(r.Record).Failures {
+	for _, failure := range Check(r.Record).Failures {
 		t.Error(failure)
 	}
 }

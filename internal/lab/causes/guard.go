@@ -1,0 +1,101 @@
+package causes
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+const (
+	// falseAlarm is the greatest chance that luck fails one look of the guard. It has two.
+	falseAlarm = 0.001
+	// firstLook is the part of each scenario's seeds that is always run.
+	firstLook = 1.0 / 5
+	// A group gets a second look, on all of its seeds, if luck would do as badly with less than this chance.
+	suspectScenario = 0.02
+	suspectCause    = 0.002
+)
+
+// Verdict is what the guard found.
+type Verdict struct {
+	Runs          int
+	Faults        []string
+	Worse, Better []Difference // beyond chance, and beyond the measure's margin
+	Gone          []string     // scenarios that often failed, and now never do
+}
+
+// Guard holds a program to a baseline at a fraction of the cost of a comparison. It makes a few runs of each scenario,
+// and the rest only where those look worse, or look as if a bug has gone.
+func Guard(ctx context.Context, set Set, baseline Results, run Runner) (Verdict, error) {
+	if lacks := baseline.Lacks(set); len(lacks) > 0 {
+		return Verdict{}, fmt.Errorf("the baseline is out of date; run scripts/compare --save baseline --only %s", strings.Join(lacks, ","))
+	}
+	results, first := Results{}, set.Scaled(firstLook)
+	if err := results.Fill(ctx, first, run, nil); err != nil {
+		return Verdict{}, err
+	}
+	var differences []Difference
+	for _, g := range first.Groups() {
+		differences = append(differences, g.Compare(baseline, results)...)
+	}
+	v := set.verdict(differences, results)
+	if len(v.Faults)+len(v.Worse) > 0 {
+		return v, nil
+	}
+
+	var again Set
+	suspects := slices.DeleteFunc(set.Groups(), func(g Group) bool {
+		return !slices.ContainsFunc(differences, func(d Difference) bool { return d.Group.Name == g.Name && d.suspect() })
+	})
+	for _, s := range set {
+		if slices.ContainsFunc(suspects, func(g Group) bool { return g.has(s) }) {
+			again = append(again, s)
+		}
+	}
+	if err := results.Fill(ctx, again, run, nil); err != nil {
+		return Verdict{}, err
+	}
+	for _, g := range suspects {
+		differences = slices.DeleteFunc(differences, func(d Difference) bool { return d.Group.Name == g.Name })
+		differences = append(differences, g.Compare(baseline, results)...)
+	}
+	return set.verdict(differences, results), nil
+}
+
+func (g Group) has(s Scenario) bool {
+	return slices.ContainsFunc(g.Set, func(member Scenario) bool { return member.Name == s.Name })
+}
+
+// suspect reports whether a difference at the first look is worth more runs.
+func (d Difference) suspect() bool {
+	if d.Group.isScenario() {
+		return d.Chance < suspectScenario && (d.Worse() && d.matters() || d.cured())
+	}
+	return d.Chance < suspectCause && d.Worse() && d.matters()
+}
+
+// cured reports whether a scenario failed in most runs, and now does in none.
+func (d Difference) cured() bool {
+	return d.Group.isScenario() && d.Measure.Name == failedRuns && d.Before >= 0.5 && d.After == 0
+}
+
+func (set Set) verdict(differences []Difference, results Results) Verdict {
+	v := Verdict{Faults: results.Faults(set)}
+	for _, sample := range results {
+		v.Runs += len(sample.Runs)
+	}
+	for _, d := range differences {
+		if d.cured() && d.Runs >= fewestSeeds {
+			v.Gone = append(v.Gone, d.Group.Name)
+		}
+		switch {
+		case !d.matters() || d.Chance >= set.bar(d.Group, falseAlarm):
+		case d.Worse():
+			v.Worse = append(v.Worse, d)
+		default:
+			v.Better = append(v.Better, d)
+		}
+	}
+	return v
+}
