@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
 )
 
@@ -148,8 +149,18 @@ func (l *Link) Close() {
 
 // dial returns a connection to a member, which has proved itself.
 func (l *Link) dial(ctx context.Context, member, protocol string) (net.Conn, error) {
-	d := tls.Dialer{NetDialer: &net.Dialer{Timeout: handshakeWithin}, Config: l.id.config(member, protocol)}
-	return d.DialContext(ctx, "tcp", member)
+	ctx, cancel := context.WithTimeout(ctx, handshakeWithin)
+	defer cancel()
+	socket, err := host.Dial(ctx, "tcp", member)
+	if err != nil {
+		return nil, err
+	}
+	c := tls.Client(socket, l.id.config(member, protocol))
+	if err := c.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return c, nil
 }
 
 // accept lets strangers hold only a few connections, shared by source, so that they cannot keep a member out.

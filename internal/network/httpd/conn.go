@@ -54,8 +54,8 @@ type usage struct {
 
 // conn is a connection that came through a gate.
 type conn struct {
-	net.Conn // and no more of the socket, so that no byte can go around Write
-	socket   *net.TCPConn
+	net.Conn              // and no more of the socket, so that no byte can go around Write
+	socket   *net.TCPConn // nil unless it is the kernel's, as is raw
 	raw      syscall.RawConn
 	gate     *Gate
 	proxied  bool
@@ -83,13 +83,18 @@ type conn struct {
 	delivered             int64 // of payload, as last counted
 }
 
-func newConn(g *Gate, socket *net.TCPConn) *conn {
-	c := &conn{Conn: socket, socket: socket, gate: g, done: make(chan struct{}), moved: node.Now()}
-	c.raw, _ = socket.SyscallConn() // only a nil socket has none
-	ip := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+func newConn(g *Gate, accepted net.Conn) *conn {
+	c := &conn{Conn: accepted, gate: g, done: make(chan struct{}), moved: node.Now()}
+	ip := accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
 	if c.proxied = g.isProxy(ip); !c.proxied {
 		c.client, c.source = ip, fair.SourceOf(ip)
 	}
+	socket, ofKernel := accepted.(*net.TCPConn)
+	if !ofKernel {
+		return c
+	}
+	c.socket = socket
+	c.raw, _ = socket.SyscallConn() // only a nil socket has none
 	// These only tighten limits. The protocols above have timeouts of their own.
 	_, _ = socket.SetKeepAlive(false), socket.SetReadBuffer(socketBuffer)
 	limitUnsent(socket, socketBuffer)
@@ -210,7 +215,7 @@ func (c *conn) Close() error {
 	close(c.done)
 	c.state = draining
 	c.prepay(0)
-	return c.socket.SetDeadline(time.Unix(1, 0))
+	return c.Conn.SetDeadline(time.Unix(1, 0))
 }
 
 // The rest need gate.mu.
@@ -276,10 +281,13 @@ func (c *conn) countDelivered() { c.delivered = c.usage().acked }
 
 // abort ends the connection with a reset, which frees the kernel's memory at once.
 func (c *conn) abort() {
-	if c.state != released {
-		_ = c.socket.SetLinger(0) // at worst it is closed in the usual way
-		c.release()
+	if c.state == released {
+		return
 	}
+	if c.socket != nil {
+		_ = c.socket.SetLinger(0) // at worst it is closed in the usual way
+	}
+	c.release()
 }
 
 func (c *conn) release() {
@@ -295,9 +303,9 @@ func (c *conn) release() {
 	g.conns.Remove(c)
 	delete(g.unsettled, c)
 	if used {
-		go c.socket.Close() // which waits for its reader to wake
+		go c.Conn.Close() // which waits for its reader to wake
 	} else {
-		c.socket.Close()
+		c.Conn.Close()
 	}
 }
 

@@ -17,6 +17,9 @@ const (
 )
 
 func (c *conn) usage() usage {
+	if c.socket == nil {
+		return c.guess()
+	}
 	var info unix.TCPInfo
 	size, errno := uint32(unix.SizeofTCPInfo), unix.EBADF
 	control(c.socket, func(fd int) { // see [unblocked]
@@ -64,6 +67,9 @@ func control(socket *net.TCPConn, f func(fd int)) {
 }
 
 func (c *conn) read(b []byte) (n int, err error) {
+	if c.socket == nil {
+		return c.Conn.Read(b)
+	}
 	var errno unix.Errno
 	err = c.raw.Read(func(fd uintptr) bool {
 		n, errno = unblocked(unix.SYS_READ, fd, b)
@@ -76,6 +82,9 @@ func (c *conn) read(b []byte) (n int, err error) {
 }
 
 func (c *conn) write(b []byte) (written int, err error) {
+	if c.socket == nil {
+		return c.Conn.Write(b)
+	}
 	err = c.raw.Write(func(fd uintptr) bool {
 		for written < len(b) {
 			n, errno := unblocked(unix.SYS_WRITE, fd, b[written:])
@@ -95,6 +104,9 @@ func (c *conn) write(b []byte) (written int, err error) {
 
 // offer writes what the socket will take at once.
 func (c *conn) offer(b []byte) (n int) {
+	if c.socket == nil {
+		return 0
+	}
 	_ = c.raw.Control(func(fd uintptr) { n, _ = unblocked(unix.SYS_WRITE, fd, b) }) // a write that waits will name any error
 	return max(n, 0)
 }

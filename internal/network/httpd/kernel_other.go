@@ -11,7 +11,7 @@ func limitUnsent(socket *net.TCPConn, bytes int) { _ = socket.SetWriteBuffer(8 *
 
 func delayAcks(*net.TCPConn) {}
 
-func (c *conn) read(b []byte) (int, error)  { return c.socket.Read(b) }
-func (c *conn) write(b []byte) (int, error) { return c.socket.Write(b) }
+func (c *conn) read(b []byte) (int, error)  { return c.Conn.Read(b) }
+func (c *conn) write(b []byte) (int, error) { return c.Conn.Write(b) }
 
 func (*conn) offer([]byte) int { return 0 }

@@ -9,7 +9,7 @@ const Beat = 4 * time.Millisecond
 // onBeat lengthens a wait so that it ends on one.
 func onBeat(d time.Duration) time.Duration {
 	d = max(d, 0)
-	return d + Beat - (time.Since(began)+d)%Beat
+	return d + Beat - (Awake()+d)%Beat
 }
 
 // Alarm is a timer for one goroutine that waits on it again and again. Its methods may be called from anywhere.
@@ -20,6 +20,9 @@ type Alarm interface {
 	Wait() bool
 	Close()
 }
+
+// NewAlarm returns one that is not set. It must be closed, and only once.
+func NewAlarm() Alarm { return source.Load().newAlarm() }
 
 // goAlarm is an Alarm on Go's own timers.
 type goAlarm struct {

@@ -16,8 +16,7 @@ type kernelAlarm struct {
 	raw  syscall.RawConn
 }
 
-// NewAlarm returns one that is not set. It must be closed, and only once.
-func NewAlarm() Alarm {
+func newSystemAlarm() Alarm {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil { // the process may open no more files
 		return newGoAlarm()

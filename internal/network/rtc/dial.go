@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"layermesh/internal/network/host"
 )
 
 const (
@@ -33,7 +35,7 @@ type dialer struct {
 }
 
 func newDialer() *dialer {
-	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: (&net.Dialer{Timeout: 30 * time.Second}).DialContext, lost: isLost}
+	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: host.Dial, lost: isLost}
 }
 
 // isLost reports whether an address is no longer this computer's.
@@ -88,11 +90,11 @@ func (d *dialer) order(ips []netip.Addr) (ordered []netip.Addr) {
 
 // dial returns the first connection to be made.
 func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	host, port, err := net.SplitHostPort(address)
+	name, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err
 	}
-	ips, err := d.lookUp(ctx, "ip", host)
+	ips, err := d.lookUp(ctx, "ip", name)
 	if err != nil {
 		return nil, err
 	}

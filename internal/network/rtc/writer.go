@@ -19,10 +19,8 @@ const (
 	mostWriters  = 3
 )
 
-var began = time.Now()
-
 // steady returns the time by which links go. It is cheaper to read than the loop's.
-func steady() mesh.Time { return time.Since(began) }
+func steady() mesh.Time { return node.Awake() }
 
 // writer sends the packets of many links, in batches. If a socket has only one, its reader does that itself after each
 // batch that it has read. For what is sent at other times, and for deadlines, the writer has a goroutine each.

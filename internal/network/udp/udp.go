@@ -5,6 +5,8 @@ package udp
 import (
 	"net"
 	"net/netip"
+
+	"layermesh/internal/network/host"
 )
 
 const (
@@ -25,7 +27,16 @@ const (
 // Writes report no errors: a failure is a lost packet, since the network may come back.
 type Socket struct {
 	addr netip.AddrPort
+	way  way
 	system
+}
+
+// way is how packets come and go: plainly, or by the system's own calls for batches.
+type way interface {
+	read(take func([]byte, Path)) (more bool, err error)
+	writeOne(packet []byte, to Path) (left bool)
+	writeBatch(*Batch)
+	close() error
 }
 
 // Path is the two ends of a packet's way. A host may have several addresses, and a firewall lets in only what comes from the one that was called.
@@ -51,13 +62,16 @@ type run struct {
 
 // Listen opens a port.
 func Listen(address string) (*Socket, error) {
-	opened, err := net.ListenPacket("udp", address)
+	opened, err := host.ListenUDP(address)
 	if err != nil {
 		return nil, err
 	}
-	conn := opened.(*net.UDPConn)
+	s := &Socket{addr: Unmapped(opened.LocalAddr().(*net.UDPAddr).AddrPort()), way: &plain{conn: opened}}
+	conn, ofKernel := opened.(*net.UDPConn)
+	if !ofKernel {
+		return s, nil
+	}
 	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
-	s := &Socket{addr: Unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
 	return s, s.adopt(conn)
 }
 
@@ -65,7 +79,7 @@ func Listen(address string) (*Socket, error) {
 func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
 // Close frees the port.
-func (s *Socket) Close() error { return s.close() }
+func (s *Socket) Close() error { return s.way.close() }
 
 // Unmapped writes an IPv4 address as one, whatever socket it came by.
 func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Addr().Unmap(), a.Port()) }
@@ -73,11 +87,11 @@ func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Add
 // Read waits for packets, and lends each of a batch to take. It fails only once the socket is closed.
 // It reports whether more may be waiting.
 func (s *Socket) Read(take func(packet []byte, from Path)) (more bool, err error) {
-	return s.read(take)
+	return s.way.read(take)
 }
 
 // Write sends one packet at once. It may be called from anywhere.
-func (s *Socket) Write(packet []byte, to Path) { s.writeOne(packet, to) }
+func (s *Socket) Write(packet []byte, to Path) { s.way.writeOne(packet, to) }
 
 // NewBatch returns an empty batch.
 func (s *Socket) NewBatch() *Batch {
@@ -111,7 +125,7 @@ func (r run) takes(packet int, to Path) bool {
 // Flush sends the batch.
 func (b *Batch) Flush() {
 	if len(b.runs) > 0 {
-		b.write()
+		b.socket.way.writeBatch(b)
 		b.out, b.runs = b.out[:0], b.runs[:0]
 	}
 }
@@ -119,7 +133,7 @@ func (b *Batch) Flush() {
 // writeSingly sends a run with a call for each packet, and reports whether the last left.
 func (b *Batch) writeSingly(r run) (left bool) {
 	for ; r.start < r.end; r.start += r.each {
-		left = b.socket.writeOne(b.out[r.start:min(r.start+r.each, r.end)], r.to)
+		left = b.socket.way.writeOne(b.out[r.start:min(r.start+r.each, r.end)], r.to)
 	}
 	return left
 }

@@ -102,6 +102,7 @@ func (c *call) prepare(trap uintptr, n int) {
 // adopt takes a socket over from package net.
 func (s *Socket) adopt(conn *net.UDPConn) error {
 	defer conn.Close()
+	s.way = s
 	bell, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return err
@@ -180,7 +181,7 @@ func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 	return c.done == readRuns, nil
 }
 
-func (b *Batch) write() {
+func (s *Socket) writeBatch(b *Batch) {
 	c := &b.outgoing
 	c.from, c.to = 0, 0
 	for _, r := range b.runs {

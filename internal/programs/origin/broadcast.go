@@ -3,7 +3,6 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -17,6 +16,7 @@ import (
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/ledger/upgrade"
+	"layermesh/internal/network/host"
 )
 
 const (
@@ -146,7 +146,7 @@ func (s *Server) joinGroup(opened <-chan struct{}, line func(deliver func())) er
 	if line == nil {
 		line = func(deliver func()) { deliver() }
 	}
-	l, err := net.Listen("tcp", s.cfg.MemberListen)
+	l, err := host.Listen(s.cfg.MemberListen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --member or member_listen", err)
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/host"
 	"layermesh/internal/programs/dashboard"
 )
 
@@ -35,7 +36,7 @@ func NewClient(cfg Config, address string) (*Client, error) {
 		return nil, fmt.Errorf("cannot read a token from %s; run this as the origin's user, with its --config or --data", path)
 	}
 	// An export must keep its connection, since the port takes only so many new ones a second.
-	transport := &http.Transport{IdleConnTimeout: time.Second}
+	transport := &http.Transport{DialContext: host.Dial, IdleConnTimeout: time.Second}
 	if address == "" {
 		at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 		if err != nil {
@@ -52,7 +53,7 @@ func NewClient(cfg Config, address string) (*Client, error) {
 			}
 			address = "https://" + net.JoinHostPort(public.Hostname(), fmt.Sprint(at.Port))
 			transport.DialContext = func(ctx context.Context, network, _ string) (net.Conn, error) {
-				return new(net.Dialer).DialContext(ctx, network, at.String())
+				return host.Dial(ctx, network, at.String())
 			}
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -35,7 +36,7 @@ type port struct {
 // listen opens the address of a setting. With limits it has a gate, and otherwise a guard.
 // With a certificate it speaks TLS.
 func (s *Server) listen(setting, address string, limits *httpd.Limits, secure *tls.Config) (port, error) {
-	l, err := net.Listen("tcp", address)
+	l, err := host.Listen(address)
 	if err != nil {
 		return port{}, fmt.Errorf("%w; choose another address with --%s", err, setting)
 	}
@@ -187,11 +188,11 @@ func hasToken(r *http.Request, token string) bool {
 // from here, but mostly gives itself away in the headers.
 func isLocal(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr)
-	host := (&url.URL{Host: r.Host}).Hostname()
-	to, _ := netip.ParseAddr(host)
+	asked := (&url.URL{Host: r.Host}).Hostname()
+	to, _ := netip.ParseAddr(asked)
 	proxied := !r.ProtoAtLeast(1, 1) // which is how nginx asks, unless it is told otherwise
 	for name := range r.Header {
 		proxied = proxied || strings.HasPrefix(name, "X-Forwarded-") || name == "Forwarded" || name == "Via" || name == "X-Real-Ip"
 	}
-	return from.Addr().IsLoopback() && (host == "localhost" || to.IsLoopback()) && !proxied
+	return from.Addr().IsLoopback() && (asked == "localhost" || to.IsLoopback()) && !proxied
 }
