@@ -47,8 +47,8 @@ var rules = []rule{
 	{internal("lab/causes"), computation, []*build{plain}},
 	{internal("lab/(emulate|score)"), computation, []*build{race}},
 	{internal("programs/web/e2e"), browsers, []*build{browser}},
-	// Some of their checks are made only without the race detector.
-	{internal("programs/(origin|relay)"), drivers, []*build{plain, race}},
+	// Its tests of a failure rate run only without the race detector.
+	{internal("programs/relay"), drivers, []*build{plain, race}},
 	{regexp.MustCompile(""), drivers, []*build{race}},
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/objects"
@@ -52,6 +53,10 @@ func (g *team) blank(i int) {
 }
 
 func TestAMemberThatLostItsDiskExportsEverySegment(t *testing.T) {
+	memnet.Test(t, testAMemberThatLostItsDiskExportsEverySegment)
+}
+
+func testAMemberThatLostItsDiskExportsEverySegment(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 5)
@@ -78,6 +83,10 @@ func TestAMemberThatLostItsDiskExportsEverySegment(t *testing.T) {
 }
 
 func TestABrokenArchiveHoldsUpNoSegmentAndIsMadeUpFromTheLedger(t *testing.T) {
+	memnet.Test(t, testABrokenArchiveHoldsUpNoSegmentAndIsMadeUpFromTheLedger)
+}
+
+func testABrokenArchiveHoldsUpNoSegmentAndIsMadeUpFromTheLedger(t *testing.T) {
 	cfg := testConfig(t)
 	inTheWay := filepath.Join(cfg.Data, archiveDir)
 	must(0, os.WriteFile(inTheWay, nil, 0o600))
@@ -95,6 +104,10 @@ func TestABrokenArchiveHoldsUpNoSegmentAndIsMadeUpFromTheLedger(t *testing.T) {
 }
 
 func TestAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken(t *testing.T) {
+	memnet.Test(t, testAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken)
+}
+
+func testAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken(t *testing.T) {
 	cfg := testConfig(t)
 	first := start(t, cfg, false)
 	first.insist(t, 0)
@@ -113,6 +126,10 @@ func TestAnEarlierBroadcastCanBeExportedAndNoneWithoutTheToken(t *testing.T) {
 }
 
 func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
+	memnet.Test(t, testAMemberWithNoMajorityPassesOffNothingAsUpToDate)
+}
+
+func testAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 3)
@@ -135,6 +152,10 @@ func TestAMemberWithNoMajorityPassesOffNothingAsUpToDate(t *testing.T) {
 }
 
 func TestMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing(t *testing.T) {
+	memnet.Test(t, testMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing)
+}
+
+func testMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 35) // so the first are long overdue, and no ledger sends them
@@ -156,6 +177,10 @@ func TestMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing(t *testing.
 }
 
 func TestWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testing.T) {
+	memnet.Test(t, testWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches)
+}
+
+func testWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testing.T) {
 	cfg := testConfig(t)
 	must(0, os.WriteFile(cfg.archiveRoot(), nil, 0o600))
 	first := start(t, cfg, false)
@@ -182,11 +207,15 @@ func TestWhatAnEarlierBroadcastLeftInItsLedgerIsArchivedWithItsMatches(t *testin
 
 // An admin port that other machines can reach takes only so many connections a second, and an export may ask for far more segments.
 func TestAnExportIsNotTurnedAwayByTheAdminPortsGuard(t *testing.T) {
+	memnet.Test(t, testAnExportIsNotTurnedAwayByTheAdminPortsGuard)
+}
+
+func testAnExportIsNotTurnedAwayByTheAdminPortsGuard(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	s.insist(t, 0)
 	ingestToken, token, _ := s.folder.tokens()
-	admin := httptest.NewUnstartedServer(nil)
+	admin := &httptest.Server{Listener: memnet.Listen(t), Config: new(http.Server)}
 	guard := httpd.NewGuard(admin.Listener)
 	admin.Listener = guard
 	admin.Config.Handler = guard.Handler(func(r *http.Request) bool { return hasToken(r, token) }, s.adminHandler(ingestToken, token))

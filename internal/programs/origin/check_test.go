@@ -6,9 +6,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"layermesh/internal/lab/memnet"
 )
 
 func TestCheckRefusesAnEmptyToken(t *testing.T) {
+	memnet.Test(t, testCheckRefusesAnEmptyToken)
+}
+
+func testCheckRefusesAnEmptyToken(t *testing.T) {
 	cfg := testConfig(t)
 	start(t, cfg, false).stop()
 	for _, name := range []string{ingestTokenFile, adminTokenFile} {
@@ -26,6 +32,10 @@ func TestCheckRefusesAnEmptyToken(t *testing.T) {
 }
 
 func TestAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
+	memnet.Test(t, testAnUploadUnderTheSavedLadderIsRefused)
+}
+
+func testAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps = nil
 	s := start(t, cfg, false)
@@ -44,6 +54,10 @@ func TestAnUploadUnderTheSavedLadderIsRefused(t *testing.T) {
 }
 
 func TestCheckKnowsAFolderWithNoTraceOfItsBroadcast(t *testing.T) {
+	memnet.Test(t, testCheckKnowsAFolderWithNoTraceOfItsBroadcast)
+}
+
+func testCheckKnowsAFolderWithNoTraceOfItsBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	for i, want := range []bool{false, false, true} {
 		if saved := must(Check(cfg)); saved.Lost != want {
@@ -60,6 +74,10 @@ func TestCheckKnowsAFolderWithNoTraceOfItsBroadcast(t *testing.T) {
 }
 
 func TestCheckRefusesAMembersFolderWithALoneOriginsSettings(t *testing.T) {
+	memnet.Test(t, testCheckRefusesAMembersFolderWithALoneOriginsSettings)
+}
+
+func testCheckRefusesAMembersFolderWithALoneOriginsSettings(t *testing.T) {
 	g := newTeam(t, 3)
 	cfg := g.cfgs[0]
 	cfg.Member, cfg.Members = "", nil

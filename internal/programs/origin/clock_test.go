@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +12,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/node"
@@ -51,6 +51,10 @@ func clockConfig(t *testing.T) (cfg Config, first running, last ingest.Ack) {
 }
 
 func TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
+	memnet.Test(t, testARestartAfterAStepOfTheClockKeepsTheBroadcastsTime)
+}
+
+func testARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
 	cfg, first, _ := clockConfig(t)
 	for _, step := range []time.Duration{3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
 		s := onMachine(t, cfg, "first", step)
@@ -62,6 +66,10 @@ func TestARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
 }
 
 func TestNumberingResumesOnceAFastClockIsPutRight(t *testing.T) {
+	memnet.Test(t, testNumberingResumesOnceAFastClockIsPutRight)
+}
+
+func testNumberingResumesOnceAFastClockIsPutRight(t *testing.T) {
 	cfg, _, last := clockConfig(t)
 	if ack := onMachine(t, cfg, "second", -time.Hour).insist(t, 1); ack.Seq != 2 || ack.DueMs <= last.DueMs {
 		t.Fatalf("after %+v came %+v", last, ack)
@@ -70,6 +78,10 @@ func TestNumberingResumesOnceAFastClockIsPutRight(t *testing.T) {
 
 // Nothing has kept the time, so the machine's must do. The new name has viewers ask for it.
 func TestARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) {
+	memnet.Test(t, testARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock)
+}
+
+func testARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) {
 	cfg, first, _ := clockConfig(t)
 	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); (by-time.Minute).Abs() > nearly || name == first.keeper.Status().Clock {
 		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)
@@ -79,7 +91,7 @@ func TestARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) 
 func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 	for _, step := range []time.Duration{time.Hour, -time.Hour} {
 		for _, lost := range []bool{false, true} {
-			t.Run(fmt.Sprint(step, ", with a lost disk: ", lost), func(t *testing.T) {
+			memnet.Run(t, fmt.Sprint(step, ", with a lost disk: ", lost), func(t *testing.T) {
 				cfg, first, last := clockConfig(t)
 				if lost {
 					os.RemoveAll(first.saved.path)
@@ -108,7 +120,7 @@ func keptTime(t *testing.T, tag string, lie mesh.Time) string {
 	mux.HandleFunc("/objects/"+tag+"/now", func(w http.ResponseWriter, _ *http.Request) {
 		w.Write(cdn.Reading{Earliest: node.Now() + lie, Latest: node.Now() + lie}.Encode())
 	})
-	front := httptest.NewServer(mux)
+	front := memnet.NewServer(t, mux)
 	t.Cleanup(front.Close)
 	return front.URL
 }
@@ -133,7 +145,7 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 		"two that differ":                          {lies: []time.Duration{0, 10 * time.Second}, moved: 10 * time.Second},
 		"one of another broadcast":                 {lies: []time.Duration{0}, tag: "1234", moved: step},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			cfg, first, _ := clockConfig(t)
 			for _, lie := range c.lies {
 				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), lie))
@@ -153,6 +165,10 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 }
 
 func TestARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
+	memnet.Test(t, testARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone)
+}
+
+func testARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	first := start(t, cfg, true)
 	must(first.put(t, 0))
@@ -165,6 +181,10 @@ func TestARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
 }
 
 func TestAClockThatHasStoodStillIsGivenAnotherName(t *testing.T) {
+	memnet.Test(t, testAClockThatHasStoodStillIsGivenAnotherName)
+}
+
+func testAClockThatHasStoodStillIsGivenAnotherName(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Synthetic = true
 	s := start(t, cfg, false)

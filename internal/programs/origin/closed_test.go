@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
@@ -23,6 +24,10 @@ import (
 var anIssuer = dashboard.KeyText(bytes.Repeat([]byte{1}, 32))
 
 func TestNoAnswerToACDNHoldsItsSecretPath(t *testing.T) {
+	memnet.Test(t, testNoAnswerToACDNHoldsItsSecretPath)
+}
+
+func testNoAnswerToACDNHoldsItsSecretPath(t *testing.T) {
 	r := start(t, testConfig(t), true)
 	for _, asked := range []string{"", "//", "/objects//now", "/objects/./now", "/objects/x/../now", "/objects/.."} {
 		reply := must(http.DefaultTransport.RoundTrip(must(http.NewRequest(http.MethodGet, r.pullURL()+asked, nil))))
@@ -33,6 +38,10 @@ func TestNoAnswerToACDNHoldsItsSecretPath(t *testing.T) {
 }
 
 func TestAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer(t *testing.T) {
+	memnet.Test(t, testAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer)
+}
+
+func testAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer(t *testing.T) {
 	cfg := paidConfig(t)
 	start(t, cfg, true).stop()
 	cfg.TicketIssuer = ""
@@ -45,6 +54,10 @@ func TestAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer(t *testing.T) {
 }
 
 func TestAMemberWithoutTheIssuerIsGivenNoPaidVideo(t *testing.T) {
+	memnet.Test(t, testAMemberWithoutTheIssuerIsGivenNoPaidVideo)
+}
+
+func testAMemberWithoutTheIssuerIsGivenNoPaidVideo(t *testing.T) {
 	paid := testConfig(t)
 	paid.Member, paid.TicketIssuer = ports.Loopback(), anIssuer
 	first := start(t, paid, true)
@@ -65,6 +78,10 @@ func TestAMemberWithoutTheIssuerIsGivenNoPaidVideo(t *testing.T) {
 }
 
 func TestSecretsCarryALongHistoryAndKeepTheLinkUnlisted(t *testing.T) {
+	memnet.Test(t, testSecretsCarryALongHistoryAndKeepTheLinkUnlisted)
+}
+
+func testSecretsCarryALongHistoryAndKeepTheLinkUnlisted(t *testing.T) {
 	from := testConfig(t)
 	to := from
 	from.Unlisted, to.Data = true, t.TempDir()
@@ -100,6 +117,10 @@ func TestAnEncoderKnocksInItsHello(t *testing.T) {
 }
 
 func TestTicketsAreTurnedOnOneMemberAtATime(t *testing.T) {
+	memnet.Test(t, testTicketsAreTurnedOnOneMemberAtATime)
+}
+
+func testTicketsAreTurnedOnOneMemberAtATime(t *testing.T) {
 	g := newTeam(t, 3)
 	for _, i := range []int{0, 1, 2, 0} {
 		<-g.members[i].Linked()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -41,6 +41,10 @@ func (r running) hasNotedSettings() bool {
 
 // In the end, no server that the viewers' link names is left.
 func TestEveryMemberCanBeReplacedUnderTheSameLink(t *testing.T) {
+	memnet.Test(t, testEveryMemberCanBeReplacedUnderTheSameLink)
+}
+
+func testEveryMemberCanBeReplacedUnderTheSameLink(t *testing.T) {
 	g := newTeam(t, 3)
 	spares := []int{g.recruit(), g.recruit(), g.recruit()}
 	await(t, "a spare says what it needs", func() bool { return strings.Contains(g.members[3].condition().problem, "group add member") })
@@ -69,6 +73,10 @@ func TestEveryMemberCanBeReplacedUnderTheSameLink(t *testing.T) {
 }
 
 func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
+	memnet.Test(t, testALoneOriginGrowsIntoAGroup)
+}
+
+func testALoneOriginGrowsIntoAGroup(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Listen, cfg.Admin, cfg.UDP = ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	g := &team{T: t, cfgs: []Config{cfg}, members: []running{start(t, cfg, false)}}
@@ -97,6 +105,10 @@ func TestALoneOriginGrowsIntoAGroup(t *testing.T) {
 }
 
 func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
+	memnet.Test(t, testAMemberWithOtherSettingsAndAnEmptyDiskSaysSo)
+}
+
+func testAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
 	g := newTeam(t, 3)
 	g.encoder().more(t, 2)
 	g.crash(2)
@@ -116,6 +128,10 @@ func TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo(t *testing.T) {
 }
 
 func TestAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
+	memnet.Test(t, testAChangeThatWouldStopTheGroupIsRefused)
+}
+
+func testAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
 	g := newTeam(t, 3)
 	stranger := g.cfgs[0]
 	stranger.Data, stranger.Members, stranger.Member, stranger.Listen, stranger.Admin = t.TempDir(), nil, ports.Loopback(), "127.0.0.1:0", "127.0.0.1:0"
@@ -143,10 +159,14 @@ func TestAChangeThatWouldStopTheGroupIsRefused(t *testing.T) {
 }
 
 func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *testing.T) {
+	memnet.Test(t, testCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther)
+}
+
+func testCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *testing.T) {
 	cfg := testConfig(t)
 	var url [4]string
 	for i := range url {
-		front := httptest.NewServer(http.NotFoundHandler())
+		front := memnet.NewServer(t, http.NotFoundHandler())
 		t.Cleanup(front.Close)
 		url[i] = front.URL
 	}
@@ -172,6 +192,10 @@ func TestCommandsAndSettingsBothChangeTheServersAndNeitherUndoesTheOther(t *test
 }
 
 func TestNoOtherSiteCanPressAControl(t *testing.T) {
+	memnet.Test(t, testNoOtherSiteCanPressAControl)
+}
+
+func testNoOtherSiteCanPressAControl(t *testing.T) {
 	s := start(t, testConfig(t), false)
 	token := must(s.folder.token(adminTokenFile))
 	for _, c := range []struct {
@@ -196,6 +220,10 @@ func TestNoOtherSiteCanPressAControl(t *testing.T) {
 }
 
 func TestSecretsAreImportedWholeOrNotAtAll(t *testing.T) {
+	memnet.Test(t, testSecretsAreImportedWholeOrNotAtAll)
+}
+
+func testSecretsAreImportedWholeOrNotAtAll(t *testing.T) {
 	from := testConfig(t)
 	s := start(t, from, false)
 	var export bytes.Buffer

@@ -6,16 +6,21 @@ import (
 	"slices"
 	"testing"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/watch"
 )
 
 // Such a member still hears the others, but applies nothing, so it has nothing new to seed.
 func TestAnOnlyViewerSkipsNothingWhenItsMembersDiskFails(t *testing.T) {
+	memnet.Test(t, testAnOnlyViewerSkipsNothingWhenItsMembersDiskFails)
+}
+
+func testAnOnlyViewerSkipsNothingWhenItsMembersDiskFails(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 3)
-	viewer, done := newAudience(t, 1), make(chan struct{})
+	viewer, done := newAudience(1), make(chan struct{})
 	go func() {
 		defer close(done)
 		watch.Run(t.Context(), watch.Config{Link: g.members[0].Link(), Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{viewer, 0}}})

@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 )
 
 func TestAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
+	memnet.Test(t, testAnEarlierBroadcastsSummaryIsItsOwnAndIsOver)
+}
+
+func testAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Admin = ports.Loopback()
 	play := func(name string) running {
@@ -53,12 +58,20 @@ func doubtsOf(t *testing.T, c archive.Catalogue) []string {
 }
 
 func TestASummaryIsDoubtedIfTheListOfMatchesIsLost(t *testing.T) {
+	memnet.Test(t, testASummaryIsDoubtedIfTheListOfMatchesIsLost)
+}
+
+func testASummaryIsDoubtedIfTheListOfMatchesIsLost(t *testing.T) {
 	if doubts := doubtsOf(t, archive.Catalogue{}); !strings.Contains(strings.Join(doubts, " "), "matches has been lost") {
 		t.Errorf("its doubts are %q", doubts)
 	}
 }
 
 func TestASummaryIsDoubtedThoughOnlyTheManifestsShowARestore(t *testing.T) {
+	memnet.Test(t, testASummaryIsDoubtedThoughOnlyTheManifestsShowARestore)
+}
+
+func testASummaryIsDoubtedThoughOnlyTheManifestsShowARestore(t *testing.T) {
 	if len(doubtsOf(t, archive.Catalogue{At: time.Hour, Last: stream.Mark{Seq: 1}, Unplanned: true})) == 0 {
 		t.Error("it has no doubt")
 	}

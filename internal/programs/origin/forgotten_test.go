@@ -11,6 +11,7 @@ import (
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 )
 
@@ -48,7 +49,7 @@ func TestARestoreUndoesNoRetire(t *testing.T) {
 		"a blank disk, and the retired relay shows a list": {blank: true, stale: true},
 		"a blank disk, and a server remembers":             {blank: true, witness: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			cfg, old, added, backup := testConfig(t), newTenant(t), newTenant(t).URL, t.TempDir()
 			cfg.Relays = []string{old.URL}
 			ledgers := filepath.Join(cfg.Data, broadcastsDir)
@@ -77,6 +78,10 @@ func TestARestoreUndoesNoRetire(t *testing.T) {
 }
 
 func TestAfterARestoreEachRelayWaitsForOneCommand(t *testing.T) {
+	memnet.Test(t, testAfterARestoreEachRelayWaitsForOneCommand)
+}
+
+func testAfterARestoreEachRelayWaitsForOneCommand(t *testing.T) {
 	cfg, gone, staying, backup := testConfig(t), newTenant(t).URL, newTenant(t).URL, t.TempDir()
 	cfg.Synthetic, cfg.Relays = true, []string{gone, staying}
 	o := start(t, cfg, true)
@@ -104,6 +109,10 @@ func TestAfterARestoreEachRelayWaitsForOneCommand(t *testing.T) {
 }
 
 func TestAGroupThatLosesEveryDiskUndoesNoRetire(t *testing.T) {
+	memnet.Test(t, testAGroupThatLosesEveryDiskUndoesNoRetire)
+}
+
+func testAGroupThatLosesEveryDiskUndoesNoRetire(t *testing.T) {
 	g, cfg, old, added := &team{T: t}, testConfig(t), newTenant(t), newTenant(t).URL
 	cfg.Relays = []string{old.URL}
 	g.begin(cfg, 3, nil)
@@ -123,6 +132,10 @@ func TestAGroupThatLosesEveryDiskUndoesNoRetire(t *testing.T) {
 }
 
 func TestACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
+	memnet.Test(t, testACommandOutranksAListThatIsShownAfterIt)
+}
+
+func testACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
 	cfg, dead, lost, added := testConfig(t), newTenant(t).URL, newTenant(t).URL, newTenant(t).URL
 	cfg.Relays = []string{dead}
 	o := start(t, cfg, true)

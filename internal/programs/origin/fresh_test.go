@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
@@ -224,7 +225,6 @@ func (g *laggard) askAll(stale bool) {
 }
 
 func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
-	t.Parallel()
 	// It reads what was said before the others moved on, so it seems to be in touch with them, and level.
 	frozen := func(g *laggard) {
 		await(g.T, "messages are waiting", func() bool { return len(g.taps[g.i].set(true, true)) >= 30 })
@@ -252,7 +252,7 @@ func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 			g.moveOn()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			g := newLaggard(t, strings.HasSuffix(name, "leader"))
 			fall(g)
 			g.askAll(true)
@@ -264,6 +264,10 @@ func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 }
 
 func TestOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
+	memnet.Test(t, testOnlyAMemberThatCanTakeNothingSendsTheEncoderOn)
+}
+
+func testOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
 	g := newTeam(t, 3)
 	want := func(i int, problem error, code int) {
 		t.Helper()

@@ -14,7 +14,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
-	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
@@ -22,7 +22,7 @@ import (
 	"layermesh/internal/programs/watch"
 )
 
-// team is a group of origins on real sockets, set up as docs/group.md says.
+// team is a group of origins, set up as docs/group.md says.
 type team struct {
 	*testing.T
 	cfgs    []Config
@@ -149,17 +149,11 @@ func (g *team) wantUnbroken(encoders ...*encoder) {
 type audience struct {
 	mu      sync.Mutex
 	played  []uint32 // by each, last
-	skipped []skip
-	stalls  *stalls
+	skipped []uint32
 }
 
-type skip struct {
-	seq uint32
-	at  time.Time
-}
-
-func newAudience(t *testing.T, size int) *audience {
-	return &audience{played: make([]uint32, size), stalls: noteStalls(t)}
+func newAudience(size int) *audience {
+	return &audience{played: make([]uint32, size)}
 }
 
 type seat struct {
@@ -175,14 +169,14 @@ func (s seat) Play(_ mesh.Time, p peer.Play) error {
 	if p.Layers > 0 {
 		s.played[s.i] = p.Seq
 	} else if s.played[s.i] > 0 {
-		s.skipped = append(s.skipped, skip{p.Seq, time.Now()})
+		s.skipped = append(s.skipped, p.Seq)
 	}
 	return nil
 }
 
 // watching returns once each viewer has a picture.
 func watching(t *testing.T, link streamlink.Link) *audience {
-	a, viewers := newAudience(t, 3), new(sync.WaitGroup)
+	a, viewers := newAudience(3), new(sync.WaitGroup)
 	for i := range a.played {
 		viewers.Go(func() {
 			watch.Run(t.Context(), watch.Config{Link: link, Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{a, i}}})
@@ -193,8 +187,8 @@ func watching(t *testing.T, link streamlink.Link) *audience {
 	return a
 }
 
-// reach waits until every viewer has played as far as a segment, and returns those that any has skipped although it had CPU.
-func (a *audience) reach(t *testing.T, seq uint32) (skipped []uint32) {
+// reach waits until every viewer has played as far as a segment, and returns those that any has skipped.
+func (a *audience) reach(t *testing.T, seq uint32) []uint32 {
 	t.Helper()
 	await(t, fmt.Sprint("every viewer has played segment ", seq), func() bool {
 		a.mu.Lock()
@@ -203,27 +197,23 @@ func (a *audience) reach(t *testing.T, seq uint32) (skipped []uint32) {
 	})
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, s := range a.skipped {
-		if a.stalls.endedAt(s.at) {
-			t.Logf("segment %d was skipped as the process woke from a stall", s.seq)
-		} else {
-			skipped = append(skipped, s.seq)
-		}
-	}
-	return skipped
+	return slices.Clone(a.skipped)
 }
 
-// wantNoSkip counts skips only without the race detector, which now and then stops the whole process for over half a segment. `make test` runs both ways.
 func (a *audience) wantNoSkip(t *testing.T, e *encoder) {
 	t.Helper()
 	e.more(t, 5)
 	acks := e.acked()
-	if skipped := a.reach(t, acks[len(acks)-1].Seq); len(skipped) > 0 && !known.RaceDetector {
+	if skipped := a.reach(t, acks[len(acks)-1].Seq); len(skipped) > 0 {
 		t.Errorf("viewers skipped %v", skipped)
 	}
 }
 
 func TestEveryMemberHasTheSameLinkAndTakesSegments(t *testing.T) {
+	memnet.Test(t, testEveryMemberHasTheSameLinkAndTakesSegments)
+}
+
+func testEveryMemberHasTheSameLinkAndTakesSegments(t *testing.T) {
 	g := newTeam(t, 3)
 	for i, m := range g.members {
 		if link := must(ReadLink(m.cfg.Data)); link.String() != g.members[0].linkText() || !slices.Contains(link.Trackers, m.public.url) {
@@ -253,7 +243,7 @@ func TestALeaderThatLosesItsDiskLeavesNoGap(t *testing.T) {
 			return errors.Join(os.RemoveAll(folder), os.Rename(backup+".image", folder))
 		},
 	} {
-		t.Run(fate, func(t *testing.T) {
+		memnet.Run(t, fate, func(t *testing.T) {
 			g := newTeam(t, 3)
 			first := g.encoder()
 			first.more(t, 3)
@@ -284,6 +274,10 @@ func TestALeaderThatLosesItsDiskLeavesNoGap(t *testing.T) {
 
 // No receipt, viewer or tracker says how far the broadcast had got, and the answer to the last request was lost.
 func TestASegmentInFlightLeavesNoGapWithNoWitnessButTheGroup(t *testing.T) {
+	memnet.Test(t, testASegmentInFlightLeavesNoGapWithNoWitnessButTheGroup)
+}
+
+func testASegmentInFlightLeavesNoGapWithNoWitnessButTheGroup(t *testing.T) {
 	g := newTeam(t, 3)
 	lost := g.leader()
 	handInRun(t, g.members[lost], "a", 0, 3)
@@ -298,6 +292,10 @@ func TestASegmentInFlightLeavesNoGapWithNoWitnessButTheGroup(t *testing.T) {
 }
 
 func TestAWholeGroupThatStopsAtOnceGoesOnUnaided(t *testing.T) {
+	memnet.Test(t, testAWholeGroupThatStopsAtOnceGoesOnUnaided)
+}
+
+func testAWholeGroupThatStopsAtOnceGoesOnUnaided(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 5)
@@ -317,6 +315,10 @@ func TestAWholeGroupThatStopsAtOnceGoesOnUnaided(t *testing.T) {
 }
 
 func TestALeaderThatIsStoppedHandsOverFirst(t *testing.T) {
+	memnet.Test(t, testALeaderThatIsStoppedHandsOverFirst)
+}
+
+func testALeaderThatIsStoppedHandsOverFirst(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 2)
@@ -333,6 +335,10 @@ func TestALeaderThatIsStoppedHandsOverFirst(t *testing.T) {
 }
 
 func TestASecondEncoderTakesOverAtAnyMember(t *testing.T) {
+	memnet.Test(t, testASecondEncoderTakesOverAtAnyMember)
+}
+
+func testASecondEncoderTakesOverAtAnyMember(t *testing.T) {
 	g := newTeam(t, 3)
 	first := g.encoder()
 	first.more(t, 2)
@@ -343,6 +349,10 @@ func TestASecondEncoderTakesOverAtAnyMember(t *testing.T) {
 }
 
 func TestWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) {
+	memnet.Test(t, testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone)
+}
+
+func testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 3)
@@ -387,6 +397,10 @@ func TestWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 
 // An origin that nobody feeds has the same key and name, and reaches the same lone tracker. The real one restarts.
 func TestAnIdleSecondOriginTakesNoViewers(t *testing.T) {
+	memnet.Test(t, testAnIdleSecondOriginTakesNoViewers)
+}
+
+func testAnIdleSecondOriginTakesNoViewers(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	cfg.Listen, cfg.Admin, cfg.UDP = ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	first := start(t, cfg, true)

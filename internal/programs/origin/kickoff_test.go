@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/programme"
@@ -13,6 +14,10 @@ import (
 
 // The encoder's playlist is so far behind that it keeps giving video from before the start.
 func TestAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
+	memnet.Test(t, testAMatchThatWaitsForItsFirstPictureRaisesNoAlarm)
+}
+
+func testAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	client := must(NewClient(cfg, s.admin.url))

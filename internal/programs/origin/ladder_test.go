@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 )
 
@@ -19,6 +20,10 @@ func segment(index, layers int) ingest.Segment {
 }
 
 func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
+	memnet.Test(t, testTheFirstEncoderChoosesTheLadderForGood)
+}
+
+func testTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps, cfg.SegmentMs, cfg.DelayMs = nil, 1000, 100_000
 	s, chosen := start(t, cfg, false), []int{400, 1200, 2400}
@@ -46,6 +51,10 @@ func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 }
 
 func TestAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {
+	memnet.Test(t, testAFeedThatNamesNoLadderHasFiveLayers)
+}
+
+func testAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps = nil
 	c := start(t, cfg, false).encoder()
@@ -59,6 +68,10 @@ func TestAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {
 }
 
 func TestSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
+	memnet.Test(t, testSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose)
+}
+
+func testSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps, cfg.UploadMbps = nil, 60
 	s := start(t, cfg, false)
@@ -79,6 +92,10 @@ func TestSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 }
 
 func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
+	memnet.Test(t, testThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen)
+}
+
+func testThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps, cfg.UploadMbps = nil, 60
 	s := start(t, cfg, false)

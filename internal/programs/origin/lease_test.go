@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"layermesh/internal/lab/known"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
 )
@@ -29,7 +30,7 @@ func newTenant(t *testing.T) *tenant {
 	_, r.key, _ = ed25519.GenerateKey(nil)
 	r.tag.Store("")
 	r.now.Store("")
-	r.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+	r.Server = memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if path.Base(req.URL.Path) == objects.NowName {
 			w.Write([]byte(r.now.Load().(string)))
 		} else {
@@ -88,6 +89,10 @@ func paidConfig(t *testing.T) Config {
 }
 
 func TestARetiredRelaysSecretsOpenNothing(t *testing.T) {
+	memnet.Test(t, testARetiredRelaysSecretsOpenNothing)
+}
+
+func testARetiredRelaysSecretsOpenNothing(t *testing.T) {
 	cfg, listed, named, staying := paidConfig(t), newTenant(t), newTenant(t), newTenant(t)
 	cfg.Relays, cfg.RelayKeys = []string{listed.URL}, []string{staying.health().Key, named.health().Key}
 	o := start(t, cfg, true)
@@ -115,6 +120,10 @@ func TestARetiredMemberCanSignNothing(t *testing.T) {
 	if known.Bug(t, "new-16", `still has the link's key`) {
 		return
 	}
+	memnet.Test(t, testARetiredMemberCanSignNothing)
+}
+
+func testARetiredMemberCanSignNothing(t *testing.T) {
 	g := newTeam(t, 3)
 	await(t, "it is retired", func() bool {
 		_, _ = g.client(0).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[2].Member})

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
@@ -21,6 +22,10 @@ func (r running) released(t *testing.T) running {
 }
 
 func TestOnlyAFolderThatKnowsEveryNameOfItsKeyBeginsOneAsItIsGiven(t *testing.T) {
+	memnet.Test(t, testOnlyAFolderThatKnowsEveryNameOfItsKeyBeginsOneAsItIsGiven)
+}
+
+func testOnlyAFolderThatKnowsEveryNameOfItsKeyBeginsOneAsItIsGiven(t *testing.T) {
 	begin := func(cfg Config, name string, isNew bool) string {
 		cfg.Name = name
 		s := start(t, cfg, isNew)
@@ -38,6 +43,10 @@ func TestOnlyAFolderThatKnowsEveryNameOfItsKeyBeginsOneAsItIsGiven(t *testing.T)
 }
 
 func TestAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
+	memnet.Test(t, testAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy)
+}
+
+func testAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
 	must(NewGroup(cfg))
@@ -53,6 +62,10 @@ func TestAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
 }
 
 func TestTheNextBroadcastOfAChannelWithAProgrammeBeginsOffAir(t *testing.T) {
+	memnet.Test(t, testTheNextBroadcastOfAChannelWithAProgrammeBeginsOffAir)
+}
+
+func testTheNextBroadcastOfAChannelWithAProgrammeBeginsOffAir(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))
@@ -78,6 +91,10 @@ func TestAnOperatorsOwnSuffixIsNotTakenForDrawnLetters(t *testing.T) {
 }
 
 func TestATrialWithNoiseLeavesANewBroadcastOffAir(t *testing.T) {
+	memnet.Test(t, testATrialWithNoiseLeavesANewBroadcastOffAir)
+}
+
+func testATrialWithNoiseLeavesANewBroadcastOffAir(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	must(0, orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}))

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
 )
@@ -29,6 +30,10 @@ func (r running) manifestPath(seq uint32, secret []byte) string {
 }
 
 func TestObjectsAreServedOnlyAtTheSecretAddress(t *testing.T) {
+	memnet.Test(t, testObjectsAreServedOnlyAtTheSecretAddress)
+}
+
+func testObjectsAreServedOnlyAtTheSecretAddress(t *testing.T) {
 	r := start(t, testConfig(t), true)
 	path := r.manifestPath(r.insist(t, 0).Seq, nil)
 	await(t, "the manifest is served", func() bool {
@@ -50,6 +55,10 @@ func TestObjectsAreServedOnlyAtTheSecretAddress(t *testing.T) {
 }
 
 func TestWithTicketsTheCDNsAddressAloneOpensNothing(t *testing.T) {
+	memnet.Test(t, testWithTicketsTheCDNsAddressAloneOpensNothing)
+}
+
+func testWithTicketsTheCDNsAddressAloneOpensNothing(t *testing.T) {
 	cfg := testConfig(t)
 	issuer, _, _ := ed25519.GenerateKey(nil)
 	cfg.TicketIssuer = dashboard.KeyText(issuer)
@@ -65,6 +74,10 @@ func TestWithTicketsTheCDNsAddressAloneOpensNothing(t *testing.T) {
 }
 
 func TestEveryMemberServesObjectsUntilItIsCutOff(t *testing.T) {
+	memnet.Test(t, testEveryMemberServesObjectsUntilItIsCutOff)
+}
+
+func testEveryMemberServesObjectsUntilItIsCutOff(t *testing.T) {
 	g := newTeam(t, 3)
 	e := g.encoder()
 	e.more(t, 3)
@@ -85,6 +98,10 @@ func TestEveryMemberServesObjectsUntilItIsCutOff(t *testing.T) {
 }
 
 func TestTheAllowanceFollowsTheSettingsOverARestart(t *testing.T) {
+	memnet.Test(t, testTheAllowanceFollowsTheSettingsOverARestart)
+}
+
+func testTheAllowanceFollowsTheSettingsOverARestart(t *testing.T) {
 	cfg := testConfig(t)
 	for i, want := range []float64{servers.Unlimited, 0} {
 		cfg.CDNFill = []string{fillAll, fillBase}[i]
@@ -98,11 +115,15 @@ func TestTheAllowanceFollowsTheSettingsOverARestart(t *testing.T) {
 }
 
 func TestTheOperatorIsToldWhileTheCDNFails(t *testing.T) {
+	memnet.Test(t, testTheOperatorIsToldWhileTheCDNFails)
+}
+
+func testTheOperatorIsToldWhileTheCDNFails(t *testing.T) {
 	cfg := testConfig(t)
 	var behaviour atomic.Pointer[http.HandlerFunc]
 	behave := func(h http.HandlerFunc) { behaviour.Store(&h) }
 	behave(http.NotFound)
-	cdn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*behaviour.Load())(w, r) }))
+	cdn := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*behaviour.Load())(w, r) }))
 	t.Cleanup(cdn.Close)
 	cfg.CDN, cfg.Synthetic = cdn.URL, true
 	r := start(t, cfg, true)

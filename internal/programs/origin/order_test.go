@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/ports"
@@ -22,6 +23,10 @@ import (
 const aRelay = "http://127.0.0.1:1"
 
 func TestNoRestartOrOldFolderUndoesARetire(t *testing.T) {
+	memnet.Test(t, testNoRestartOrOldFolderUndoesARetire)
+}
+
+func testNoRestartOrOldFolderUndoesARetire(t *testing.T) {
 	g := newTeam(t, 3)
 	handInRun(t, g.members[0], "a", 0, 1)
 	must(g.client(0).Change(t.Context(), Change{Role: RoleRelay, Add: aRelay}))
@@ -36,6 +41,10 @@ func TestNoRestartOrOldFolderUndoesARetire(t *testing.T) {
 }
 
 func TestAMemberWithNoMajorityConfirmsNoChange(t *testing.T) {
+	memnet.Test(t, testAMemberWithNoMajorityConfirmsNoChange)
+}
+
+func testAMemberWithNoMajorityConfirmsNoChange(t *testing.T) {
 	g := newTeam(t, 3)
 	must(g.client(0).Change(t.Context(), Change{Role: RoleRelay, Add: aRelay}))
 	g.crash(1)
@@ -48,6 +57,10 @@ func TestAMemberWithNoMajorityConfirmsNoChange(t *testing.T) {
 }
 
 func TestAnOrderThatNobodyWaitsForIsNotCarriedOut(t *testing.T) {
+	memnet.Test(t, testAnOrderThatNobodyWaitsForIsNotCarriedOut)
+}
+
+func testAnOrderThatNobodyWaitsForIsNotCarriedOut(t *testing.T) {
 	s := start(t, testConfig(t), false)
 	ctx, hangUp := context.WithCancel(t.Context())
 	hangUp()
@@ -60,6 +73,10 @@ func TestAnOrderThatNobodyWaitsForIsNotCarriedOut(t *testing.T) {
 }
 
 func TestAnEditOverwritesNoNewerOrder(t *testing.T) {
+	memnet.Test(t, testAnEditOverwritesNoNewerOrder)
+}
+
+func testAnEditOverwritesNoNewerOrder(t *testing.T) {
 	o := orders{start(t, testConfig(t), false).Server}
 	at := time.Now().Add(time.Hour).Truncate(time.Second)
 	must(0, o.obey(t.Context(), Order{Action: programme.Schedule, Title: "Final", Planned: at}))
@@ -73,6 +90,10 @@ func TestAnEditOverwritesNoNewerOrder(t *testing.T) {
 }
 
 func TestANewKeyBringsNewTokens(t *testing.T) {
+	memnet.Test(t, testANewKeyBringsNewTokens)
+}
+
+func testANewKeyBringsNewTokens(t *testing.T) {
 	g := newTeam(t, 3)
 	cfg, f := g.cfgs[0], g.members[0].folder
 	g.members[0].stop()
@@ -90,6 +111,10 @@ func TestANewKeyBringsNewTokens(t *testing.T) {
 }
 
 func TestALinkThatWasSecretBeforeAnUpgradeStaysSo(t *testing.T) {
+	memnet.Test(t, testALinkThatWasSecretBeforeAnUpgradeStaysSo)
+}
+
+func testALinkThatWasSecretBeforeAnUpgradeStaysSo(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.SegmentMs, cfg.DelayMs = 500, 2000
 	must(0, os.CopyFS(cfg.Data, os.DirFS("../../ledger/upgrade/testdata/0.2")))
@@ -112,6 +137,10 @@ func TestALinkThatWasSecretBeforeAnUpgradeStaysSo(t *testing.T) {
 }
 
 func TestAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
+	memnet.Test(t, testAUsedNameIsKnownAfterAnEditAndAtEveryMachine)
+}
+
+func testAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 	g := newTeam(t, 3)
 	first := g.members[0].broadcast.Name
 	for _, m := range g.members {
@@ -141,6 +170,10 @@ func TestAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 }
 
 func TestABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
+	memnet.Test(t, testABackupDoesNotSayThatABroadcastIsNew)
+}
+
+func testABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
 	must(NewGroup(cfg))
@@ -154,6 +187,10 @@ func TestABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
 }
 
 func TestACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast(t *testing.T) {
+	memnet.Test(t, testACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast)
+}
+
+func testACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	must(0, orders{s.Server}.change(t.Context(), Change{Role: RoleRelay, Add: aRelay}))
@@ -167,6 +204,10 @@ func TestACommandsRelayIsInTheLinkAtOnceAndInTheNextBroadcast(t *testing.T) {
 }
 
 func TestARetiredMemberCannotGoOnAlone(t *testing.T) {
+	memnet.Test(t, testARetiredMemberCannotGoOnAlone)
+}
+
+func testARetiredMemberCannotGoOnAlone(t *testing.T) {
 	g := newTeam(t, 3)
 	if link := must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[2].Member})).Link; strings.Contains(link, g.members[2].public.url) {
 		t.Errorf("the link is still %s", link)
@@ -182,6 +223,10 @@ func TestARetiredMemberCannotGoOnAlone(t *testing.T) {
 }
 
 func TestABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
+	memnet.Test(t, testABlankDiskHasItsProgrammeBackFromAViewer)
+}
+
+func testABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Listen, cfg.Synthetic = ports.Loopback(), true
 	s := start(t, cfg, false)
@@ -197,6 +242,10 @@ func TestABlankDiskHasItsProgrammeBackFromAViewer(t *testing.T) {
 }
 
 func TestABlankMachineDoesNotBeginAUsedName(t *testing.T) {
+	memnet.Test(t, testABlankMachineDoesNotBeginAUsedName)
+}
+
+func testABlankMachineDoesNotBeginAUsedName(t *testing.T) {
 	cfg := testConfig(t)
 	first := start(t, cfg, false)
 	used := first.insist(t, 0)

@@ -18,13 +18,14 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
 
 func testConfig(t *testing.T) Config {
-	t.Parallel()
+	memnet.Parallel(t)
 	c := DefaultConfig()
 	c.Data, c.Listen, c.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
 	c.SegmentMs, c.DelayMs, c.LayersKbps = 200, 4000, []int{40, 80}
@@ -115,6 +116,10 @@ func get(c *http.Client, url string) (int, string) {
 }
 
 func TestResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
+	memnet.Test(t, testResumesByDefaultAndBeginsOnlyWhenTold)
+}
+
+func testResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.URL, cfg.SegmentMs, cfg.DelayMs = "https://live.example.org", 1000, 100_000
 	first := start(t, cfg, false)
@@ -142,6 +147,10 @@ func TestResumesByDefaultAndBeginsOnlyWhenTold(t *testing.T) {
 }
 
 func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
+	memnet.Test(t, testEmptyFolderWithNoViewerRefusesToBroadcast)
+}
+
+func testEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
 	must(CreateSigningKey(cfg.Key))
@@ -152,6 +161,10 @@ func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 }
 
 func TestKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
+	memnet.Test(t, testKeyIsNeverOverwrittenOrReplaced)
+}
+
+func testKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
 	cfg := testConfig(t)
 	start(t, cfg, false).stop()
 	path := filepath.Join(cfg.Data, keyFile)
@@ -165,6 +178,10 @@ func TestKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
 }
 
 func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
+	memnet.Test(t, testDashboardAndIngestAreClosedToThePublic)
+}
+
+func testDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 	s := start(t, testConfig(t), false)
 	for _, path := range []string{"/state", "/metrics", "/healthz", controlPath, ingest.Path} {
 		if status, body := get(http.DefaultClient, s.Link().Page+path); status != http.StatusNotFound {

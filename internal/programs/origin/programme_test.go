@@ -8,11 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/clip"
 )
 
 func TestTheProgrammeTakesOnlyWellFormedOrdersFromTheOperator(t *testing.T) {
+	memnet.Test(t, testTheProgrammeTakesOnlyWellFormedOrdersFromTheOperator)
+}
+
+func testTheProgrammeTakesOnlyWellFormedOrdersFromTheOperator(t *testing.T) {
 	s := start(t, testConfig(t), false)
 	ingestToken, token, _ := s.folder.tokens()
 	admin := s.adminHandler(ingestToken, token)

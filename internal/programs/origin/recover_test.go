@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
-	"net/http/httptest"
 	"net/http/httputil"
 	"os"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/dashboard"
@@ -48,13 +48,17 @@ func (c pictures) after(t *testing.T, seq uint32) uint32 {
 }
 
 func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
+	memnet.Test(t, testBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir)
+}
+
+func testBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic = filepath.Join(t.TempDir(), "key"), "final", true
 	must(CreateSigningKey(cfg.Key))
 
 	// The link names a proxy, so that it outlasts the first origin's port.
 	var backend atomic.Value
-	front := httptest.NewServer(&httputil.ReverseProxy{
+	front := memnet.NewServer(t, &httputil.ReverseProxy{
 		Rewrite:  func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", backend.Load().(string) },
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0),
 	})
@@ -87,6 +91,10 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 
 // With no group, what was acknowledged comes back from the encoder, and then the numbers jump.
 func TestALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
+	memnet.Test(t, testALostDiskTakesBackWhatTheEncoderKeptAndThenJumps)
+}
+
+func testALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", ports.Loopback(), 12_000
 	must(CreateSigningKey(cfg.Key))

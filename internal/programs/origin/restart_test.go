@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 )
@@ -41,6 +41,10 @@ func handInRun(t *testing.T, r running, feed string, from, n int) (acks []ingest
 }
 
 func TestRestoredBackupReusesNoNumber(t *testing.T) {
+	memnet.Test(t, testRestoredBackupReusesNoNumber)
+}
+
+func testRestoredBackupReusesNoNumber(t *testing.T) {
 	cfg := testConfig(t)
 	backup := cfg
 	backup.Data = filepath.Join(t.TempDir(), "backup")
@@ -63,6 +67,10 @@ func TestRestoredBackupReusesNoNumber(t *testing.T) {
 
 // An image passes for the original, so only a witness can give it away. Here that is the main encoder, whose segment is not wanted.
 func TestAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
+	memnet.Test(t, testAReceiptShowsThatADiskIsAnOldImage)
+}
+
+func testAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.DelayMs = 400
 	first := start(t, cfg, false)
@@ -115,6 +123,10 @@ func restoreInPlace(t *testing.T, from, to string) {
 
 // A tool that skips unchanged files leaves the lock, and all else that it can, as it was.
 func TestBackupRestoredInPlaceReusesNoNumber(t *testing.T) {
+	memnet.Test(t, testBackupRestoredInPlaceReusesNoNumber)
+}
+
+func testBackupRestoredInPlaceReusesNoNumber(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.HistoryS, cfg.DelayMs = 0, 400 // so that the backup's segments are soon gone from the folder
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -137,6 +149,10 @@ func TestBackupRestoredInPlaceReusesNoNumber(t *testing.T) {
 // The disk is whole, and has only had its permissions set to what they were, as a
 // deployment's `chmod -R` or `chown -R` does at every start.
 func TestRestartAfterChmodLeavesNoGap(t *testing.T) {
+	memnet.Test(t, testRestartAfterChmodLeavesNoGap)
+}
+
+func testRestartAfterChmodLeavesNoGap(t *testing.T) {
 	cfg := testConfig(t)
 	first := start(t, cfg, false)
 	used := handInRun(t, first, "a", 0, 3)[2].Seq
@@ -150,6 +166,10 @@ func TestRestartAfterChmodLeavesNoGap(t *testing.T) {
 
 // The guide lets the folder under broadcasts/ be deleted when it is over.
 func TestNewDoesNotBeginANameThatTheFolderRemembers(t *testing.T) {
+	memnet.Test(t, testNewDoesNotBeginANameThatTheFolderRemembers)
+}
+
+func testNewDoesNotBeginANameThatTheFolderRemembers(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Name = "final"
 	first := start(t, cfg, true)
@@ -168,11 +188,15 @@ func TestNewDoesNotBeginANameThatTheFolderRemembers(t *testing.T) {
 }
 
 func TestANewBroadcastThatFailsToStartKeepsTheLastLink(t *testing.T) {
+	memnet.Test(t, testANewBroadcastThatFailsToStartKeepsTheLastLink)
+}
+
+func testANewBroadcastThatFailsToStartKeepsTheLastLink(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.URL = "http://live.example.org"
 	first := start(t, cfg, false)
 	first.stop()
-	taken := must(net.Listen("tcp", "127.0.0.1:0"))
+	taken := memnet.Listen(t)
 	defer taken.Close()
 	clash := cfg
 	clash.Listen = taken.Addr().String()

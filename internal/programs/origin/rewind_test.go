@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
@@ -65,6 +66,10 @@ func TestAPauseBringsNoOlderVideoWithinReach(t *testing.T) {
 }
 
 func TestAMemberWithNoArchiveServesTheOthersOlderVideo(t *testing.T) {
+	memnet.Test(t, testAMemberWithNoArchiveServesTheOthersOlderVideo)
+}
+
+func testAMemberWithNoArchiveServesTheOthersOlderVideo(t *testing.T) {
 	g := newTeam(t, 3)
 	g.crash(2)
 	g.cfgs[2].ArchiveGB = 0
@@ -78,6 +83,10 @@ func TestAMemberWithNoArchiveServesTheOthersOlderVideo(t *testing.T) {
 }
 
 func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
+	memnet.Test(t, testOlderVideoTakesOnlyItsShareOfTheUpload)
+}
+
+func testOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.DelayMs, cfg.UploadMbps = 1000, 2.4 // whose share is 50 kB a second
 	s := start(t, cfg, false)
@@ -107,6 +116,10 @@ func TestOlderVideoTakesOnlyItsShareOfTheUpload(t *testing.T) {
 }
 
 func TestASummaryNeedsTheTokenAndAWellMadeRequest(t *testing.T) {
+	memnet.Test(t, testASummaryNeedsTheTokenAndAWellMadeRequest)
+}
+
+func testASummaryNeedsTheTokenAndAWellMadeRequest(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
 	operator := &http.Client{Transport: must(NewClient(cfg, s.admin.url))}

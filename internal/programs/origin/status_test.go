@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/dashboard"
 )
@@ -20,6 +21,10 @@ func longConfig(t *testing.T) Config {
 }
 
 func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
+	memnet.Test(t, testTheStatusIsOnAirOnceASegmentIsAcknowledged)
+}
+
+func testTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 	s := start(t, longConfig(t), false)
 	s.insist(t, 0)
 	metrics := strings.Replace(s.admin.url, "//", "//any:"+must(s.folder.token(adminTokenFile))+"@", 1) + "/metrics"
@@ -29,6 +34,10 @@ func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 }
 
 func TestOverdueSegmentsAreNotOnAir(t *testing.T) {
+	memnet.Test(t, testOverdueSegmentsAreNotOnAir)
+}
+
+func testOverdueSegmentsAreNotOnAir(t *testing.T) {
 	s := start(t, longConfig(t), false)
 	s.encoder().Put(t.Context(), ingest.Segment{Feed: "test", Ready: time.Now().Add(-10 * time.Minute), Layers: make([][]byte, 2)}, "")
 	if code, body := s.healthz(); code != 503 || !strings.Contains(body, `"recovering"`) || !strings.Contains(body, `"overdue"`) {
@@ -40,6 +49,10 @@ func TestOverdueSegmentsAreNotOnAir(t *testing.T) {
 }
 
 func TestAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
+	memnet.Test(t, testAFailingDiskShowsInTheHealthCheckUntilItIsMended)
+}
+
+func testAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	s := start(t, longConfig(t), false)
 	// No file can be made in the place of a folder that is not empty.
 	obstacle := filepath.Join(s.saved.path, "ledger.draft")
@@ -61,6 +74,10 @@ func TestAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 
 // An encoder that was last told 429, and then stopped, leaves a sound origin with no feed.
 func TestEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
+	memnet.Test(t, testEncoderThatStopsWhileEarlyIsNoFeed)
+}
+
+func testEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
 	s := start(t, testConfig(t), false)
 	for index, err := 0, error(nil); err == nil; index++ {
 		_, err = handIn(t, s, "a", index, "")
@@ -75,6 +92,10 @@ func TestEncoderThatStopsWhileEarlyIsNoFeed(t *testing.T) {
 }
 
 func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
+	memnet.Test(t, testAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack)
+}
+
+func testAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 	cfg := longConfig(t)
 	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
 	must(CreateSigningKey(cfg.Key))
@@ -88,6 +109,10 @@ func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 }
 
 func TestWhatAMemberSendsTheOthersIsCounted(t *testing.T) {
+	memnet.Test(t, testWhatAMemberSendsTheOthersIsCounted)
+}
+
+func testWhatAMemberSendsTheOthersIsCounted(t *testing.T) {
 	g := newTeam(t, 3)
 	g.encoder().more(t, 10)
 	var all int64

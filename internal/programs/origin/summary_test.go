@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/summary"
@@ -34,6 +35,10 @@ func wantSecondsWatched(t *testing.T, cfg Config, want int) {
 }
 
 func TestASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
+	memnet.Test(t, testASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey)
+}
+
+func testASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Name, cfg.Key = "final", filepath.Join(t.TempDir(), "key")
 	must(CreateSigningKey(cfg.Key))
@@ -48,6 +53,10 @@ func TestASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
 }
 
 func TestSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart(t *testing.T) {
+	memnet.Test(t, testSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart)
+}
+
+func testSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Name = "final"
 	playMatch(t, cfg, 3)
@@ -60,6 +69,10 @@ func TestSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart(t *testing.T) 
 }
 
 func TestASummarySaysWhenMembersCouldNotBeAsked(t *testing.T) {
+	memnet.Test(t, testASummarySaysWhenMembersCouldNotBeAsked)
+}
+
+func testASummarySaysWhenMembersCouldNotBeAsked(t *testing.T) {
 	g := newTeam(t, 3)
 	g.encoder().more(t, 5)
 	stopped := (g.leader() + 1) % 3

@@ -2,7 +2,6 @@ package origin
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -10,6 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
@@ -34,9 +34,13 @@ func (caller) Wake(mesh.Time)                 {}
 func (caller) NextWake() mesh.Time            { return mesh.Never }
 
 func TestEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing.T) {
+	memnet.Test(t, testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel)
+}
+
+func testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing.T) {
 	cfg := testConfig(t)
 	var apart atomic.Pointer[replica.Replica] // which needs the link, which needs its address
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	front := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if h := apart.Load(); h != nil {
 			h.ServeHTTP(w, r)
 		}
@@ -76,7 +80,7 @@ func TestEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
 	cfg = testConfig(t)
 	var apart atomic.Pointer[replica.Replica]
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	front := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if h := apart.Load(); h != nil {
 			h.ServeHTTP(w, r)
 		}
@@ -91,6 +95,10 @@ func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
 }
 
 func TestATrackerIsAWitnessForABlankDisk(t *testing.T) {
+	memnet.Test(t, testATrackerIsAWitnessForABlankDisk)
+}
+
+func testATrackerIsAWitnessForABlankDisk(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	first := start(t, cfg, true)
 	begin(first)
@@ -103,6 +111,10 @@ func TestATrackerIsAWitnessForABlankDisk(t *testing.T) {
 }
 
 func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
+	memnet.Test(t, testOneOfTwoOriginsStopsAndSaysWhy)
+}
+
+func testOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	cfg.Synthetic = true
 	first := start(t, cfg, true)
@@ -123,6 +135,10 @@ func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 
 // The tracker was away for the last segment, and in a pause no other will come.
 func TestATrackerThatReturnsInAPauseCanShowTheNewestManifest(t *testing.T) {
+	memnet.Test(t, testATrackerThatReturnsInAPauseCanShowTheNewestManifest)
+}
+
+func testATrackerThatReturnsInAPauseCanShowTheNewestManifest(t *testing.T) {
 	cfg, begin := sharedTracker(t)
 	first := start(t, cfg, true)
 	last := must(first.put(t, 0))

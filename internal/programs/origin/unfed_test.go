@@ -8,10 +8,15 @@ import (
 	"strings"
 	"testing"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 )
 
 func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
+	memnet.Test(t, testALinkThatWasNeverFedOutlivesAMoveOfItsFolder)
+}
+
+func testALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Name, cfg.URL, cfg.RecoverS = "cup-final", "https://live.example.org", 1
 	first := start(t, cfg, true)
@@ -40,6 +45,10 @@ func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
 
 // The feed is off, as at half time, so there is a witness and no segment.
 func TestABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
+	memnet.Test(t, testABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn)
+}
+
+func testABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.URL = filepath.Join(t.TempDir(), "key"), "cup-final", "https://live.example.org"
 	must(CreateSigningKey(cfg.Key))

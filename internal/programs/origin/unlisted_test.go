@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 )
 
 func TestAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
+	memnet.Test(t, testAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret)
+}
+
+func testAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
 	cfg := testConfig(t)
 	must(0, os.CopyFS(cfg.Data, os.DirFS("../../ledger/upgrade/testdata/0.2")))
 	must(0, os.RemoveAll(filepath.Join(cfg.Data, currentFile)))
@@ -33,7 +38,7 @@ func TestAfterALostDiskTheLinkIsPublicOnlyIfAReceiptShowsThatItWas(t *testing.T)
 		"secret, with no receipt": {true, false, http.StatusNotFound},
 		"public":                  {false, true, http.StatusOK},
 	} {
-		t.Run(name, func(t *testing.T) {
+		memnet.Run(t, name, func(t *testing.T) {
 			cfg := testConfig(t)
 			cfg.Name = "final"
 			marker := filepath.Join(cfg.Data, unlistedFile)
