@@ -74,7 +74,6 @@ type Parent struct {
 	purse  purse
 	meter  meter
 	open   []request // oldest first
-	holds  []hold
 	stats  Stats
 
 	joined             mesh.Time
@@ -233,15 +232,16 @@ func (p *Parent) askManifests(now mesh.Time, v Viewer) {
 		}
 	}
 	late := overdue(newest.Seq + 1)
-	if late >= 0 && (feed != timetable.Paused || p.named > newest.Seq+1) {
-		next, _ := p.Window.Span() // an earlier one would not be kept, and so would be asked for without end
-		p.ask(now, Object{Kind: Manifest, Seq: max(newest.Seq+1, next)}, true)
+	next, _ := p.Window.Span()
+	awaited := max(newest.Seq+1, next) // an earlier one would not be kept
+	if late >= 0 && (feed != timetable.Paused || p.named > awaited) {
+		p.ask(now, Object{Kind: Manifest, Seq: awaited}, true)
 		// If a round trip takes about a segment or more, asking for one at a time would fall ever further behind.
 		for seq := newest.Seq + 2; time.Duration(seq-newest.Seq-1)*f.Segment < 2*p.gauge.trip && overdue(seq) >= 0; seq++ {
 			p.ask(now, Object{Kind: Manifest, Seq: max(seq, next)}, true)
 		}
 	}
-	if late >= 0 && p.named > newest.Seq+2 {
+	if late >= 0 && p.named > awaited+1 {
 		p.ask(now, Object{Kind: Manifest, Seq: p.named - 1}, true)
 	}
 	renewal, _ := p.Timetable.Renewal(now)

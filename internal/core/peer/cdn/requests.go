@@ -1,6 +1,6 @@
 package cdn
 
-// The requests that are open, and what comes of them.
+// The requests that are open.
 
 import (
 	"slices"
@@ -21,10 +21,6 @@ const (
 	placeRate = 1.15
 	// Each base raises the rate that is expected of a relay by at most mostRise times.
 	mostRise = 1.1
-	// An object that a source lacks is not asked of it again for lackWait, nor one that it had wrong for wrongWait,
-	// since a cache is slow to change its mind. A base cannot wait that long.
-	lackWait  = 500 * time.Millisecond
-	wrongWait = 2 * time.Second
 )
 
 type request struct {
@@ -35,12 +31,6 @@ type request struct {
 	size                  int        // of those
 	behind                int        // with all else that was awaited then
 	at, expected, overdue mesh.Time
-}
-
-// hold is a request that is not to be made again for a while.
-type hold struct {
-	Request
-	until mesh.Time
 }
 
 // describe returns the request for an object, which is for no blocks if their manifest is not held.
@@ -75,7 +65,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 	}
 	willDo := func(s *source) bool {
 		wanted := pay && !s.Relay || s.Relay && (r.lane <= baseLane || o.Seq < p.unfedFor && (p.pace == 0 || s.Address == p.lastBase)) // one place is enough
-		return wanted && !slices.ContainsFunc(p.holds, func(h hold) bool { return h.Request == Request{s.Address, o} })
+		return wanted && s.allows(now, r.lane, o)
 	}
 	from := p.roster.best(now, r.lane, willDo)
 	if o.Kind == News {
@@ -111,6 +101,7 @@ func (p *Parent) ask(now mesh.Time, o Object, pay bool) (asked bool) {
 		wait = max(wait, expected-now+patience)
 	}
 	p.open = append(p.open, request{Request{from.Address, o}, from, r.lane, r.pieces, r.size, behind, now, expected, now + wait})
+	from.spend(now)
 	p.purse.spend(p.open[len(p.open)-1].price())
 	p.meter.count(now, r.size+requestCost)
 	p.Driver.Get(Request{from.Address, o}, limit)
@@ -190,7 +181,6 @@ func (p *Parent) arrived() int64 { return p.FromMesh() + p.stats.FromCDN + p.sta
 
 // giveUp cancels the requests that are overdue, or whose source is no longer listed.
 func (p *Parent) giveUp(now mesh.Time) {
-	p.holds = slices.DeleteFunc(p.holds, func(h hold) bool { return h.until <= now })
 	for i, r := range slices.Backward(p.open) {
 		if now >= r.overdue || p.roster.find(r.Source) == nil {
 			p.open = slices.Delete(p.open, i, i+1)
@@ -198,7 +188,7 @@ func (p *Parent) giveUp(now mesh.Time) {
 			if r.from.heard <= r.at { // otherwise only this request was slow
 				r.from.timed(min(now-r.at, slow(p.Window.Format())))
 			}
-			p.fail(now, r, Failed)
+			p.fail(now, r, failed)
 		} else if p.inTheWay(now, i) {
 			p.open = slices.Delete(p.open, i, i+1)
 			p.Driver.Cancel(r.Request)
@@ -228,7 +218,7 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		r.from.doubt(now)
 	}
 	if outcome != Got {
-		p.fail(now, r, outcome)
+		p.fail(now, r, p.judge(r, outcome))
 		return
 	}
 	p.Fetched(now, r.at, body)
@@ -237,14 +227,9 @@ func (p *Parent) Answer(now mesh.Time, to Request, outcome Outcome, body []byte)
 		p.gauge.measure(now, p.arrived(), p.awaited(topLane) > 0)
 		p.planStart(now)
 	}
-	if !p.take(now, r, body) {
-		p.roster.blame(now, r.from, r.lane, false, p.Rand)
-		wait := wrongWait
-		if r.lane == baseLane {
-			wait = lackWait
-		}
-		p.holds = append(p.holds, hold{r.Request, now + wait})
-	} else if r.from.served(r.lane); r.lane == baseLane {
+	v := p.take(now, r, body)
+	p.settle(now, r, v)
+	if v.sound() && r.lane == baseLane {
 		p.overtake(now, r, p.open[:i])
 		p.lastBase, p.pace, p.pacedAt = r.Source, p.paceAfter(now, r), now
 	}
@@ -260,20 +245,13 @@ func (p *Parent) overtake(now mesh.Time, r request, earlier []request) {
 }
 
 // fail follows a request that brought nothing.
-func (p *Parent) fail(now mesh.Time, r request, why Outcome) {
+func (p *Parent) fail(now mesh.Time, r request, v verdict) {
 	p.meter.count(now, -r.size)
-	if p.purse.spend(-r.price()); p.awaited(topLane) == 0 {
+	p.purse.spend(-r.price())
+	if p.awaited(topLane) == 0 {
 		p.gauge.abandon()
 	}
-	if why == NotYet {
-		p.holds = append(p.holds, hold{r.Request, now + lackWait})
-		if r.Kind == Manifest && !p.Window.IsOpen() && r.from != p.namer {
-			return // only another source says that there is such a segment
-		} else if r.Kind == News && p.guessed || r.Kind == Manifest && (r.Seq >= p.made() || p.Timetable.Bygone(r.Seq)) {
-			return // it may be right
-		}
-	}
-	p.roster.blame(now, r.from, r.lane, why == Full, p.Rand)
+	p.settle(now, r, v)
 }
 
 // Adopt takes in an object that was fetched before there was a peer.
@@ -282,7 +260,7 @@ func (p *Parent) Adopt(now mesh.Time, from Request, body []byte) {
 	if s := p.roster.find(from.Source); s != nil {
 		p.count(s.Source, r, len(body))
 	}
-	if p.take(now, r, body) && r.lane == baseLane {
+	if p.take(now, r, body).sound() && r.lane == baseLane {
 		p.lastBase = from.Source
 	}
 }
@@ -305,67 +283,4 @@ func (p *Parent) count(from Source, r request, bytes int) {
 func (p *Parent) Charge(d wire.Drawn) {
 	p.stats.Drawn.Replayed += d.Base
 	p.stats.Drawn.Upper += d.Upper
-}
-
-// take checks an answer and keeps what is new in it. It reports false if that is not what was asked for.
-func (p *Parent) take(now mesh.Time, r request, body []byte) bool {
-	switch r.Kind {
-	case Manifest:
-		m, err := p.Verifier.Open(body)
-		if err != nil || m.Seq != r.Seq {
-			return false
-		}
-		if next, _ := p.Window.Span(); m.Seq >= next && p.Window.Slot(m.Seq) == nil {
-			if p.AddManifest(now, m); p.Window.Newest() == m {
-				p.manifestAt = now
-			}
-		}
-		return true
-	case News:
-		e, err := DecodeNews(body)
-		return err == nil && r.from != nil && p.takeNews(now, r.from, e)
-	case Time:
-		t, err := DecodeReading(body)
-		if err != nil || r.from == nil {
-			return false
-		}
-		p.Clock.ObserveRange(r.from.voter, r.at, now, t.Clock, t.Earliest, t.Latest)
-		p.Timetable.Hear(now, t.Newest)
-		return p.takeNews(now, r.from, t.News)
-	}
-	slot := p.Window.Slot(r.Seq)
-	if slot == nil || len(body) != r.size {
-		return len(body) == r.size
-	}
-	for piece := range r.pieces.All() {
-		part := body[:slot.Len(piece)]
-		if body = body[len(part):]; slot.Have.Has(piece) {
-			continue
-		}
-		block := p.Verifier.Join(slot.Manifest, piece, [][]byte{part})
-		if !p.Verifier.Check(slot.Manifest, piece, block) {
-			return false
-		}
-		p.Window.Put(r.Seq, piece, block)
-	}
-	return true
-}
-
-func (p *Parent) takeNews(now mesh.Time, from *source, e Edition) bool {
-	if e.Next > stream.MaxSeq || p.Read(now, e) != nil {
-		return false
-	}
-	if p.named, p.namer, p.newsAt = e.Next, from, now; p.current(now, e) {
-		from.askedNews(0)
-	} else if other := p.roster.informant(now, func(s *source) bool { return s != from }); other != nil && other.vain <= now-distrust && p.Clock.Known() {
-		p.newsDue = now // there may be only just time to renew a notice
-	}
-	return true
-}
-
-// current reports whether the news accounts for the present: by a notice that is not yet due for renewal, or by a segment that is not overdue.
-func (p *Parent) current(now mesh.Time, e Edition) bool {
-	newest := p.Window.Newest()
-	return p.Clock.Known() && e.Notice.At/2+e.Notice.Until/2 > p.Clock.Earliest(now) ||
-		newest != nil && e.Next >= newest.Seq && now-p.manifestAt < 3*newest.Format.Segment/2
 }

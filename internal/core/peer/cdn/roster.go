@@ -12,17 +12,9 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-const (
-	// A source that lets the viewer down is not asked for firstRest, and for twice as long each time
-	// in a row, up to mostDoublings. The rest is drawn from up to half as much again, so that a crowd does not return at once.
-	firstRest     = 125 * time.Millisecond
-	mostDoublings = 4
-	// A viewer keeps its turn at one full source by asking again within queueRest. It leaves any other for fullRest.
-	queueRest = 750 * time.Millisecond
-	fullRest  = 4 * time.Second
-	// For distrust afterwards, any other is asked first. That doubles likewise each time that it is trusted again in vain.
-	distrust = 30 * time.Second
-)
+// For distrust after a source has let the viewer down, any other is asked first.
+// That doubles each time that it is trusted again in vain, up to mostDoublings.
+const distrust = 30 * time.Second
 
 // lane is a kind of request. A source is judged on each apart: a relay may have room for
 // the base and no more, and a cache that has one object wrong is no reason to do without the others.
@@ -37,6 +29,7 @@ const (
 // source is what the viewer has seen of one.
 type source struct {
 	Source
+	brake
 	voter    mesh.Addr // its name to the clock
 	lanes    [topLane + 1]standing
 	letDown  mesh.Time // when it last failed the viewer, over anything but an upper layer
@@ -48,12 +41,15 @@ type source struct {
 }
 
 type standing struct {
-	strikes   int       // in a row
-	full      bool      // was the reason for the last
-	at, until mesh.Time // its rest
+	strikes int       // in a row
+	full    bool      // was the reason for the last
+	at      mesh.Time // when that was
 }
 
-func (s *source) served(l lane) { s.lanes[l], s.onTrial = standing{}, false }
+func (s *source) served(l lane) {
+	s.lanes[l], s.onTrial = standing{}, false
+	s.release(l)
+}
 
 func (s *source) timed(took time.Duration) { s.took = took }
 
@@ -69,12 +65,12 @@ func (s *source) doubt(now mesh.Time) {
 	s.letDown = now
 }
 
-// strike has it rest.
-func (s *source) strike(now mesh.Time, l lane, full bool, rest time.Duration) {
+// strike counts a failure against it.
+func (s *source) strike(now mesh.Time, l lane, full bool) {
 	if l == baseLane || l == signedLane && !s.Relay { // it leaves its place at a relay only if that fails it over the base
 		s.doubt(now)
 	}
-	s.lanes[l], s.onTrial = standing{s.lanes[l].strikes + 1, full, now, now + rest}, true
+	s.lanes[l], s.onTrial = standing{s.lanes[l].strikes + 1, full, now}, true
 }
 
 // The classes of source, best first. A CDN comes before a relay, whose upload the mesh is counting on.
@@ -133,29 +129,12 @@ func (r *roster) find(address string) *source {
 	return nil
 }
 
-// blame notes a request that came to nothing. Those that were open together count once.
-func (r *roster) blame(now mesh.Time, s *source, l lane, full bool, rng *rand.Rand) {
-	if !full {
-		r.waryUntil = now + distrust
-	}
-	rest := firstRest << min(s.lanes[l].strikes, mostDoublings)
-	switch queue := slices.IndexFunc(r.all, func(other *source) bool { return other == s || other.lanes[l].full }); {
-	case now < s.lanes[l].until || queue < 0:
-		return
-	case full && l <= baseLane && r.all[queue] == s:
-		rest = min(rest, queueRest)
-	case full:
-		rest = fullRest
-	}
-	s.strike(now, l, full, rest+time.Duration(rng.Int64N(int64(rest/2))))
-}
-
 // best returns the one to ask, of those that will do, or nil.
 func (r *roster) best(now mesh.Time, l lane, willDo func(*source) bool) (best *source) {
 	var bestClass int
 	var bestTime mesh.Time
 	for _, s := range r.all {
-		if now < s.lanes[l].until || r.shut && !s.Relay || !willDo(s) {
+		if r.shut && !s.Relay || !willDo(s) {
 			continue
 		}
 		if class, at := s.rank(now, l); best == nil || cmp.Or(cmp.Compare(class, bestClass), cmp.Compare(at, bestTime)) < 0 {
