@@ -108,7 +108,7 @@ func (p *Parent) settle(now mesh.Time, r request, v verdict) {
 		r.from.hold(now, r.lane, r.Object, wait)
 	}
 	if v.sound() {
-		r.from.served(r.lane)
+		r.from.served(now, r.lane)
 	} else if v != excused {
 		p.roster.blame(now, r.from, r.lane, v == noRoom, p.Rand)
 	}

@@ -36,6 +36,7 @@ type source struct {
 	onTrial  bool      // the last request to end came to nothing
 	relapses int
 	heard    mesh.Time
+	baseAt   mesh.Time     // when it last gave one
 	vain     mesh.Time     // when it was last asked for the news, unless that was up to date
 	took     time.Duration // its last answer, or the wait for one that did not come
 }
@@ -46,7 +47,10 @@ type standing struct {
 	at      mesh.Time // when that was
 }
 
-func (s *source) served(l lane) {
+func (s *source) served(now mesh.Time, l lane) {
+	if l == baseLane {
+		s.baseAt = now
+	}
 	s.lanes[l], s.onTrial = standing{}, false
 	s.release(l)
 }
@@ -163,7 +167,11 @@ func (r *roster) informant(now mesh.Time, willDo func(*source) bool) *source {
 // outlook reports whether some source can be expected to give the base, and if not, whether that is for want of room.
 func (r *roster) outlook() (sound, full bool) {
 	for _, s := range r.all {
-		switch signed, base := s.lanes[signedLane], s.lanes[baseLane]; {
+		signed, base := s.lanes[signedLane], s.lanes[baseLane]
+		if signed.at < s.baseAt { // while manifests come from elsewhere, it has no other way to make that good
+			signed = standing{}
+		}
+		switch {
 		case r.shut && !s.Relay, signed.full, base.full:
 			full = true
 		case signed.strikes == 0 && base.strikes == 0:
