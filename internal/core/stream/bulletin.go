@@ -18,6 +18,7 @@ const (
 	Servers   Topic = iota // the members, trackers and relays
 	Programme              // what is on, and when
 	Allowance              // what viewers may take from the CDN
+	Marks                  // the dates of breaks that began before the latest discontinuity
 	Topics    = 8          // how many there can be
 )
 

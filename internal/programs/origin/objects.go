@@ -71,7 +71,9 @@ func (s *Server) openObjects() {
 func (s *Server) shelve(news keeper.Signed) {
 	for _, seg := range news.Segments {
 		s.objects.Add(seg)
-		s.intake.preview.add(onAir, media.Layers(seg, 1)[0], seg.Format.Segment)
+		base := media.Layers(seg, 1)[0]
+		s.intake.preview.add(onAir, base, seg.Format.Segment)
+		s.marker.read(seg.Heading, base)
 	}
 	for _, n := range news.Notices {
 		s.objects.Notice(n)

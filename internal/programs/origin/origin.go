@@ -68,6 +68,7 @@ type Server struct {
 	library    *library
 	clerk      *summary.Clerk
 	prober     *prober
+	marker     marker
 	dashboard  *dashboard.Dashboard
 
 	link    atomic.Pointer[streamlink.Link]
@@ -171,6 +172,7 @@ func (s *Server) start(o Options) error {
 		t.run()
 	})
 	s.tasks.Go(s.steerCDN)
+	s.tasks.Go(func() { s.marker.run(s.ctx, s.keeper, s.log) })
 	s.prober = &prober{server: s}
 	s.tasks.Go(s.prober.run)
 	s.watch()

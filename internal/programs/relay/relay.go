@@ -173,7 +173,11 @@ func (r *Relay) noticed(now mesh.Time, n wire.Notice) {
 
 // posted takes a bulletin from the relay's own peer.
 func (r *Relay) posted(b stream.Bulletin) {
-	if r.source.objects.Post(b); b.Topic == stream.Programme {
+	r.source.objects.Post(b)
+	switch b.Topic {
+	case stream.Marks:
+		r.hls.PostMarks(b.Body)
+	case stream.Programme:
 		bill, _ := programme.Decode(b.Body) // one that cannot be read says nothing
 		r.hls.Post(bill)
 		for _, before := range bill.Matches {

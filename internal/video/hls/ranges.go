@@ -11,7 +11,7 @@ import (
 )
 
 // SCTE-35 and a source's date ranges become EXT-X-DATERANGE tags (RFC 8216, 4.3.2.7). They are in the
-// segments, and later segments repeat them for a server that missed those (reminder.go).
+// segments. Later segments (reminder.go) and a bulletin (marks.go) repeat them for a server that missed those.
 
 const (
 	// mostRanges bounds a playlist's tags, since every television fetches it every second or two.
@@ -22,30 +22,28 @@ const (
 
 // dateRange is one tag. Several may have one ID, and then they have one start.
 type dateRange struct {
-	seq        uint32 // from which it is listed
+	mark
 	name       string // its ID at the source, which may be used again
 	id         string
 	start, end mesh.Time
 	closed     bool // a later tag of that name is of another range
 	attributes timed.Attributes
-
-	event   timed.Event
-	longest mesh.Time // the latest end that its range has ever been given
-	guessed bool      // its date is
+	longest    mesh.Time // the latest end that its range has ever been given
 }
 
 type ranges []dateRange
 
-// add takes one of a segment's events, and returns its tag, if it has one.
-func (all *ranges) add(e entry, event timed.Event) (added *dateRange) {
-	at := (e.date + event.At).Round(time.Millisecond)
-	a := attributesOf(event)
-	r := dateRange{seq: e.seq, name: a.Get("ID"), start: at, event: event, closed: a.Get("SCTE35-IN")+a.Get("SCTE35-CMD") != ""}
+// add takes the next event, which may have no tag.
+func (all *ranges) add(m mark) {
+	at := (m.Date + m.At).Round(time.Millisecond)
+	a := attributesOf(m.Event)
+	r := dateRange{mark: m, name: a.Get("ID"), start: at, closed: a.Get("SCTE35-IN")+a.Get("SCTE35-CMD") != ""}
 	if r.id = fmt.Sprint(r.name, "-", at.Milliseconds()); r.name == "" {
-		return nil
+		return
 	}
 	if first, amends := all.amended(r.name, a); amends {
-		if r.id, r.start, r.longest, r.guessed = first.id, first.start, first.longest, first.guessed; event.Kind == timed.SCTE35 {
+		r.id, r.start, r.longest = first.id, first.start, first.longest
+		if m.Kind == timed.SCTE35 {
 			a = a.WithSeconds("DURATION", max(at-r.start, 0))
 		}
 	} else if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" { // its start was missed
@@ -68,7 +66,6 @@ func (all *ranges) add(e entry, event timed.Event) (added *dateRange) {
 		all.makeRoom()
 	}
 	*all = append(*all, r)
-	return &(*all)[len(*all)-1]
 }
 
 // makeRoom forgets the range that ends first, so an open break outlasts any number of short ranges.
@@ -113,12 +110,12 @@ func attributesOf(event timed.Event) (a timed.Attributes) {
 }
 
 // tags returns those for a playlist of some segments, whose match comes after a number.
-func (all ranges) tags(listed []entry, after uint32) (b []byte, guessed bool) {
-	for _, r := range slices.SortedStableFunc(slices.Values(all), func(a, b dateRange) int { return cmp.Compare(a.seq, b.seq) }) {
-		if r.seq > after && r.seq <= listed[len(listed)-1].seq && r.end >= listed[0].date {
+func (all ranges) tags(listed []entry, after uint32) (b []byte) {
+	for _, r := range all {
+		if r.Seq > after && r.Seq <= listed[len(listed)-1].seq && r.end >= listed[0].date {
 			dated := timed.Attributes{{"ID", `"` + r.id + `"`}, {"START-DATE", `"` + formatDate(r.start) + `"`}}
-			b, guessed = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...)), guessed || r.guessed
+			b = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...))
 		}
 	}
-	return b, guessed
+	return b
 }

@@ -75,13 +75,13 @@ func TestFFmpegFindsID3AtItsPicture(t *testing.T) {
 
 func TestAnOpenBreakOutlastsAnyNumberOfShortRanges(t *testing.T) {
 	var all ranges
-	all.add(entry{seq: 1, date: kickOff}, timed.Event{Kind: timed.SCTE35, Data: mediatest.Splice(1, true, 0)})
+	all.add(mark{1, kickOff, spliceOut})
 	last := entry{seq: 1, date: kickOff}
 	for i := range mostRanges + 8 {
 		last.seq, last.date = last.seq+1, last.date+time.Second/2
-		all.add(last, timed.Event{Kind: timed.DateRange, Data: fmt.Appendf(nil, `ID="%d"`, i)})
+		all.add(mark{last.seq, last.date, timed.Event{Kind: timed.DateRange, Data: fmt.Appendf(nil, `ID="%d"`, i)}})
 	}
-	if tags, _ := all.tags([]entry{last}, 0); !strings.Contains(string(tags), "SCTE35-OUT") || len(all) > mostRanges {
+	if tags := all.tags([]entry{last}, 0); !strings.Contains(string(tags), "SCTE35-OUT") || len(all) > mostRanges {
 		t.Errorf("it keeps %d, and lists\n%s", len(all), tags)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/core/stream"
 	"layermesh/internal/video/timed"
 )
 
@@ -29,16 +28,16 @@ func (m *Reminder) Append(base []byte, length time.Duration) []byte {
 	m.last = entry{seq: m.last.seq + 1, date: m.last.date + length}
 	events := timed.Events(base)
 	for _, event := range events {
-		m.ranges.add(m.last, event)
+		m.ranges.add(mark{m.last.seq, m.last.date, event})
 	}
 	since := m.last.date - time.Duration(listedOf(length))*length
-	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool { return r.seq == m.last.seq || r.longest < since })
+	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool { return r.Seq == m.last.seq || r.longest < since })
 	for be, room := binary.BigEndian, timed.MostBytes-len(boxes(events...)); ; open.makeRoom() {
 		var b []byte
 		for _, r := range open {
-			box := boxes(r.event)
+			box := boxes(r.Event)
 			b = append(be.AppendUint32(b, uint32(boxHeadLen+ageLen+len(box))), reminderType...)
-			b = append(be.AppendUint32(b, m.last.seq-r.seq), box...)
+			b = append(be.AppendUint32(b, m.last.seq-r.Seq), box...)
 		}
 		if len(b) <= room {
 			return append(base, b...)
@@ -66,30 +65,5 @@ func reminders(base []byte) iter.Seq2[uint32, timed.Event] {
 				}
 			}
 		}
-	}
-}
-
-// read takes the timed data of a segment's base, and what that repeats from segments that the server has missed. The caller holds the lock.
-func (s *Server) read(h stream.Heading, base []byte) {
-	e := entryOf(h, h.Run.Count)
-	if s.unbroken++; e.index != s.lastRead+1 || s.lastRead == 0 {
-		s.unbroken = 0
-	}
-	s.lastRead = e.index
-	after, _ := s.endings.around(e.seq)
-	for age, event := range reminders(base) {
-		// Only within a run do the dates follow from the count.
-		was, guessed := entry{seq: e.seq - age, date: e.date - time.Duration(age)*e.length}, age >= h.Run.Count
-		has := func(r dateRange) bool {
-			return slices.Equal(r.event.Data, event.Data) && (guessed || r.seq == was.seq && r.event.At == event.At)
-		}
-		if age <= s.unbroken || age >= e.seq-after || slices.ContainsFunc(s.ranges, has) {
-			continue
-		} else if r := s.ranges.add(was, event); r != nil && guessed {
-			r.guessed = true
-		}
-	}
-	for _, event := range timed.Events(base) {
-		s.ranges.add(e, event)
 	}
 }

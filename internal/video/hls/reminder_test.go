@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -45,11 +44,11 @@ func TestOneSegmentMakesUpForTheTagsOfAnyThatWereMissed(t *testing.T) {
 		bases = append(bases, media.Layers(seg, 1)[0])
 	}
 	missing := func(from, to int) map[int]string {
-		s, lists := new(Server), map[int]string{}
+		s, lists := new(Marks), map[int]string{}
 		for i, seg := range all {
 			if i < from || i >= to {
-				s.read(seg.Heading, bases[i])
-				tags, _ := s.ranges.tags(timeline{seg.Heading}.upTo(seg.Seq, listedOf(time.Second)), 0)
+				s.Read(seg.Heading, bases[i])
+				tags := s.ranges.tags(timeline{seg.Heading}.upTo(seg.Seq, listedOf(time.Second)), 0)
 				lists[i] = string(tags)
 			}
 		}
@@ -64,26 +63,6 @@ func TestOneSegmentMakesUpForTheTagsOfAnyThatWereMissed(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestABreakFromBeforeADiscontinuityIsListedOnceAndDoubted(t *testing.T) {
-	all := reminded(withEvents(broadcast(0, "vvvvpvvvvvvvvvvvvvv"), map[int]timed.Event{2: spliceOut}))
-	for from, status := range map[int]int{0: 200, 5: 503} {
-		s := newSite(all[from:], map[uint32]int{9: 0})
-		if text := s.ask("1.m3u8").Body.String(); strings.Count(text, "SCTE35-OUT") != 1 || s.asCache("1.m3u8").Code != status {
-			t.Errorf("from %d, a cache is not answered %d, or the playlist is\n%s", from, status, text)
-		}
-	}
-}
-
-func TestAServerThatMissedABreakAndADiscontinuityGivesItTheOthersID(t *testing.T) {
-	if known.Bug(t, "relay-217", `the others list`) {
-		return
-	}
-	all := reminded(withEvents(broadcast(0, "vvvvpvvvvvvvvvvvvvv"), map[int]timed.Event{2: spliceOut}))
-	if got, want := newSite(all[5:], nil).ask("1.m3u8").Body.String(), newSite(all, nil).ask("1.m3u8").Body.String(); got != want {
-		t.Errorf("it lists\n%swhere the others list\n%s", got, want)
 	}
 }
 
@@ -108,8 +87,8 @@ func FuzzReminders(f *testing.F) {
 	f.Add(m.Append(boxes(spliceIn), time.Second))
 	h := steady(3)[2].Heading
 	f.Fuzz(func(t *testing.T, base []byte) {
-		s := new(Server)
-		if s.read(h, base); len(s.ranges) > mostRanges || slices.ContainsFunc(s.ranges, func(r dateRange) bool { return r.seq == 0 || r.seq > h.Seq }) {
+		s := new(Marks)
+		if s.Read(h, base); len(s.ranges) > mostRanges || slices.ContainsFunc(s.ranges, func(r dateRange) bool { return r.Seq == 0 || r.Seq > h.Seq }) {
 			t.Errorf("it keeps %+v", s.ranges)
 		}
 	})
