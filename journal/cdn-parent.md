@@ -79,6 +79,16 @@ The viewer passed over a segment that was still half a second from due, and then
 A viewer with no parent asked a tracker for each notice of a pause. It now reads the news from its source. The address of that changes every 250 ms, because caches count expiry in whole seconds and a notice lasts three.
 The origin pays four small answers a second for it, whatever the audience.
 
+## Holding back
+
+Only failures used to make a viewer wait: for the object, or for the whole lane. A genuine manifest that the window would not keep was a success, so a viewer that slept across the end of a match
+asked for it once a round trip, 116,000 times in 35 s. After a jump in the numbers it did the same until the window caught up.
+
+Now every request ends in a verdict, and one brake for each source holds the object, the lane and the budget. In the scripted test, requests in 20 s of waiting fell from 572 to 84 by the brake alone,
+and to under 40 once the viewer stopped asking for numbers that it had passed. On real processes it draws 11 kbit/s.
+
+A flat limit would have to allow 64 blocks a segment, which is a flood in itself. So a request that brings a new piece is repaid, and the budget bounds only the rest. Upper layers cannot spend the base's part.
+
 ## Limits
 
 - Both the mesh and a source may fetch a late base, since the source may have died without a word. In `rtc-tighter` with a CDN, 3% of blocks came twice, and 9% of the video came from the CDN where the mesh alone had queued 1.3% of viewing time.
