@@ -60,13 +60,17 @@ func readCosts() (costs, error) {
 func writeCosts(results []result) error {
 	all := costs{}
 	for _, r := range results {
-		if r.took.seconds >= worthRecording {
-			all[r.name] = r.took
+		c := r.took
+		if r.lane == computation { // which goes as fast as the cores that it happens to get
+			c = cost{c.seconds * c.cores, 1}
+		}
+		if c.seconds >= worthRecording {
+			all[r.name] = c
 		}
 	}
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(all)) {
-		fmt.Fprintf(&text, "%s: %.0f s on %.1f cores\n", name, all[name].seconds, all[name].cores)
+		fmt.Fprintf(&text, "%s: %.0f s on %.2f cores\n", name, all[name].seconds, all[name].cores)
 	}
 	return os.WriteFile(costsFile, []byte(text.String()), 0o644)
 }
