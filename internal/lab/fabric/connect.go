@@ -11,6 +11,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"layermesh/internal/network/host"
 )
 
 const (
@@ -45,8 +47,9 @@ func (f *Fabric) Call(ctx context.Context, rank int) (net.Conn, error) {
 }
 
 func (f *Fabric) dial(ctx context.Context, rank int, call bool) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	conn, err := dialer.DialContext(ctx, "tcp", f.cfg.Hosts[rank])
+	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := host.Dial(dialling, "tcp", f.cfg.Hosts[rank])
 	if err != nil {
 		return nil, err
 	}

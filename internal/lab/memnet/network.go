@@ -67,6 +67,14 @@ func parse(address string) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(ip.Unmap(), uint16(n)), nil
 }
 
+func (n *network) LookUp(_ context.Context, _, name string) ([]netip.Addr, error) {
+	at, err := parse(net.JoinHostPort(name, "0"))
+	if err != nil {
+		return nil, err
+	}
+	return []netip.Addr{at.Addr()}, nil
+}
+
 // find returns the port that takes what is sent to an address, or nil.
 func (all ports[T]) find(to netip.AddrPort) *port[T] {
 	for _, ip := range []netip.Addr{to.Addr().Unmap(), netip.IPv4Unspecified(), netip.IPv6Unspecified()} {

@@ -17,6 +17,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
+	sockets "layermesh/internal/network/host"
 	"layermesh/internal/programs/dashboard"
 )
 
@@ -58,7 +59,7 @@ func Demo(ctx context.Context, cfg DemoConfig) error {
 		return err
 	}
 	defer os.RemoveAll(data)
-	panel, err := net.Listen("tcp", cfg.Dashboard)
+	panel, err := sockets.Listen(cfg.Dashboard)
 	if err != nil {
 		return fmt.Errorf("the dashboard: %w; choose another address", err)
 	}
@@ -103,7 +104,7 @@ func newDemoHosts(cfg DemoConfig, data string) (hosts []*host, err error) {
 	}
 	var listeners [2]net.Listener
 	for i := range listeners {
-		if listeners[i], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		if listeners[i], err = sockets.Listen("127.0.0.1:0"); err != nil {
 			return nil, err
 		}
 		c.Hosts = append(c.Hosts, listeners[i].Addr().String())

@@ -13,6 +13,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -55,14 +56,12 @@ func wantToTakePart(t *testing.T, text string) {
 }
 
 func TestARealViewerFetchesFromAndServesEmulatedOnes(t *testing.T) {
-	t.Parallel()
 	for _, wire := range []scenario.Wire{scenario.Plain, scenario.WebRTC} {
-		t.Run(string(wire), func(t *testing.T) { hostAGuest(t, wire) })
+		memnet.Run(t, string(wire), func(t *testing.T) { hostAGuest(t, wire) })
 	}
 }
 
 func hostAGuest(t *testing.T, wire scenario.Wire) {
-	t.Parallel()
 	s := load(t, "testdata/small.toml")
 	s.Viewers, s.DurationS, s.Network.Wire = 20, 3600, wire
 	m, printed := newMachines(t, s, 3), newScreen()
@@ -85,6 +84,13 @@ func TestTheDemoHoldsHalftimeAndCleansUp(t *testing.T) {
 	for _, name := range []string{"TMPDIR", "TMP"} {
 		t.Setenv(name, temp)
 	}
+	memnet.Test(t, holdHalftime)
+	if left, _ := os.ReadDir(temp); len(left) > 0 {
+		t.Errorf("it left %v behind", left)
+	}
+}
+
+func holdHalftime(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	dashboard, done := make(chan string, 1), make(chan error, 1)
@@ -127,8 +133,5 @@ func TestTheDemoHoldsHalftimeAndCleansUp(t *testing.T) {
 	stop()
 	if err := <-done; err != nil {
 		t.Error(err)
-	}
-	if left, _ := os.ReadDir(temp); len(left) > 0 {
-		t.Errorf("it left %v behind", left)
 	}
 }

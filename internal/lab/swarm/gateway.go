@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/lab/gateway"
 	"layermesh/internal/lab/scenario"
+	sockets "layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -26,7 +27,7 @@ func (h *host) openGateway() (*gatewayServer, error) {
 	if h.Gateway == "" || h.Rank != h.origin() {
 		return nil, nil
 	}
-	listener, err := net.Listen("tcp", h.Gateway)
+	listener, err := sockets.Listen(h.Gateway)
 	if err != nil {
 		return nil, err
 	}

@@ -22,9 +22,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"layermesh/internal/lab/fabric"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
+	sockets "layermesh/internal/network/host"
 )
 
 // TestMain lets the test binary be a supervised host: "host RANK SCENARIO OUT".
@@ -74,16 +76,10 @@ type machines struct {
 	listeners []net.Listener
 }
 
-// swarms admits two tests at a time, as a machine of two cores would. Under the race detector, one process
-// with seven swarms in it takes several times the CPU that they take apart, and stalls them all.
-var swarms = make(chan struct{}, 2)
-
 func newMachines(t testing.TB, s *scenario.Scenario, hosts int) *machines {
-	swarms <- struct{}{}
-	t.Cleanup(func() { <-swarms })
 	m := &machines{cfg: Config{Plan: s.Plan(), Secret: "ours", Out: t.TempDir(), Data: t.TempDir(), Wait: time.Minute}}
 	for range hosts {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		l, err := sockets.Listen("127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -177,7 +173,10 @@ func traffic(t *testing.T, r *record.Record, dir string) (played, crossed int64)
 }
 
 func TestEveryEventIsPlayed(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testEveryEventIsPlayed)
+}
+
+func testEveryEventIsPlayed(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.Events = []scenario.Event{
 		{AtS: 7, Do: scenario.Leave, Share: 0.1, How: scenario.HowBye},
@@ -206,7 +205,10 @@ func TestEveryEventIsPlayed(t *testing.T) {
 }
 
 func TestAGroupOutlivesItsLeaders(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testAGroupOutlivesItsLeaders)
+}
+
+func testAGroupOutlivesItsLeaders(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.Viewers, s.DurationS, s.Origin = 24, 18, scenario.Origin{UploadMbps: 6, Members: 3}
 	s.Events = []scenario.Event{
@@ -221,7 +223,10 @@ func TestAGroupOutlivesItsLeaders(t *testing.T) {
 }
 
 func TestEveryBehaviourIsPlayed(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testEveryBehaviourIsPlayed)
+}
+
+func testEveryBehaviourIsPlayed(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.DurationS, s.Classes[0].Share = 15, 0.8
 	for _, b := range []scenario.Behaviour{scenario.Freeride, scenario.Corrupt, scenario.Blackhole, scenario.Greedy, scenario.Forge} {
@@ -237,7 +242,10 @@ func TestEveryBehaviourIsPlayed(t *testing.T) {
 }
 
 func TestShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testShortenedPayloadsArePlayedWholeAndOwnedUpTo)
+}
+
+func testShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.DurationS = 15
 	m, printed := newMachines(t, s, 3), newScreen()
@@ -252,7 +260,10 @@ func TestShortenedPayloadsArePlayedWholeAndOwnedUpTo(t *testing.T) {
 }
 
 func TestTheWebRTCWireCarriesShortenedSlicesAmongEveryNewKindOfViewer(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testTheWebRTCWireCarriesShortenedSlicesAmongEveryNewKindOfViewer)
+}
+
+func testTheWebRTCWireCarriesShortenedSlicesAmongEveryNewKindOfViewer(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.DurationS, s.Network.Wire, s.Classes[0].Share = 15, scenario.WebRTC, 0.6
 	for i, c := range []scenario.Class{
@@ -279,7 +290,10 @@ func TestTheWebRTCWireCarriesShortenedSlicesAmongEveryNewKindOfViewer(t *testing
 }
 
 func TestALateHostCostsOnlyItsOwnViewers(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testALateHostCostsOnlyItsOwnViewers)
+}
+
+func testALateHostCostsOnlyItsOwnViewers(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.DurationS, s.Events = 16, []scenario.Event{{AtS: 12, Do: scenario.Join, Share: 0.125}}
 	m, printed := newMachines(t, s, 4), newScreen()
@@ -292,7 +306,7 @@ func TestALateHostCostsOnlyItsOwnViewers(t *testing.T) {
 	}
 	printed.await(t, " 5s ")
 	var err error
-	if m.listeners[2], err = net.Listen("tcp", m.cfg.Hosts[2]); err == nil {
+	if m.listeners[2], err = sockets.Listen(m.cfg.Hosts[2]); err == nil {
 		err = m.run(t.Context(), 2, printed)
 	}
 	if err := errors.Join(err, group.Wait()); err != nil {
@@ -309,7 +323,7 @@ func TestAHostOfAnotherSwarmIsToldSo(t *testing.T) {
 		fabric.ErrSecret:  func(c *Config) { c.Secret = "theirs" },
 		fabric.ErrPurpose: func(c *Config) { c.Scheduler = "another" },
 	} {
-		t.Run(want.Error(), func(t *testing.T) {
+		memnet.Run(t, want.Error(), func(t *testing.T) {
 			ours := newMachines(t, load(t, "testdata/small.toml"), 2)
 			theirs := *ours
 			spoil(&theirs.cfg)
@@ -335,7 +349,10 @@ func TestAHostsErrorEndsALocalRun(t *testing.T) {
 }
 
 func TestTheLeadersHostCanBeLost(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testTheLeadersHostCanBeLost)
+}
+
+func testTheLeadersHostCanBeLost(t *testing.T) {
 	s := load(t, "testdata/small.toml")
 	s.Viewers, s.DurationS, s.Network.Wire = 24, 16, scenario.WebRTC
 	s.Origin, s.Trackers = scenario.Origin{UploadMbps: 6, Members: 3}, scenario.Trackers{Count: 2, UploadMbps: 5}

@@ -18,6 +18,7 @@ type Network interface {
 	Listen(address string) (net.Listener, error)
 	ListenUDP(address string) (UDPConn, error)
 	Dial(ctx context.Context, network, address string) (net.Conn, error)
+	LookUp(ctx context.Context, network, name string) ([]netip.Addr, error)
 }
 
 // UDPConn is what is needed of a [net.UDPConn].
@@ -54,7 +55,16 @@ func Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return current().Dial(ctx, network, address)
 }
 
+// LookUp returns the addresses of a name.
+func LookUp(ctx context.Context, network, name string) ([]netip.Addr, error) {
+	return current().LookUp(ctx, network, name)
+}
+
 type system struct{}
+
+func (system) LookUp(ctx context.Context, network, name string) ([]netip.Addr, error) {
+	return net.DefaultResolver.LookupNetIP(ctx, network, name)
+}
 
 func (system) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 

@@ -35,7 +35,7 @@ type dialer struct {
 }
 
 func newDialer() *dialer {
-	return &dialer{lookUp: net.DefaultResolver.LookupNetIP, call: host.Dial, lost: isLost}
+	return &dialer{lookUp: host.LookUp, call: host.Dial, lost: isLost}
 }
 
 // isLost reports whether an address is no longer this computer's.
