@@ -56,18 +56,16 @@ func readCosts() (costs, error) {
 	return all, nil
 }
 
-// writeCosts replaces the record with that of a run.
-func writeCosts(results []result) error {
-	all := costs{}
+// write adds the results of a run to the record.
+func (all costs) write(results []result) error {
 	for _, r := range results {
 		c := r.took
 		if r.lane == computation { // which goes as fast as the cores that it happens to get
 			c = cost{c.seconds * c.cores, 1}
 		}
-		if c.seconds >= worthRecording {
-			all[r.name] = c
-		}
+		all[r.name] = c
 	}
+	maps.DeleteFunc(all, func(_ string, c cost) bool { return c.seconds < worthRecording })
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		fmt.Fprintf(&text, "%s: %.0f s on %.2f cores\n", name, all[name].seconds, all[name].cores)

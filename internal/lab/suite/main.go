@@ -17,13 +17,15 @@ import (
 	"time"
 )
 
+const everything = "./..."
+
 var (
-	packages  = flag.String("packages", "./...", "the packages to test")
+	packages  = flag.String("packages", everything, "the packages to test")
 	only      = flag.String("run", "", "run only the tests whose `PACKAGE BUILD NAME` matches this regular expression")
 	count     = flag.Int("count", 1, "run each test this many times")
 	newFFmpeg = flag.String("ffmpeg", "", "a second ffmpeg, with which the encoder's tests run as well")
 	lint      = flag.Bool("lint", false, "run `make lint` beside the tests")
-	record    = flag.Bool("record", false, "replace "+costsFile+" with what the tests of this run cost")
+	record    = flag.Bool("record", false, "write what each test cost to "+costsFile)
 )
 
 func main() {
@@ -72,8 +74,11 @@ func run() (failed int, err error) {
 
 	usable := min(float64(runtime.GOMAXPROCS(0))/float64(len(cores)), 1) // a container's quota may be less than its cores
 	results := runAll(jobs, cores, usable, execute)
+	if *only == "" && *packages == everything {
+		clear(costs) // so that a record forgets the tests that have gone
+	}
 	if *record {
-		err = writeCosts(results)
+		err = costs.write(results)
 	}
 	return report(os.Stdout, results), err
 }
