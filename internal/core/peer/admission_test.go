@@ -129,9 +129,11 @@ func TestANewcomerAsksForTheBaseOnStandbyUntilItHasAPlace(t *testing.T) {
 	}
 }
 
+// The patch is there from the start, since chance decides when the viewer comes back, and it cannot wait out what it has yet to see.
 func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
-	v := arriving(t, 0.9, 1)
-	patchEnds := v.live().Seq + 10
+	v := newViewer(t, ann, bob, cat, dan)
+	v.cover, v.refuses = 1, onStandby
+	patchEnds := v.live().Seq + 20 + 10
 	for _, q := range v.parents {
 		q.holds = func(seg stream.Segment) stream.Set {
 			if seg.Seq < patchEnds && seg.Seq%3 == 0 {
@@ -140,6 +142,7 @@ func TestAViewerBackFromTheQueueWaitsOutABadPatch(t *testing.T) {
 			return everything
 		}
 	}
+	v.join(0.9).run(20 * time.Second)
 	v.cover, v.refuses = 1.34, nothing
 	v.run(40 * time.Second)
 	v.wantUnbroken()

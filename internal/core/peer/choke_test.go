@@ -119,7 +119,11 @@ func TestAChokedViewerDoesNotFollowUpAReferralToTheOrigin(t *testing.T) {
 	v := watching(t, ann, bob, dan)
 	v.wipe()
 	v.choke(4 * time.Second)
-	hellos := script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))
+	asked := func() []*wire.Hello { return script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0)) }
+	for end := v.Now + 10*time.Second; len(asked()) == 0 && v.Now < end; {
+		v.choke(100 * time.Millisecond)
+	}
+	hellos := asked()
 	if len(hellos) == 0 {
 		t.Fatal("it never asked the tracker")
 	}

@@ -25,17 +25,27 @@ func (s *fixture) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
 	return slices.DeleteFunc(slices.Clone(children), func(c mesh.Addr) bool { return slices.Contains(s.Blocks(c), ref) })
 }
 
+// It is always sent again, and by chance twice in about three runs of five.
 func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
-	s := newFixture(t, 2)
-	crowd, seq := s.crowd(12), s.show.First+5
-	s.run(7500 * time.Millisecond)
-	top := s.show.Segment(seq).Manifest.Pieces() - 1
-	lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
-	before := s.copies(crowd...)
-	s.need(seq, stream.Only(top), s.without(lost, crowd)...)
-	s.run(2 * time.Second)
-	if after := s.copies(crowd...); after[lost] < before[lost]+2 || after[about] != before[about] {
-		t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
+	most := 0
+	for luck := range uint64(20) {
+		s := newFixture(t, 2)
+		*s.Rand = *script.Rand(luck, 2)
+		crowd, seq := s.crowd(12), s.show.First+5
+		s.run(7500 * time.Millisecond)
+		top := s.show.Segment(seq).Manifest.Pieces() - 1
+		lost, about := wire.Ref{Seq: seq, Piece: top}, wire.Ref{Seq: seq, Piece: top - 1}
+		before := s.copies(crowd...)
+		s.need(seq, stream.Only(top), s.without(lost, crowd)...)
+		s.run(2 * time.Second)
+		after := s.copies(crowd...)
+		if after[lost] == before[lost] || after[about] != before[about] {
+			t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
+		}
+		most = max(most, after[lost]-before[lost])
+	}
+	if most < 2 {
+		t.Error("the lost block was never sent twice more")
 	}
 }
 
@@ -86,8 +96,12 @@ func TestAChildWhoseBlocksGoNoFurtherIsOfferedFew(t *testing.T) {
 	honest := s.crowd(11)
 	s.join(eve, 100_000)
 	s.hoard(honest)
-	if liar, other := len(s.Blocks(eve)), len(s.Blocks(honest[0])); liar > other/3 {
-		t.Errorf("eve was sent %d blocks, and an honest child %d", liar, other)
+	others := 0
+	for _, child := range honest {
+		others += len(s.Blocks(child))
+	}
+	if liar, other := len(s.Blocks(eve)), others/len(honest); liar > other/3 {
+		t.Errorf("eve was sent %d blocks, and the mean honest child %d", liar, other)
 	}
 }
 

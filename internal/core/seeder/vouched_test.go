@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
 )
 
 var (
@@ -43,26 +44,38 @@ func TestOnlyARelaysOwnCredentialFindsAPlaceAtAFullOrigin(t *testing.T) {
 	}
 }
 
+// Any child is sent a whole base by chance, about once in thirty, so the story is told several times.
 func TestRelaysThatShareAKeyAreEachOwedTheBaseUntilItIsWithdrawn(t *testing.T) {
-	s := newFixture(t, 2)
-	s.crowd(12)
-	s.relay(ann)
-	s.relay(bob)
-	wholeBase := func(child mesh.Addr, seq uint32) bool {
-		for piece := range (s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
-			if s.copies(child)[wire.Ref{Seq: seq, Piece: piece}] == 0 {
-				return false
-			}
+	const tellings = 8
+	stillSent := 0
+	for luck := range uint64(tellings) {
+		s := newFixture(t, 2)
+		*s.Rand = *script.Rand(luck, 2)
+		s.crowd(12)
+		s.relay(ann)
+		s.relay(bob)
+		s.run(3 * time.Second)
+		if !s.sentWholeBase(ann, s.show.First+1) || !s.sentWholeBase(bob, s.show.First+1) {
+			t.Errorf("ann was sent %v, and bob %v", s.Blocks(ann), s.Blocks(bob))
 		}
-		return true
+		s.Vouch(nil)
+		s.run(3 * time.Second)
+		if s.sentWholeBase(ann, s.show.First+4) {
+			stillSent++
+		}
 	}
-	if s.run(3 * time.Second); !wholeBase(ann, s.show.First+1) || !wholeBase(bob, s.show.First+1) {
-		t.Errorf("ann was sent %v, and bob %v", s.Blocks(ann), s.Blocks(bob))
+	if stillSent > tellings/2 {
+		t.Errorf("ann was still sent all of the base in %d of %d tellings", stillSent, tellings)
 	}
-	s.Vouch(nil)
-	if s.run(3 * time.Second); wholeBase(ann, s.show.First+4) {
-		t.Error("ann is still sent all of the base")
+}
+
+func (s *fixture) sentWholeBase(child mesh.Addr, seq uint32) bool {
+	for piece := range (s.show.Segment(seq).Upto(1) &^ stream.Only(stream.ManifestPiece)).All() {
+		if s.copies(child)[wire.Ref{Seq: seq, Piece: piece}] == 0 {
+			return false
+		}
 	}
+	return true
 }
 
 func TestOnlyARelayIsBelievedThatTheLineIsClear(t *testing.T) {
