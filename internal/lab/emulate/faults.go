@@ -24,6 +24,9 @@ func (b *Broadcaster) planFaults() {
 		if e.Do == scenario.OriginLoss && e.Span().From >= b.now {
 			b.planLoss(e)
 		}
+		if e.Do == scenario.OriginLine {
+			b.at(max(e.Span().From, b.now), func() { b.SetLine(*e.UploadFactor * b.env.Plan.OriginUpload()) })
+		}
 	}
 	b.at(b.now, func() {
 		for _, m := range b.members {

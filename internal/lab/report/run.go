@@ -151,6 +151,8 @@ func (r *Run) spells() (spells []chart.Spell) {
 		name := chart.Percent(e.Share) + " " + verbs[e.Do]
 		if e.Do == scenario.OriginCrash {
 			name = "origin down"
+		} else if e.Do == scenario.OriginLine {
+			name = "the origin's line carries " + chart.Percent(*e.UploadFactor)
 		} else if e.Do == scenario.OriginLoss {
 			name = e.Pick + " lost (" + cmp.Or(e.How, scenario.HowCrash) + ")"
 		} else if who := cmp.Or(e.Pick, e.Class); who != "" && who != scenario.PickRandom {

@@ -114,6 +114,7 @@ func TestMistakesGetOneLineThatNamesThem(t *testing.T) {
 		"origin_loss needs a group":        with(`do="origin_loss"; pick="leader"`),
 		`pick is "random"; use one of ["l`: with(`do="origin_loss"; pick="random"`),
 		`how is "bye"`:                     with(`do="origin_loss"; pick="follower"; how="bye"`),
+		"upload_factor is 2":               with(`do="origin_line"; upload_factor=2`),
 		"origin_crash does not take share": with(`do="origin_crash"; share=0.1; for_s=1`),
 	} {
 		_, err := Parse([]byte(text))

@@ -178,11 +178,12 @@ const (
 	Partition   Action = "partition"
 	OriginCrash Action = "origin_crash"
 	OriginLoss  Action = "origin_loss"
+	OriginLine  Action = "origin_line"
 	CDNOutage   Action = "cdn_outage"
 )
 
 // StrikesOrigin reports whether the action befalls the origin, and not a share of the audience.
-func (a Action) StrikesOrigin() bool { return a == OriginCrash || a == OriginLoss }
+func (a Action) StrikesOrigin() bool { return a == OriginCrash || a == OriginLoss || a == OriginLine }
 
 // strikesViewers reports whether it befalls a share of the audience.
 func (a Action) strikesViewers() bool { return !a.StrikesOrigin() && a != CDNOutage }

@@ -30,6 +30,7 @@ var eventKeys = map[Action][]string{
 	Pause:       {"over_s", "share", "pick", "for_s"},
 	Partition:   {"over_s", "share", "pick", "for_s"},
 	OriginCrash: {"for_s"},
+	OriginLine:  {"upload_factor"},
 	CDNOutage:   {"for_s"},
 	OriginLoss:  {"pick", "how", "for_s"},
 }
@@ -134,7 +135,8 @@ func (c *checker) classes(classes []Class) (names []string) {
 }
 
 func (c *checker) event(e Event, classes []string) {
-	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss, CDNOutage)
+	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss, OriginLine, CDNOutage)
+	c.line(e)
 	// given reports whether a key is set, and complains if it should not be.
 	given := func(key string, set bool) bool {
 		keys := eventKeys[e.Do]
@@ -169,5 +171,12 @@ func (c *checker) event(e Event, classes []string) {
 	}
 	if given("for_s", e.ForS != 0) || e.Do == Pause || e.Do == Partition || e.Do == OriginCrash || e.Do == CDNOutage {
 		c.within("for_s", e.ForS, 0.001, maxSeconds)
+	}
+}
+
+// line checks that an origin's line carries something, and no more than the origin may send.
+func (c *checker) line(e Event) {
+	if e.Do == OriginLine {
+		c.within("upload_factor", *cmp.Or(e.UploadFactor, new(0.0)), 0.001, 1)
 	}
 }
