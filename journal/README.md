@@ -190,6 +190,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
 | [group-in-the-lab](group-in-the-lab.md) | The lab runs the real ledger, and gives each member its own part of the upload. |
 | [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
+| [judging-by-causes](judging-by-causes.md) | Two versions are compared on many seeds for each cause, and the tests keep a baseline. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviews by models that did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
 | [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |

@@ -2,17 +2,21 @@ package causes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
 )
+
+const repository = "../../.."
 
 const tiny = `
 viewers = 5
@@ -56,7 +60,7 @@ func (m mesh) run(_ context.Context, s Scenario, seed int64) (Run, error) {
 	if s.Cause() == m.lessOf {
 		efficiency -= m.lessBy
 	}
-	run := Run{Figures: []float64{0, 0, 0, rounded(efficiency), 1, 1, 1}, Bytes: map[string]float64{"origin blocks": 75}}
+	run := Run{Figures: []float64{0, 0, 0, 0, rounded(efficiency), 1, 1, 1}, Bytes: map[string]float64{"origin blocks": 75}}
 	if luck.Float64() < m.failing[s.Name] {
 		run.Figures[0], run.Figures[1] = 1, rounded(luck.Float64())
 	}
@@ -169,7 +173,7 @@ func TestTheTableMarksOnlyWhatIsBeyondChance(t *testing.T) {
 }
 
 func TestAProgramIsRunScoredAndAccountedFor(t *testing.T) {
-	program, err := Build(t.Context(), "../../..", t.TempDir())
+	program, err := Build(t.Context(), repository, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -177,7 +181,7 @@ func TestAProgramIsRunScoredAndAccountedFor(t *testing.T) {
 	if err != nil || len(run.Faults) > 0 {
 		t.Fatal(err, run.Faults)
 	}
-	if want := []float64{0, 0, 0, 1, 1}; !slices.Equal(run.Figures[:len(want)], want) {
+	if want := []float64{0, 0, 0, 0, 1, 1}; !slices.Equal(run.Figures[:len(want)], want) {
 		t.Errorf("five viewers with plenty scored %v", run.Figures)
 	}
 	for _, kind := range []string{"audience control", "origin blocks", "origin idle", "blocks played"} {
@@ -195,5 +199,23 @@ func TestAProgramThatDiesIsAFault(t *testing.T) {
 	run, err := Program(program)(t.Context(), madeUp(t)[0], 1)
 	if err != nil || !unfinished(run) || !strings.Contains(fmt.Sprint(run.Faults), "panic: on purpose") {
 		t.Errorf("got %+v and %v", run, err)
+	}
+}
+
+func TestTheScenariosThatTheKnownIssuesNameExist(t *testing.T) {
+	set, err1 := Saved()
+	issues, err2 := os.ReadFile(filepath.Join(repository, "docs/known-issues.md"))
+	if err := errors.Join(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	name := regexp.MustCompile("`((?:" + strings.Join(set.Causes(), "|") + ")/[^`]+)`")
+	named := name.FindAllSubmatch(issues, -1)
+	if len(named) == 0 {
+		t.Error("they name none")
+	}
+	for _, m := range named {
+		if _, err := set.Only(string(m[1])); err != nil {
+			t.Error(err)
+		}
 	}
 }

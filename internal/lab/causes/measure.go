@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/lab/explore"
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
 
@@ -35,6 +36,7 @@ var Measures = []Measure{
 	{failedRuns, 1, 0, 0, failed},
 	{"missed_%", 1, 0, 3, func(f finished) float64 { return 100 * (1 - f.Figures["base_on_time"]) }},
 	{"lost_%", 1, 0, 3, lost},
+	{"backlog_%", 1, 0, 1, backlog},
 	{"efficiency", -1, 0.005, 3, figure("efficiency")},
 	{"quality", -1, 0.005, 3, figure("quality")},
 	{"picture_s", 1, 0.1, 2, meanWait},
@@ -65,6 +67,30 @@ func lost(f finished) float64 {
 		lost += o.Lost
 	}
 	return 100 * float64(lost) / float64(max(watched, 1))
+}
+
+// A segment is part of a backlog if it was announced over heldMs late, and counts if it then had inHandMs left.
+const heldMs, inHandMs = 100, 2000
+
+// backlog is the percentage of such segments that honest viewers skipped. The score leaves out those of an outage of over 3 s.
+func backlog(f finished) float64 {
+	held := map[uint32]bool{}
+	for _, s := range f.Segments {
+		held[s.Seq] = s.AnnouncedMs-s.HandedMs > heldMs && s.DueMs-s.AnnouncedMs >= inHandMs
+	}
+	var due, skipped int
+	for _, v := range f.Viewers {
+		for p := range v.Plays.All() {
+			if !held[p.Seq] || v.Behaviour != scenario.Honest {
+				continue
+			}
+			due++
+			if p.Layers == 0 {
+				skipped++
+			}
+		}
+	}
+	return 100 * float64(skipped) / float64(max(due, 1))
 }
 
 // fewestLate viewers who came once there was video to play are enough to time a first picture by.

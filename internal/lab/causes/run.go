@@ -40,8 +40,7 @@ func Program(path string) Runner {
 			return Run{}, ctx.Err()
 		}
 		if _, ran := errors.AsType[*exec.ExitError](err); ran {
-			why, _, _ := strings.Cut(strings.TrimSpace(printed), "\n")
-			return Run{Faults: []string{fmt.Sprintf("%v: %s", err, why)}}, nil
+			return stopped(err, printed), nil
 		}
 		if err != nil {
 			return Run{}, err
@@ -63,6 +62,15 @@ func simulate(ctx context.Context, program string, s *scenario.Scenario, dir str
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
 	out, err := cmd.CombinedOutput()
 	return string(out), err
+}
+
+// stopped is the run of a program that exited with an error. That is no fault in one that is too old to read the scenario.
+func stopped(err error, printed string) Run {
+	why, _, _ := strings.Cut(strings.TrimSpace(printed), "\n")
+	if strings.HasPrefix(why, "layermesh: scenario ") {
+		return Run{}
+	}
+	return Run{Faults: []string{fmt.Sprintf("%v: %s", err, why)}}
 }
 
 func measure(f finished, printed string) Run {

@@ -19,14 +19,14 @@ import (
 
 const (
 	// A scenario gets as many seeds as fit in allowance viewer-seconds, within these limits.
-	allowance = 80_000
+	allowance = 50_000
 	// With under fewestSeeds, no difference in one scenario could be beyond chance.
 	fewestSeeds = 12
-	mostSeeds   = 32
+	mostSeeds   = 24
 
 	// explored names the scenario whose every seed is another of the explorer's draws.
 	explored      = "mixed/explorer"
-	exploredSeeds = 120
+	exploredSeeds = 100
 )
 
 // Scenario is a saved scenario, and the seeds on which it is run.

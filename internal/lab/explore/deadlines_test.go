@@ -7,23 +7,12 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
 )
-
-func TestSimulatedSkipsAreOnTimeWhenAnUplinkIsCutAsTheOriginReturns(t *testing.T) {
-	s := Draw(5100325)
-	s.Seed = 3
-	r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if found := score.Of(r.Record).Violations; found.Count() > 0 {
-		t.Error(found)
-	}
-}
 
 func TestSimulatedViewersDoNotSayThatTheyArePlayingThroughARunOfSkips(t *testing.T) {
 	for drawn, seed := range map[int64]int64{5101629: 4, 5100196: 5100196} {
@@ -60,20 +49,20 @@ func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
 }
 
 // This audience has strict NATs and a few liars, and upload for the base eight times over.
-func TestSimulatedViewersAreNotToldThatARichMeshHasNoRoom(t *testing.T) {
-	t.Parallel()
-	for seed := range int64(6) {
-		s := Draw(5100218)
-		s.Seed = seed
-		r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		cover := score.Of(r.Record).Figures["cover_min"]
-		for id, o := range r.Outcomes {
-			if cover > 4 && o.Line.Behaviour == scenario.Honest && o.Stats.Changes[status.NoRoom] > 0 {
-				t.Errorf("seed %d: viewer %d was told that there is no room, at a cover of %.1f", seed, id, cover)
-			}
+func TestSimulatedHowOftenViewersAreToldThatARichMeshHasNoRoom(t *testing.T) {
+	if (known.Rate{Bug: "base-412", Symptom: `told that there is no room`, Failed: 0, Of: 60, Few: 3}).Holds(t) {
+		return
+	}
+	s := Draw(5100218)
+	s.Seed = known.Seed()
+	r, err := sim.Run(t.Context(), s, sim.Options{Cores: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cover := score.Of(r.Record).Figures["cover_min"]
+	for id, o := range r.Outcomes {
+		if cover > 4 && o.Line.Behaviour == scenario.Honest && o.Stats.Changes[status.NoRoom] > 0 {
+			t.Errorf("viewer %d was told that there is no room, at a cover of %.1f", id, cover)
 		}
 	}
 }

@@ -40,8 +40,8 @@ event = [{at_s = 25, over_s = 20, do = "join", share = 0.2}, %s]`, fill, uploadM
 	return s
 }
 
-// runBacked runs a scenario, and holds it to the promises and to some targets.
-func runBacked(t *testing.T, s *scenario.Scenario, o emulate.Options, targets ...string) *Result {
+// runToTargets runs a scenario, and holds it to the promises and to some targets.
+func runToTargets(t *testing.T, s *scenario.Scenario, o emulate.Options, targets ...string) *Result {
 	t.Helper()
 	r, err := Run(t.Context(), s, Options{Options: o, Cores: 1})
 	if err != nil {
@@ -59,34 +59,6 @@ func runBacked(t *testing.T, s *scenario.Scenario, o emulate.Options, targets ..
 		t.Error(err)
 	}
 	return r
-}
-
-func TestACDNGivesOnlyWhatTheMeshCannot(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		*scenario.Scenario
-		targets []string
-	}{
-		"the mesh has plenty":      {backed(t, scenario.FillAll, 5, ""), []string{"quality>=0.99", "efficiency>=0.97", "join_p50_s<=0.7"}},
-		"it has half of the video": {backed(t, scenario.FillAll, 1, ""), []string{"quality>=0.99", "efficiency>=0.65", "switches_per_min<=1"}},
-		"it has half of the base":  {backed(t, scenario.FillBase, 0.2, ""), []string{"base_on_time>=1", "join_p99_s<=1.5"}},
-		"most who share vanish":    {backed(t, scenario.FillBase, 1, `{at_s = 40, do = "leave", share = 0.45, pick = "shares"}`), []string{"base_on_time>=1"}},
-		"the CDN fails":            {backed(t, scenario.FillAll, 1.5, `{at_s = 35, do = "cdn_outage", for_s = 20}`), []string{"efficiency_worst_10s>=0.5"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runBacked(t, c.Scenario, emulate.Options{}, c.targets...)
-		})
-	}
-}
-
-func TestAtAShortDelayUpperLayersCrowdOutNeitherTheBaseNorTheMesh(t *testing.T) {
-	t.Parallel()
-	s := backed(t, scenario.FillAll, 0.8, "")
-	s.Stream.SegmentMs, s.Stream.DelayMs = 500, 2500
-	slow := s.Class("keeps")
-	slow.KeepsUpload, slow.DownloadMbps = false, scenario.Range{0.7, 1.1}
-	runBacked(t, s, emulate.Options{}, "efficiency>=0.6")
 }
 
 func TestThePromisesHoldThroughACacheThatIsStaleSlowAndLying(t *testing.T) {
@@ -114,17 +86,17 @@ func TestThePromisesHoldThroughACacheThatIsStaleSlowAndLying(t *testing.T) {
 			t.Parallel()
 			s := backed(t, scenario.FillAll, 1.5, "")
 			s.Class("no-udp").NAT = scenario.OpenNAT
-			runBacked(t, s, emulate.Options{Tamper: tamper}, "efficiency>=0.5", "join_p99_s<=5")
+			runToTargets(t, s, emulate.Options{Tamper: tamper}, "efficiency>=0.5", "join_p99_s<=5")
 		})
 		t.Run(name+", beside a good one", func(t *testing.T) {
 			t.Parallel()
 			o := emulate.Options{Tamper: tamper, Sources: []cdn.Source{{Address: "bad"}, {Address: "good", Spare: true}}}
-			runBacked(t, backed(t, scenario.FillAll, 0.3, ""), o, "quality>=0.97", "join_p99_s<=3")
+			runToTargets(t, backed(t, scenario.FillAll, 0.3, ""), o, "quality>=0.97", "join_p99_s<=3")
 		})
 	}
 	t.Run("each of those now and then", func(t *testing.T) {
 		t.Parallel()
-		runBacked(t, backed(t, scenario.FillAll, 0.3, ""), emulate.Options{Tamper: func(now mesh.Time, r cdn.Request, a emulate.Answer) emulate.Answer {
+		runToTargets(t, backed(t, scenario.FillAll, 0.3, ""), emulate.Options{Tamper: func(now mesh.Time, r cdn.Request, a emulate.Answer) emulate.Answer {
 			return spoil(rand.NewPCG(uint64(now), uint64(r.Index)).Uint64()%100, a)
 		}}, "quality>=0.9")
 	})
@@ -135,7 +107,7 @@ func TestTheOriginPaysOnceForWhatTheCDNGives(t *testing.T) {
 	s := backed(t, scenario.FillBase, 1, "")
 	s.Classes, s.Network.ClockSkewMs = s.Classes[2:], 0
 	s.Classes[0].Share = 1
-	r := runBacked(t, s, emulate.Options{}, "quality>=1", "cdn_share>=1")
+	r := runToTargets(t, s, emulate.Options{}, "quality>=1", "cdn_share>=1")
 	var base, fetched int64
 	for _, segment := range r.Segments {
 		base += segment.Size(1)

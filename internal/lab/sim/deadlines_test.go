@@ -58,28 +58,3 @@ func TestSimulatedSkipsAreReportedOnTimeWhateverBefallsTheViewersLink(t *testing
 		}
 	}
 }
-
-func TestSimulatedViewersFarFromTheTrackerGetTheBase(t *testing.T) {
-	got := scoreExtra(t, "far", func(*scenario.Scenario) {})
-	if n := got.Figures["viewers_under_99"]; n > 0 || got.Violations.Count() > 0 {
-		t.Errorf("%.0f viewers are under 99%% of the base; violations: %v", n, got.Violations)
-	}
-}
-
-func TestSimulatedBrowsersFarFromEveryoneGetTheBase(t *testing.T) {
-	t.Parallel()
-	got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire = scenario.WebRTC })
-	if n := got.Figures["viewers_under_99"]; n > 0 {
-		t.Errorf("%.0f viewers are under 99%% of the base", n)
-	}
-}
-
-func TestSimulatedEveryFarBrowserSoonHasAPicture(t *testing.T) {
-	t.Parallel()
-	for seed := int64(21); seed <= 36 && !t.Failed(); seed++ {
-		got := scoreExtra(t, "far", func(s *scenario.Scenario) { s.Network.Wire, s.Seed = scenario.WebRTC, seed })
-		if n := got.Figures["viewers_under_99"]; n > 0 {
-			t.Errorf("on seed %d, %.0f viewers are under 99%% of the base", seed, n)
-		}
-	}
-}

@@ -10,7 +10,7 @@ import (
 
 var (
 	testFunction = regexp.MustCompile(`(?ms)^func (Test\w+)\(.*?^}`)
-	bugMark      = regexp.MustCompile(`(?:known\.Bug|stillFails)\(t, "|known\.Rate\{Bug: "`)
+	bugMark      = regexp.MustCompile(`known\.Bug\(t, "|known\.Rate\{Bug: "`)
 	namedTest    = regexp.MustCompile(`\x60(Test\w+)\x60`)
 )
 
