@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +33,8 @@ const lingering = 3 * time.Minute
 func Test(t *testing.T, test func(*testing.T)) {
 	t.Helper()
 	t.Setenv(variable, "1") // which a parallel test may not do
+	// A bubble's timers share one context of the race detector, which crashes if two threads fire them at once (go.dev/issue/78156).
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	now := time.Now()
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(now)) // since files have the real date
