@@ -106,6 +106,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [one-order-of-blocks](one-order-of-blocks.md) | The origin seeds in one order, on standing requests, and owes its relays the base. |
 | [origin-seeding](origin-seeding.md) | The origin's children tell it which blocks they cannot find. |
+| [new-segments-share](new-segments-share.md) | New segments are sure of a share of a large origin's upload, whatever children claim. |
 | [origin-children](origin-children.md) | Half of its places go by length of service. |
 | [request-floods](request-floods.md) | High priority uses up a child's fair share. |
 | [manifest-withholding](manifest-withholding.md) | A slow parent is discredited by any prompt answer. |

@@ -48,6 +48,7 @@ type seed struct {
 	seq        uint32
 	due        mesh.Time
 	began      mesh.Time  // when it was first offered, or 0
+	held       bool       // it was ripe before it was announced, as after an outage
 	ripe, late bool       // by its age
 	spread     bool       // it has had time to, which after an outage is later than it is ripe
 	open       stream.Set // the blocks that may yet find a taker in this round
@@ -114,10 +115,10 @@ func (sd *seed) first(now mesh.Time) mesh.Time {
 
 // next returns the first block in the order, or nil if none can be offered. Of equals, it is the one that has waited longest
 // for the time that it has left, or friends would each be sent the same before they had heard that one of them has it.
-func (s *Seeder) next(now mesh.Time) (best *seed, bestPiece int) {
+func (s *Seeder) next(now mesh.Time, among []seed) (best *seed, bestPiece int) {
 	least, longest := math.MaxFloat64, 0.0
-	for i := range s.seeds {
-		sd := &s.seeds[i]
+	for i := range among {
+		sd := &among[i]
 		for piece := range sd.open.All() {
 			b := &sd.block[piece]
 			if b.rank > least {

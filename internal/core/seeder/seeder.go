@@ -92,32 +92,34 @@ type Seeder struct {
 	// Withdrawn says that this origin cannot be relied on for new segments. Viewers must then look for another.
 	Withdrawn bool
 
-	cfg       Config
-	tag       uint64
-	rng       *rand.Rand
-	up        *serving.Uplink
-	server    *serving.Server
-	offerer   *serving.Offerer
-	seeds     []seed // the segments not yet due
-	displaced []displaced
-	absence   absence
-	sources   sources
-	needs     wire.Needs
-	stakes    float64 // of the children who are watching
-	needy     []need
-	relays    []ed25519.PublicKey
-	wanting   [stream.MaxLayers]float64 // children, for each layer
-	shown     []*stream.Manifest
-	Billed    Billed
-	newest    uint32 // that has been announced
-	line      line
-	draws     [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
-	nextTick  mesh.Time
-	announced mesh.Time // when a segment was that has yet to be offered, or never
-	catchUp   mesh.Time // until when it is seeding a backlog
-	credit    float64   // bytes that may be offered
-	use       float64   // the part of the uplink lately used
-	sent      int64     // as of the last round of offers
+	cfg        Config
+	tag        uint64
+	rng        *rand.Rand
+	up         *serving.Uplink
+	server     *serving.Server
+	offerer    *serving.Offerer
+	seeds      []seed // the segments not yet due
+	displaced  []displaced
+	absence    absence
+	sources    sources
+	needs      wire.Needs
+	stakes     float64 // of the children who are watching
+	needy      []need
+	relays     []ed25519.PublicKey
+	wanting    [stream.MaxLayers]float64 // children, for each layer
+	shown      []*stream.Manifest
+	Billed     Billed
+	newest     uint32 // that has been announced
+	line       line
+	draws      [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
+	nextTick   mesh.Time
+	announced  mesh.Time // when a segment was that has yet to be offered, or never
+	catchUp    mesh.Time // until when it is seeding a backlog
+	freshShare float64   // of the offers, that new segments are sure of
+	owedFresh  float64   // bytes by which they are short of that
+	credit     float64   // bytes that may be offered
+	use        float64   // the part of the uplink lately used
+	sent       int64     // as of the last round of offers
 }
 
 // NewSeeder returns a seeder with nothing announced.
@@ -151,7 +153,8 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
-	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, block: make([]block, len(seg.Pieces))})
+	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
+	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
