@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -18,9 +19,10 @@ import (
 // unmasked names the variable that makes marked tests run as ordinary ones. Set it to see a bug.
 const unmasked = "LAYERMESH_SHOW_BUGS"
 
-// Bug runs the calling test again in a process of its own, and lets it fail there only with
-// output that matches symptom. The id is the bug's in the known issues. It reports
-// whether it has done so, in which case the caller has nothing left to do:
+// Bug runs the calling test again in a process of its own, and lets it fail there only if
+// each of its messages matches symptom. A log looks like a failure, so it must write any to [testing.T.Output].
+// The id is the bug's in the known issues. It reports whether it has done so, in which case the
+// caller has nothing left to do:
 //
 //	if known.Bug(t, "base-8", `under 99%`) {
 //		return
@@ -63,7 +65,7 @@ func rerun(test string, env ...string) (string, error) {
 	return string(out), err
 }
 
-// judge says what is amiss, unless the test failed for its known reason.
+// judge says what is amiss, unless the test failed for its known reason and no other.
 func judge(test string, symptom *regexp.Regexp, out string, ended error) error {
 	var exit *exec.ExitError
 	switch {
@@ -71,10 +73,22 @@ func judge(test string, symptom *regexp.Regexp, out string, ended error) error {
 		return fmt.Errorf("the test could not be run: %w", ended)
 	case strings.Contains(out, "WARNING: DATA RACE"):
 		return errors.New("the test has a data race")
-	case !strings.Contains(out, "--- FAIL: "+test+" ") || !symptom.MatchString(out):
-		return fmt.Errorf("the test fails, but not with %#q", symptom)
+	case !strings.Contains(out, "--- FAIL: "+test+" ") || !onlySays(out, symptom):
+		return fmt.Errorf("the test fails, and not only with %#q", symptom)
 	}
 	return nil
+}
+
+// messageStart matches the place that package testing puts before each message.
+var messageStart = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: `)
+
+// onlySays reports whether a test showed the symptom and nothing else.
+func onlySays(out string, symptom *regexp.Regexp) bool {
+	if strings.Contains(out, "panic: ") || strings.Contains(out, "fatal error: ") {
+		return false
+	}
+	messages := messageStart.Split(out, -1)[1:]
+	return len(messages) > 0 && !slices.ContainsFunc(messages, func(m string) bool { return !symptom.MatchString(m) })
 }
 
 // indent keeps the other process's verdicts from being read as this one's.

@@ -40,6 +40,9 @@ func TestOnlyTheKnownFailureIsExcused(t *testing.T) {
 	}{
 		"the known failure":  {failure, &exec.ExitError{}, true},
 		"another failure":    {"--- FAIL: TestSum (0.00s)\n    sum_test.go:7: no such file\n", &exec.ExitError{}, false},
+		"the same, twice":    {failure + "    sum_test.go:9: got 3, want 1\n", &exec.ExitError{}, true},
+		"another besides":    {failure + "    sum_test.go:12: the file was lost\n", &exec.ExitError{}, false},
+		"a panic besides":    {failure + "panic: index out of range\n", &exec.ExitError{}, false},
 		"a run out of time":  {"got 3, want 2\npanic: test timed out\n", &exec.ExitError{}, false},
 		"a race besides":     {"WARNING: DATA RACE\n" + failure, &exec.ExitError{}, false},
 		"a run never begun ": {"", exec.ErrNotFound, false},

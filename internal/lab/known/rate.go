@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
-	"strings"
 	"sync"
 	"testing"
 )
@@ -28,9 +27,6 @@ const (
 
 // processes bounds the runs that go on at once, over all the tests of a package.
 var processes = make(chan struct{}, runtime.GOMAXPROCS(0))
-
-// complaint matches the first line of a message from a test.
-var complaint = regexp.MustCompile(`(?m)^\s+\w+\.go:\d+: .*$`)
 
 // Rate is the record of a test that fails on some seeds.
 type Rate struct {
@@ -115,13 +111,7 @@ func (r Rate) fails(t *testing.T, seed string) bool {
 // excuses reports whether a failed run showed the symptom and nothing else.
 func (r Rate) excuses(out string, ended error) bool {
 	var exit *exec.ExitError
-	complaints, symptom := complaint.FindAllString(out, -1), regexp.MustCompile(r.Symptom)
-	for _, line := range complaints {
-		if r.Symptom == "" || !symptom.MatchString(line) {
-			return false
-		}
-	}
-	return len(complaints) > 0 && errors.As(ended, &exit) && !strings.Contains(out, "panic: ")
+	return r.Symptom != "" && errors.As(ended, &exit) && onlySays(out, regexp.MustCompile(r.Symptom))
 }
 
 // limit returns the most runs that may fail: more do so with a chance of at most falseAlarm.

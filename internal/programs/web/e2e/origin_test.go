@@ -44,7 +44,7 @@ func start(t testing.TB, cmd *exec.Cmd) {
 		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 		cmd.Wait()
 		if log.Close(); t.Failed() {
-			t.Logf("%s said:\n%s", cmd.Args[:2], must(os.ReadFile(log.Name())))
+			fmt.Fprintf(t.Output(), "%s said:\n%s", cmd.Args[:2], must(os.ReadFile(log.Name())))
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (tv television) playsOn(t *testing.T, seconds int, when string) {
 		now := played()
 		return now[0] > from[0]+25*seconds && now[1] > from[1]
 	})
-	t.Logf("%s plays %s; faults so far: %q", tv.name, when, faults)
+	fmt.Fprintf(t.Output(), "%s plays %s; faults so far: %q\n", tv.name, when, faults)
 }
 
 func (r *relayProcess) restart(t *testing.T) {
