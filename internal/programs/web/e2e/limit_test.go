@@ -101,7 +101,8 @@ func TestATabAtARelayCountsWhatItSends(t *testing.T) {
 func TestATabThatDoesNotShareKeepsToItsAllowanceOnAThinStream(t *testing.T) {
 	t.Parallel()
 	o := startMeshFrom(t, []int{100}, 16, 4, func(o *origin) { o.encode("test", "--size", "160x90", "--sound-kbps", "32") })
-	if _, sent := trafficAt(t, o, 0); sent > 0.15*0.1+0.05 {
-		t.Errorf("it sent %.3f Mbps, over 15%% of the stream plus 50 kbit/s", sent)
+	const measured = 0.014 // in each of nine runs. The promise is far looser: 15% of the stream plus 50 kbit/s.
+	if _, sent := trafficAt(t, o, 0); sent > 1.25*measured {
+		t.Errorf("it sent %.3f Mbps, over a quarter more than its usual %v", sent, measured)
 	}
 }
