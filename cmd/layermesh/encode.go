@@ -44,8 +44,13 @@ type encodeCmd struct {
 
 	// Live and Film say what a web server cannot. They are off because most servers do say. Turn one on when the encoder asks, or for a live
 	// feed whose server makes up a length. See journal/go-owns-the-bytes.md.
-	Live       bool   `xor:"kind" help:"The feed on the web is live, whatever its server says: after a break, take it as it comes."`
-	Film       bool   `xor:"kind" help:"The feed on the web is a film, whatever its server says: play it once, and after a break go on from there."`
+	Live bool `xor:"kind" help:"The feed on the web is live, whatever its server says: after a break, take it as it comes."`
+	Film bool `xor:"kind" help:"The feed on the web is a film, whatever its server says: play it once, and after a break go on from there."`
+
+	// Decrypt lets a ladder in AES-128 be broadcast. It is off because its owner has not meant it for everyone, and the mesh carries it in
+	// the clear. Turn it on if you hold the rights, with tickets to say who may watch. No gain was measured. See journal/one-reader-of-ladders.md.
+	Decrypt bool `help:"Broadcast a playlist that is encrypted with AES-128. It goes out in the clear, to whoever can watch."`
+
 	SoundTrack string `placeholder:"TRACK" help:"The sound track to broadcast: its number from 1, its language or its name (default: the one marked as the default, or else the first)."`
 
 	PassphraseFile string `placeholder:"FILE" help:"The file that holds SRT's passphrase, in place of the variable LAYERMESH_FEED_PASSPHRASE. A listener beyond this machine needs one."`
@@ -192,6 +197,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 func (c *encodeCmd) source(cfg encode.Config) (f feed.Config, err error) {
 	f = feed.Config{FFmpeg: cfg.FFmpeg, Loop: c.Loop, Hurry: c.Preview != "", SoundTrack: c.SoundTrack, Size: cfg.Size, FPS: c.FPS, Meter: &c.meter}
 	f.Config = source.Config{Input: c.Input, Options: c.FFArgs, Listen: c.Listen, Live: c.Live, Film: c.Film, AnySender: c.AllowAnySender}
+	f.Decrypt = c.Decrypt || c.Preview != "" // from which nothing goes out
 	if f.Passphrase, err = secretFrom(c.PassphraseFile, source.PassphraseVariable); err != nil {
 		return f, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)
 	}

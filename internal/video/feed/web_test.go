@@ -193,8 +193,10 @@ func TestLiveDASHThatHasEndedIsNotPlayedAgainAsAFilm(t *testing.T) {
 	brightening(t, filepath.Join(dir, "a.mpd"))
 	film, _ := os.ReadFile(filepath.Join(dir, "a.mpd"))
 	var ended atomic.Bool
-	s, err := config(serveLive(t, func(w http.ResponseWriter, _ *http.Request) {
-		if ended.Load() {
+	s, err := config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/" {
+			http.ServeFile(w, r, filepath.Join(dir, r.URL.Path))
+		} else if ended.Load() {
 			w.Write(film)
 		} else {
 			w.Write(bytes.Replace(film, []byte(`"static"`), []byte(`"dynamic"`), 1))

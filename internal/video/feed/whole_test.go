@@ -121,7 +121,7 @@ func TestColoursSoundAndCaptionsComeOutRightFromFilesAndPlaylists(t *testing.T) 
 			file = strings.Replace(file, "%v", "a", 1)
 			for _, input := range []string{filepath.Join(dir, file), serve(t, http.FileServer(http.Dir(dir)).ServeHTTP) + "/" + file} {
 				c := config(input)
-				c.Hurry = true
+				c.Hurry, c.Decrypt = true, name == "AES a.m3u8"
 				wantReference(t, c)
 			}
 		})

@@ -66,7 +66,6 @@ type piece struct {
 	damaged       int      // how many times some pictures or sound could not be read
 	length, burst int64
 	live          bool
-	start         playlist.Start
 }
 
 // demuxer reads the segments of one playlist.
@@ -82,7 +81,7 @@ type demuxer struct {
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	switch p.length, p.burst, p.live = ticks(s.Length), ticks(s.Burst), s.Live; {
-	case len(s.Header) >= 8 && string(s.Header[4:8]) == "ftyp":
+	case len(s.Header) > 0 && s.Header[0] != ts.SyncByte:
 		d.cues.AddCMAF(s.Header, s.Data, s.Length, s.Events)
 		err = d.readMP4(&p, s.Header, s.Data)
 	case bytes.HasPrefix(s.Data, []byte("ID3")):

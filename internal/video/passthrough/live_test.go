@@ -62,7 +62,7 @@ func (p packager) air(t *testing.T, master string) (b broadcast, times []time.Du
 		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer stop()
 		p.dir, p.began = filepath.Dir(master), time.Now()
-		c := Config{Client: playlist.Client{HTTP: &http.Client{Transport: &p}}, Input: "http://packager/master.m3u8", Segment: 2 * time.Second}
+		c := Config{Client: &playlist.Client{HTTP: &http.Client{Transport: &p}}, Input: "http://packager/master.m3u8", Segment: 2 * time.Second}
 		if b.Ladder, b.err = Open(ctx, c, slog.New(slog.NewTextHandler(&log, nil))); b.err != nil {
 			t.Fatal(b.err)
 		}

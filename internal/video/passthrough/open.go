@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,15 +32,20 @@ const (
 	// The first is waited for as a live feed is, since its packager may be started later.
 	longestWait = 365 * 24 * time.Hour
 
+	// A server that fails is asked again after askEvery. A preview gives it up after previewTries.
+	askEvery, previewTries = time.Second, 6
+
 	orEncode = "or leave out --passthrough, to encode it again"
 )
 
 // Config says what to pass through.
 type Config struct {
-	Client playlist.Client
-	Input  string // the address or path of a master playlist, or of one rendition's
+	Client *playlist.Client // if nil, the default
+	Input  string           // the address or path of a master playlist, or of one rendition's
 	// Live says that a playlist which has already ended is not a film.
 	Live bool
+	// Decrypt lets a ladder in AES-128 go out in the clear.
+	Decrypt bool
 	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is all.
 	Renditions []int
 	// Sound chooses among separate sound playlists, by language, name or number. The default is the playlist's.
@@ -62,12 +66,12 @@ type Ladder struct {
 	Kbps    []int // each layer's own rate
 
 	hurry      bool
+	remote     bool
 	log        *slog.Logger
 	stop       context.CancelFunc
 	near       int64
 	moment     media.Moment
-	master     *url.URL
-	variants   []playlist.Variant
+	reader     *playlist.Ladder
 	renditions []*source // the base first
 	track      soundTrack
 	health     health
@@ -88,50 +92,24 @@ func Open(ctx context.Context, c Config, log *slog.Logger) (*Ladder, error) {
 func (l *Ladder) Close() { l.stop() }
 
 func (l *Ladder) open(ctx context.Context, c Config) error {
-	if scheme, _, found := strings.Cut(c.Input, "://"); found && scheme != "http" && scheme != "https" {
-		return fmt.Errorf("it comes by %s, and not as HLS; give the address of a ladder's .m3u8, %s", scheme, orEncode)
+	if err := l.read(ctx, c); err != nil {
+		return err
 	}
-	address, err := playlist.Address(c.Input)
-	var variants []playlist.Variant
-	if err == nil {
-		variants, err = c.Client.Open(ctx, address)
-	}
+	offered, err := l.usable(l.reader.Variants())
 	if err != nil {
-		return fmt.Errorf("%w; give the address of a ladder's .m3u8, %s", err, orEncode)
-	}
-	l.master, l.variants = address, variants
-	slices.SortStableFunc(variants, func(a, b playlist.Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
-	offered := l.inH264(variants)
-	if len(offered) == 0 {
-		return fmt.Errorf("it has no rendition in H.264, only %s; use a ladder in H.264, %s", variants[0].Codecs, orEncode)
+		return err
 	}
 	numbers, err := choose(offered, c.Renditions)
 	if err != nil {
 		return err
 	}
-	for _, n := range numbers {
-		if _, err := c.Client.Open(ctx, offered[n-1].Address); err != nil {
-			return fmt.Errorf("rendition %d: %w", n, err)
-		}
-	}
-	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
-	for _, n := range numbers {
-		l.renditions = append(l.renditions, l.follow(ctx, c, offered[n-1].Address, fmt.Sprint("rendition ", n)))
-		base := l.renditions[0]
-		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
-	}
-	for _, r := range l.renditions {
-		if err := l.sample(ctx, r); err != nil {
-			return fmt.Errorf("%s: %w", r.name, err)
-		}
-		if err := playable(r); err != nil {
-			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
-		}
+	if err := l.begin(ctx, offered, numbers); err != nil {
+		return err
 	}
 	if err := l.fitKeys(); err != nil {
 		return err
 	}
-	if err := l.findSound(ctx, c, variants); err != nil {
+	if err := l.findSound(ctx, c.Sound, offered[0]); err != nil {
 		return err
 	}
 	for i, n := range numbers {
@@ -151,24 +129,98 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	return nil
 }
 
-// inH264 returns the variants that may have such pictures. Those that repeat one for another sound, or from another server, are left out.
-func (l *Ladder) inH264(variants []playlist.Variant) (offered []playlist.Variant) {
-	for _, v := range variants {
-		repeats := func(o playlist.Variant) bool {
-			return *o.Address == *v.Address || o.Bandwidth == v.Bandwidth && o.Resolution == v.Resolution && o.Codecs == v.Codecs
+// read finds what the input offers. One on the web is waited for, since its packager may be started later.
+func (l *Ladder) read(ctx context.Context, c Config) error {
+	if scheme, _, found := strings.Cut(c.Input, "://"); found && scheme != "http" && scheme != "https" {
+		return fmt.Errorf("it comes by %s, and not as HLS; give the address of a ladder's .m3u8, %s", scheme, orEncode)
+	}
+	address, err := playlist.Address(c.Input)
+	if err == nil {
+		options := playlist.Options{Live: c.Live, Decrypt: c.Decrypt, Report: func(message string) { l.log.Warn(message) }}
+		l.reader = playlist.NewLadder(cmp.Or(c.Client, new(playlist.Client)), address, options)
+		l.remote = address.Scheme != "file"
+		err = l.persist(ctx, l.reader.Read)
+	}
+	if err != nil && !errors.Is(err, playlist.ErrEncrypted) {
+		return fmt.Errorf("%w; give the address of a ladder's .m3u8, %s", err, orEncode)
+	}
+	return err
+}
+
+// persist tries something for as long as its failure may pass.
+func (l *Ladder) persist(ctx context.Context, try func(context.Context) error) error {
+	for tried, said := 1, ""; ; tried++ {
+		err := try(ctx)
+		if err == nil || playlist.IsRefusal(err) || !l.remote || l.hurry && tried == previewTries || ctx.Err() != nil {
+			return err
 		}
-		// Some packagers leave a picture's codec out, so a variant with a size is ruled out only by another codec's name.
-		if !strings.Contains(v.Codecs, "avc") && v.Codecs != "" && (v.Resolution == "" || !onlyAAC(v.Codecs)) {
+		if err.Error() != said {
+			said = err.Error()
+			l.log.Error("the ladder cannot be read; waiting for it", "why", err)
+		}
+		select {
+		case <-time.After(askEvery):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// usable returns the variants that may have pictures in H.264. It leaves out those in HDR, if there are others.
+func (l *Ladder) usable(variants []playlist.Variant) (offered []playlist.Variant, err error) {
+	inH264 := func(v playlist.Variant) bool {
+		return strings.HasPrefix(v.PictureCodec(), "avc") || v.PictureCodec() == "" && (v.Codecs == "" || v.Resolution != "")
+	}
+	hasSDR := slices.ContainsFunc(variants, func(v playlist.Variant) bool { return inH264(v) && !v.HDR })
+	for _, v := range variants {
+		switch {
+		case !inH264(v):
 			l.log.Info("a variant is left out, since it has no H.264", "codecs", v.Codecs, "kbps", v.Bandwidth/1000)
-		} else if !slices.ContainsFunc(offered, repeats) {
+		case v.HDR && hasSDR:
+			l.log.Info("a variant is left out, since it is in HDR", "codecs", v.Codecs, "kbps", v.Bandwidth/1000)
+		default:
 			offered = append(offered, v)
 		}
 	}
-	return offered
+	if len(offered) == 0 {
+		return nil, fmt.Errorf("it has no rendition in H.264, only %s; use a ladder in H.264, %s", variants[0].Codecs, orEncode)
+	}
+	return offered, nil
 }
 
-func onlyAAC(codecs string) bool {
-	return strings.HasPrefix(codecs, "mp4a") && !strings.Contains(codecs, ",")
+// begin follows some renditions, and sees that each can be played.
+func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers []int) error {
+	for _, n := range numbers {
+		if err := l.check(ctx, offered[n-1].Track()); err != nil {
+			return fmt.Errorf("rendition %d: %w", n, err)
+		}
+	}
+	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
+	for _, n := range numbers {
+		l.renditions = append(l.renditions, l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n)))
+		base := l.renditions[0]
+		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
+	}
+	for _, r := range l.renditions {
+		if err := l.sample(ctx, r); err != nil {
+			return fmt.Errorf("%s: %w", r.name, err)
+		}
+		if err := playable(r); err != nil {
+			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
+		}
+	}
+	return nil
+}
+
+// check fails for a list that is not worth waiting for.
+func (l *Ladder) check(ctx context.Context, t playlist.Track) error {
+	try := func(ctx context.Context) error { return l.reader.Check(ctx, t) }
+	if l.hurry || !l.remote {
+		return l.persist(ctx, try)
+	}
+	if err := try(ctx); playlist.IsRefusal(err) {
+		return err
+	}
+	return nil
 }
 
 // choose returns the numbers of the renditions to pass through.
@@ -212,72 +264,92 @@ func (l *Ladder) sample(ctx context.Context, s *source) error {
 		return fmt.Errorf("%w; ask for a ladder without DRM", s.failure)
 	case s.failure != nil || ctx.Err() != nil:
 		return cmp.Or(s.failure, ctx.Err())
+	case s.pieces == 0 && s.fault != nil:
+		return s.fault
 	case s.pieces == 0:
 		return errors.New("its playlist has no segments; start its packager first")
 	}
 	return nil
 }
 
-// findSound takes the first sound that players can decode, from the lowest variant up. The lowest is often HE-AAC.
-func (l *Ladder) findSound(ctx context.Context, c Config, variants []playlist.Variant) error {
-	var lists []playlist.Rendition
-	var names []string
-	for _, v := range variants {
-		usual := max(slices.IndexFunc(v.Sound, func(r playlist.Rendition) bool { return r.Default }), 0)
-		for i, r := range v.Sound {
+// wanted returns the sound tracks that a name chooses, or else the defaults, from the lowest variant's up. It returns the names of all, too.
+func wanted(groups [][]playlist.Rendition, choice string) (tracks []playlist.Rendition, names []string) {
+	for _, group := range groups {
+		for i, r := range group {
 			if name := fmt.Sprintf("%d (%s)", i+1, strings.TrimSpace(r.Language+" "+r.Name)); !slices.Contains(names, name) {
 				names = append(names, name)
 			}
-			named := c.Sound == strconv.Itoa(i+1) || strings.EqualFold(c.Sound, r.Language) || strings.EqualFold(c.Sound, r.Name)
-			if c.Sound == "" && i == usual || c.Sound != "" && named {
-				lists = append(lists, r)
+			named := choice == strconv.Itoa(i+1) || strings.EqualFold(choice, r.Language) || strings.EqualFold(choice, r.Name)
+			if (choice == "" && r.Default || choice != "" && named) && !slices.ContainsFunc(tracks, r.Is) {
+				tracks = append(tracks, r)
 			}
 		}
 	}
-	if c.Sound != "" && len(lists) == 0 {
-		return fmt.Errorf("it has no sound %q, only %s; choose one of those, or none", c.Sound, cmp.Or(strings.Join(names, ", "), "what is with its pictures"))
+	return tracks, names
+}
+
+// findSound takes the first sound that players can decode, from the lowest variant up. The lowest is often HE-AAC.
+func (l *Ladder) findSound(ctx context.Context, choice string, lowest playlist.Variant) error {
+	tracks, names := wanted(l.reader.Sounds(), choice)
+	if choice != "" && len(tracks) == 0 {
+		return fmt.Errorf("it has no sound %q, only %s; choose one of those, or none", choice, cmp.Or(strings.Join(names, ", "), "what is with its pictures"))
 	}
-	if len(lists) == 0 {
-		lists = []playlist.Rendition{{Name: "with the pictures"}}
+	if len(tracks) == 0 {
+		tracks = []playlist.Rendition{{Name: "with the pictures"}}
 	}
 	var unfit error
-	tried := map[string]bool{}
-	for _, r := range lists {
-		candidates := l.renditions
-		if r.Address != nil {
-			if tried[r.Address.String()] {
-				continue
-			}
-			tried[r.Address.String()] = true
-			s := l.follow(ctx, c, r.Address, "the sound")
-			if err := l.sample(ctx, s); err != nil {
-				s.stop()
-				unfit = cmp.Or(unfit, fmt.Errorf("its sound: %w", err))
-				continue
-			}
-			candidates = []*source{s}
+	for _, r := range tracks {
+		s, err := l.audibleIn(ctx, r)
+		if s != nil {
+			l.log.Info("passing the sound through", "sound", r.Name, "of", cmp.Or(strings.Join(names, ", "), "1"))
+			l.hear(s)
+			return nil
 		}
-		for _, s := range candidates {
-			err := audible(s, l.renditions[0])
-			if err == nil && len(s.packets) > 0 {
-				l.log.Info("passing the sound through", "sound", r.Name, "of", cmp.Or(strings.Join(names, ", "), "1"))
-				l.hear(s)
-				return nil
-			}
-			if unfit = cmp.Or(unfit, err); r.Address != nil {
-				s.stop()
-			}
+		if errors.Is(err, playlist.ErrEncrypted) {
+			return err
 		}
+		unfit = cmp.Or(unfit, err)
 	}
 	if unfit != nil {
 		return fmt.Errorf("%w; have its encoder make AAC-LC at 48 kHz in stereo, %s", unfit, orEncode)
 	}
-	if len(names) > 0 || strings.Contains(variants[0].Codecs, "mp4a") {
+	if len(names) > 0 || strings.Contains(lowest.Codecs, "mp4a") {
 		return errors.New("its playlist names sound, but its first segments have none; try again once they have")
 	}
 	l.log.Warn("the ladder has no sound, so the broadcast is silent")
 	l.hear(nil)
 	return nil
+}
+
+// audibleIn returns a source that has a track in a form that players can decode, if there is one.
+func (l *Ladder) audibleIn(ctx context.Context, r playlist.Rendition) (*source, error) {
+	if !r.IsApart() {
+		return l.firstAudible(l.renditions...)
+	}
+	if err := l.check(ctx, r.Track()); err != nil {
+		return nil, fmt.Errorf("its sound: %w", err)
+	}
+	s := l.follow(ctx, r.Track(), "the sound")
+	if err := l.sample(ctx, s); err != nil {
+		s.stop()
+		return nil, fmt.Errorf("its sound: %w", err)
+	}
+	found, err := l.firstAudible(s)
+	if found == nil {
+		s.stop()
+	}
+	return found, err
+}
+
+func (l *Ladder) firstAudible(sources ...*source) (_ *source, unfit error) {
+	for _, s := range sources {
+		err := audible(s, l.renditions[0])
+		if err == nil && len(s.packets) > 0 {
+			return s, nil
+		}
+		unfit = cmp.Or(unfit, err)
+	}
+	return nil, unfit
 }
 
 // hear takes the sound of one source, if of any, and lets go of the others'.

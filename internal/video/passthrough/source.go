@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net/url"
 	"time"
 
 	"layermesh/internal/video/playlist"
@@ -21,7 +20,8 @@ const (
 // fetched is a segment, or what went wrong with one, or [io.EOF] if a live playlist has ended.
 type fetched struct {
 	piece
-	err error
+	err     error
+	warning error // of its follower, which goes on
 }
 
 // source is one playlist, and what has been read from it but not yet used.
@@ -44,19 +44,15 @@ type source struct {
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
 	burst    int64 // by which it last grew
-	start    playlist.Start
 	live     bool  // it was when it was opened
 	ended    bool  // for now
 	closed   bool  // for good
-	failure  error // the first, if that came before any segment
+	failure  error // by which it could not begin
+	fault    error // the last that its follower has reported
 }
 
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
-func (l *Ladder) follow(ctx context.Context, c Config, address *url.URL, name string) *source {
-	var start playlist.Start
-	if len(l.renditions) > 0 {
-		start = l.renditions[0].start
-	}
+func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string) *source {
 	ctx, stop := context.WithCancel(ctx)
 	out, d := make(chan fetched, readAhead), new(demuxer)
 	send := func(f fetched) {
@@ -65,28 +61,35 @@ func (l *Ladder) follow(ctx context.Context, c Config, address *url.URL, name st
 		case <-ctx.Done():
 		}
 	}
+	follower := l.reader.Follow(t)
+	follower.Warn = func(err error) { send(fetched{warning: err}) }
 	go func() {
 		defer close(out)
-		follower := playlist.Follower{Client: c.Client, Live: c.Live, Address: address, Moved: c.Client.Moved(l.master, l.variants, address), Warn: func(err error) { send(fetched{err: err}) }}
-		follower.Trust(start)
-		for live, ended := false, false; ; {
-			s, err := follower.Next(ctx)
-			switch {
-			case err == nil:
-				p, err := d.read(s)
-				p.start = follower.Start()
-				send(fetched{p, err})
-			case !live || ctx.Err() != nil:
-				return
-			case !ended: // a packager that is restarted ends its playlist first
-				send(fetched{err: io.EOF})
-			default:
-				time.Sleep(refill)
-			}
-			live, ended = live || s.Live, err != nil
-		}
+		d.readAll(ctx, follower, send)
 	}()
 	return &source{name: name, in: out, stop: stop, near: &l.near, log: l.log, heard: true, cues: &d.cues}
+}
+
+// readAll sends each segment, until a finished playlist is over. A live one that ends is waited for.
+func (d *demuxer) readAll(ctx context.Context, f *playlist.Follower, send func(fetched)) {
+	for live, ended := false, false; ; {
+		s, err := f.Next(ctx)
+		switch {
+		case err == nil:
+			p, err := d.read(s)
+			send(fetched{piece: p, err: err})
+		case playlist.IsRefusal(err):
+			send(fetched{err: err})
+			return
+		case !live || ctx.Err() != nil:
+			return
+		case !ended: // a packager that is restarted ends its playlist first
+			send(fetched{err: io.EOF})
+		default:
+			time.Sleep(refill)
+		}
+		live, ended = live || s.Live, err != nil
+	}
 }
 
 // await reads segments until it has enough, and reports whether it does. It gives up if the playlist ends, if it
@@ -104,16 +107,7 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 		}
 		select {
 		case f, more := <-s.in:
-			switch s.closed = !more; {
-			case s.closed || f.err == io.EOF:
-				s.ended = true
-			case f.err == nil:
-				s.add(f.piece)
-			case s.pieces == 0:
-				s.failure = f.err
-			default:
-				s.log.Error("the source has a fault", "in", s.name, "why", f.err)
-			}
+			s.take(f, more)
 		case <-giveUp:
 			return false
 		case <-ctx.Done():
@@ -123,9 +117,26 @@ func (s *source) await(ctx context.Context, until time.Time, enough func() bool)
 	return true
 }
 
+func (s *source) take(f fetched, more bool) {
+	s.closed = !more
+	switch {
+	case s.closed || f.err == io.EOF:
+		s.ended = true
+	case f.warning != nil:
+		s.fault = f.warning
+		s.log.Error("the source has a fault", "in", s.name, "why", f.warning)
+	case f.err == nil:
+		s.add(f.piece)
+	case s.pieces == 0:
+		s.failure = f.err
+	default:
+		s.log.Error("the source has a fault", "in", s.name, "why", f.err)
+	}
+}
+
 func (s *source) add(p piece) {
 	s.pieces, s.others, s.live, s.ended, s.longest = s.pieces+1, p.others, s.live || p.live, false, max(s.longest, p.length)
-	s.burst, s.start = p.burst, p.start
+	s.burst = p.burst
 	if n := len(s.pictures); p.mended != nil && n > 0 {
 		s.pictures[n-1].data = p.mended
 	} else if p.mended != nil {

@@ -19,16 +19,20 @@ import (
 	"golang.org/x/net/html/charset"
 )
 
-// The fragment of a manifest's address says how it is to be read. That of a sound track is followed by its number.
-const dashVariants, dashPictures, dashSound = "dash", "dash-pictures", "dash-sound-"
+// A route's part says which of a manifest's tracks it is. That of a sound track is followed by its number.
+const dashPictures, dashSound = "pictures", "sound-"
 
-// DASH returns the address by which a manifest can be opened as if it were a playlist.
-func DASH(manifest *url.URL) *url.URL { return withFragment(manifest, dashVariants) }
-
-func withFragment(address *url.URL, fragment string) *url.URL {
-	with := *address
-	with.Fragment = fragment
-	return &with
+// IsDASH reports whether some bytes begin a manifest.
+func IsDASH(head []byte) bool {
+	d := xml.NewDecoder(bytes.NewReader(head))
+	d.Strict, d.CharsetReader = false, charset.NewReaderLabel
+	for bytes.HasPrefix(bytes.TrimLeft(head, "\ufeff \t\r\n"), []byte("<")) {
+		token, err := d.Token()
+		if root, found := token.(xml.StartElement); found || err != nil {
+			return root.Name.Local == "MPD"
+		}
+	}
+	return false
 }
 
 // element is the manifest, a period, an adaptation set or a representation. Each inherits from those before it.
@@ -49,10 +53,27 @@ type element struct {
 	Role      struct {
 		Value string `xml:"value,attr"`
 	}
-	ContentProtection                     *struct{}
-	SegmentTemplate, SegmentList          addressing
-	Period, AdaptationSet, Representation []element
+	ContentProtection                                    *struct{}
+	EssentialProperty, SupplementalProperty, EventStream []property
+	SegmentTemplate, SegmentList                         addressing
+	Period, AdaptationSet, Representation                []element
 }
+
+type property struct {
+	Scheme string `xml:"schemeIdUri,attr"`
+	Value  string `xml:"value,attr"`
+}
+
+// says reports whether a set, or its best representation, has a property with one of some values, or with any if none is given.
+func (e element) says(scheme string, values ...string) bool {
+	all := slices.Concat(e.EssentialProperty, e.SupplementalProperty, e.best().EssentialProperty, e.best().SupplementalProperty)
+	return slices.ContainsFunc(all, func(p property) bool {
+		return strings.HasSuffix(p.Scheme, scheme) && (values == nil || slices.Contains(values, p.Value))
+	})
+}
+
+// isHDR goes by the numbers that H.273 has for PQ and HLG.
+func (e element) isHDR() bool { return e.says("cicp:TransferCharacteristics", "16", "18") }
 
 // span is a duration of XML Schema, in seconds.
 type span float64
@@ -81,61 +102,103 @@ func (e element) best() element {
 	return slices.MaxFunc(e.Representation, func(a, b element) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) })
 }
 
-// variant returns a manifest's best, given where it was asked for and where it came from.
-func (e element) variant(address, from *url.URL) (v Variant, err error) {
-	period := e.Period[0]
-	find := func(fragment string) *url.URL {
-		if set, found := period.track(fragment); found {
-			t, failure := newTrack(from, e, period, set, set.best())
-			if v.Whole = v.Whole || fragment == dashPictures && failure == errOneFile && e.Type != "dynamic"; v.Whole {
-				return t.base
-			} else if fragment == dashPictures {
-				err = failure
-			}
-		}
-		return withFragment(address, fragment)
+func readManifest(text []byte) (manifest element, err error) {
+	decoder := xml.NewDecoder(bytes.NewReader(text))
+	decoder.CharsetReader = charset.NewReaderLabel
+	if decoder.Decode(&manifest) != nil || len(manifest.Period) == 0 {
+		return manifest, errors.New("it is not a DASH manifest")
 	}
-	v.Address = find(dashPictures)
-	for i, set := range period.sets("audio") {
-		v.Sound = append(v.Sound, Rendition{find(fmt.Sprint(dashSound, i)), set.Label, set.Language, set.Role.Value == "main"})
-	}
-	if len(period.sets("video")) == 0 && len(e.Period) == 1 && len(v.Sound) > 0 {
-		err = errors.New("it has sound but no picture")
-	} else if v.Whole && len(e.Period) > 1 {
-		err = errors.New("its manifest has several periods, and no list or template of segments; join them into one file")
-	}
-	return v, err
+	return manifest, nil
 }
 
-func parseDASH(text []byte, address *url.URL, from provenance) (l list, err error) {
-	var manifest element
-	decoder := xml.NewDecoder(bytes.NewReader(text))
-	if decoder.CharsetReader = charset.NewReaderLabel; decoder.Decode(&manifest) != nil || len(manifest.Period) == 0 {
-		return l, errors.New("it is not a DASH manifest")
-	} else if address.Fragment == dashVariants {
-		v, err := manifest.variant(address, from.address)
-		return list{variants: []Variant{v}}, err
+// parseDASHOffer returns a manifest's best variant, given where it was asked for and where it came from.
+func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
+	manifest, err := readManifest(text)
+	if err != nil {
+		return offer{}, err
 	}
-	l.provenance, l.ended, l.unnumbered = from, manifest.Type != "dynamic", true
-	began, now := parseDate(manifest.Available), manifest.Total
-	if began.IsZero() { // it need not name its zone
-		began = parseDate(manifest.Available + "Z")
+	period := manifest.Period[0]
+	v := Variant{routes: []route{{address: asked, part: dashPictures}}}
+	if set, found := period.track(dashPictures); found {
+		v.HDR = set.isHDR()
+		v.File, err = manifest.file(base, set)
+	} else if len(manifest.Period) == 1 && len(period.sets("audio")) > 0 {
+		err = errors.New("it has sound but no picture")
 	}
-	if !l.ended {
-		now = span(cmp.Or(from.now, time.Now()).Sub(began).Seconds())
+	for i, set := range period.sets("audio") {
+		r := Rendition{Name: set.Label, Language: set.Language, Default: set.Role.Value == "main", number: i}
+		r.routes = []route{{address: asked, part: fmt.Sprint(dashSound, i)}}
+		t, _ := newTrack(base, manifest, period, set, set.best()) // its follower will say what is wrong
+		if v.File != nil {
+			r.File = t.base
+		}
+		v.Sound = append(v.Sound, r)
 	}
-	var start, end span
-	for i, period := range manifest.Period {
-		start = cmp.Or(period.Start, end)
-		if end = span(math.Inf(1)); period.Length > 0 {
+	return offer{variants: []Variant{v}, remarks: manifest.remarks()}, err
+}
+
+// file returns the address of a set of the first period if that is one file, or nil if it has segments.
+func (e element) file(base *url.URL, set element) (*url.URL, error) {
+	t, err := newTrack(base, e, e.Period[0], set, set.best())
+	switch {
+	case err != errOneFile || e.Type == "dynamic":
+		return nil, err
+	case len(e.Period) > 1:
+		return nil, errors.New("its manifest has several periods, and no list or template of segments; join them into one file")
+	}
+	return t.base, nil
+}
+
+func (e element) remarks() (r remarks) {
+	if slices.ContainsFunc(e.Period, func(p element) bool { return len(p.sets("text"))+len(p.sets("application")) > 0 }) {
+		r.unused = append(r.unused, "the manifest's subtitles are not carried")
+	}
+	if slices.ContainsFunc(e.Period, func(p element) bool { return len(p.EventStream) > 0 }) {
+		r.unused = append(r.unused, "the manifest's events are not carried")
+	}
+	return r
+}
+
+// periods returns when each starts and ends. The last may end at infinity.
+func (e element) periods() (starts, ends []span) {
+	var end span
+	for i, period := range e.Period {
+		start := cmp.Or(period.Start, end)
+		switch {
+		case period.Length > 0:
 			end = start + period.Length
-		} else if i+1 < len(manifest.Period) {
-			end = manifest.Period[i+1].Start
+		case i+1 < len(e.Period):
+			end = e.Period[i+1].Start
+		default:
+			end = span(math.Inf(1))
 		}
-		if l.ended && manifest.Total == 0 && !math.IsInf(float64(end), 1) {
-			now = end
-		}
-		set, found := period.track(address.Fragment)
+		starts, ends = append(starts, start), append(ends, end)
+	}
+	return starts, ends
+}
+
+// window returns that of a period, given the time by its server's clock.
+func (e element) window(start, end span, clock time.Time) window {
+	if e.Type == "dynamic" {
+		now := span(clock.Sub(parseDate(e.Available)).Seconds())
+		return window{from: now - start - max(e.Depth, span(mostLag.Seconds())), to: min(now, end) - start, closed: end <= now, most: mostRemembered}
+	}
+	if e.Total > 0 || math.IsInf(float64(end), 1) {
+		end = min(end, e.Total)
+	}
+	return window{to: end - start, closed: true, most: longestFilm}
+}
+
+// parseDASH returns the list of one of a manifest's tracks.
+func parseDASH(text []byte, part string, from provenance) (list, error) {
+	manifest, err := readManifest(text)
+	if err != nil {
+		return list{}, err
+	}
+	l := list{ended: manifest.Type != "dynamic", unnumbered: true, remarks: manifest.remarks()}
+	starts, ends := manifest.periods()
+	for i, period := range manifest.Period {
+		set, found := period.track(part)
 		if !found {
 			continue
 		}
@@ -143,30 +206,38 @@ func parseDASH(text []byte, address *url.URL, from provenance) (l list, err erro
 		if err != nil {
 			return l, err
 		}
-		w := window{from: now - start - max(manifest.Depth, span(mostLag.Seconds())), to: min(now, end) - start, closed: l.ended || end <= now, most: mostRemembered}
-		if l.ended {
-			w.from, w.most = 0, longestFilm
-		}
-		for _, e := range t.entries(w) {
-			if e.period, e.at = start.duration().Milliseconds(), e.at+start.duration(); !began.IsZero() {
-				e.date = began.Add(e.at)
-			}
-			l.entries, l.target = append(l.entries, e), e.length
-		}
-		l.entries, l.foreseen = l.entries[max(len(l.entries)-w.most, 0):], t.isForeseen() && !l.ended
+		w := manifest.window(starts[i], ends[i], cmp.Or(from.now, time.Now()))
+		l.addPeriod(t.entries(w), starts[i].duration(), parseDate(manifest.Available))
+		l.entries = latest(l.entries, w.most)
+		l.foreseen = t.isForeseen() && !l.ended
 	}
 	l.entries = slices.CompactFunc(l.entries, func(a, b entry) bool { return a.data == b.data })
 	return l, nil
 }
 
-// track returns the set of a period that a fragment names.
-func (e element) track(fragment string) (set element, found bool) {
-	number, isSound := strings.CutPrefix(fragment, dashSound)
+func (l *list) addPeriod(entries []entry, start time.Duration, began time.Time) {
+	for _, e := range entries {
+		e.period = start.Milliseconds()
+		e.at += start
+		if !began.IsZero() {
+			e.date = began.Add(e.at)
+		}
+		l.entries = append(l.entries, e)
+		l.target = e.length
+	}
+}
+
+// track returns the set of a period that a part names. Of pictures, that is the best that is neither in HDR nor for fast forward.
+func (e element) track(part string) (set element, found bool) {
+	number, isSound := strings.CutPrefix(part, dashSound)
 	if sets := e.sets("audio"); isSound && len(sets) > 0 {
 		n, _ := strconv.Atoi(number)
 		return sets[min(max(n, 0), len(sets)-1)], true
-	} else if sets = e.sets("video"); !isSound && len(sets) > 0 {
-		return slices.MaxFunc(sets, func(a, b element) int { return cmp.Compare(a.best().Bandwidth, b.best().Bandwidth) }), true
+	}
+	if sets := e.sets("video"); !isSound && len(sets) > 0 {
+		return slices.MaxFunc(sets, func(a, b element) int {
+			return cmp.Or(compareBools(b.says("trickmode"), a.says("trickmode")), compareBools(b.isHDR(), a.isHDR()), cmp.Compare(a.best().Bandwidth, b.best().Bandwidth))
+		}), true
 	}
 	return set, false
 }

@@ -35,9 +35,9 @@ func TestEachSegmentOfDASHComesOnceAndInOrder(t *testing.T) {
 		"Hv-007 Hv-008 Hv-009": {manifestOf("static", periodOf(0, `<SegmentTemplate duration="2" startNumber="7" initialization="H" media="$RepresentationID$-$Number%03d$"/>`))},
 		"d/a bc":               {manifestOf("static", periodOf(0, `<BaseURL>d/</BaseURL><SegmentList duration="1"><SegmentURL media="a"/><SegmentURL media="abcd" mediaRange="3-4"/></SegmentList>`))},
 	} {
-		t.Run(want, func(t *testing.T) {
-			f := follow(t, nil, lists...)
-			f.Address = withFragment(f.Address, dashPictures)
+		inBubble(t, want, func(t *testing.T) {
+			f := follow(nil, lists...)
+			f.route.part = dashPictures
 			if got := rest(t, f); got != want {
 				t.Errorf("got %q", got)
 			}
@@ -46,8 +46,8 @@ func TestEachSegmentOfDASHComesOnceAndInOrder(t *testing.T) {
 }
 
 func TestALongFilmBeginsAtItsStartThoughOnlyItsPeriodHasALength(t *testing.T) {
-	f := follow(t, nil, `<MPD>`+strings.Replace(periodOf(0, `<SegmentTemplate duration="1" media="$Number$"/>`), "start=", `duration="PT3H" start=`, 1)+`</MPD>`)
-	f.Address = withFragment(f.Address, dashPictures)
+	f := follow(nil, `<MPD>`+strings.Replace(periodOf(0, `<SegmentTemplate duration="1" media="$Number$"/>`), "start=", `duration="PT3H" start=`, 1)+`</MPD>`)
+	f.route.part = dashPictures
 	if s, err := f.Next(t.Context()); string(s.Data) != "1" {
 		t.Errorf("it begins with %q (%v)", s.Data, err)
 	}
@@ -57,8 +57,8 @@ func FuzzParseDASH(f *testing.F) {
 	f.Add(manifestOf("dynamic", periodOf(0, timelineOf("file:///$Time$", `<S d="10" r="-1"/><S t="90" d="5" r="3"/>`))))
 	f.Add(manifestOf("static", periodOf(1, `<BaseURL>file:///a</BaseURL><SegmentList duration="1"><SegmentURL mediaRange="3-4"/></SegmentList>`)))
 	f.Fuzz(func(t *testing.T, text string) {
-		address := &url.URL{Scheme: "http", Host: "example.org", Fragment: dashPictures}
-		l, _ := parseDASH([]byte(text), address, provenance{address: address})
+		address := &url.URL{Scheme: "http", Host: "example.org"}
+		l, _ := parseDASH([]byte(text), dashPictures, provenance{address: address})
 		l.number(l)
 		for _, e := range l.entries {
 			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm || len(l.entries) > mostRemembered && !l.ended {

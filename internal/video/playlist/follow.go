@@ -2,19 +2,13 @@ package playlist
 
 import (
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
-
-	"layermesh/internal/video/timed"
 )
 
 const (
@@ -23,46 +17,36 @@ const (
 	// retryPause is the wait after a failure, and the longest between two readings of a list that has nothing new.
 	retryPause = 500 * time.Millisecond
 	// A segment is left out after so many tries. One of a finished list does not expire, so a server that is failing has more.
-	tries, finishedTries = 4, 60
+	tries, cutTries, finishedTries = 4, 16, 60
+	// A live one is also waited for until it is so many halves of a segment old, which is about all that a broadcast has in hand.
+	// A short segment counts as leastStride, since a CDN takes no less time to find it.
+	goneHalves, failingHalves, leastStride = 3, 5, 1500 * time.Millisecond
+	// After so many segments in a row that seem cut short, that is taken to be their packager's way.
+	mostRagged = 3
 	// Two encoders know that they share a clock if they are under clockDigests segments apart.
 	clockDigests = 8
 )
 
-// Segment is one file of a list.
-type Segment struct {
-	Number  int64 // its media sequence number
-	Period  int64 // its discontinuity sequence number; timestamps are comparable only within one
-	Length  time.Duration
-	Into    time.Duration // a film, at its start
-	Longest time.Duration // that any in its list may be
-	Header  []byte        // what EXT-X-MAP names, if anything
-	Data    []byte
-	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
-	Live    bool          // the list had not ended
-	Events  []timed.Event // its date ranges
-
-	// These are only for a list that has been live.
-	Made  time.Time     // the latest at which it can have been finished
-	Burst time.Duration // how much the list last grew by at once
-	Clock string        // digests of it and of those that it follows on from, with commas between
-}
-
-// Follower reads a list of segments. It keeps its place through any failure, so it never returns one twice.
+// Follower reads a track's segments. It keeps its place through any failure and any change of address, so it never returns one twice.
+// A copy of one goes on from the same place, if the first is then dropped.
 type Follower struct {
-	Client  Client
-	Address *url.URL      // may be changed between calls
-	Live    bool          // a list that has ended before it is first read is not a film
-	From    time.Duration // a film is begun a segment before this
-	Warn    func(error)   // if set, is told of what is left out, and of the first of a run of failures to read the list
-	// Moved, if set, is asked for the list's new address whenever its server refuses it. It returns nil if it knows of none.
-	Moved func(context.Context) *url.URL
+	Warn func(error) // if set, is told of what is left out, and of the first of a run of failures
+
+	ladder *Ladder
+	track  Track
+	route  route
+	search search
+	fetcher
 
 	list    list
 	next    int64
 	last    entry // the one before the next, unless none has been had
 	broken  bool
-	failing bool
-	small   map[sealed][]byte // the latest headers and keys
+	failure error // of the last reading
+	faults  int   // readings in a row that have failed
+	warned  string
+	miss    miss
+	ragged  int
 	told    map[dateRange]bool
 	starts  map[string]rangeStart // by their IDs
 	had     history
@@ -71,6 +55,7 @@ type Follower struct {
 	read    time.Time     // when it was last read
 	grew    time.Time     // when it last had something new,
 	burst   time.Duration // and how much
+	gave    time.Time     // when a segment was last returned
 	clock   []string
 	vigil   vigil
 	away    time.Duration // the longest between two readings, since the last [Follower.Resume]
@@ -78,71 +63,58 @@ type Follower struct {
 	doubt   doubt
 }
 
-// Next waits for the next segment. It fails only with the context, or with [io.EOF] if the list has ended and all of it has been had.
-// It may be called after either, and goes on if the list has grown or been replaced.
+// miss is a run of failures to get the next segment.
+type miss struct {
+	err    error
+	all    int
+	count  int   // of those that were its own fault
+	later  int64 // the number of a later one that has been had, if hasOne
+	hasOne bool
+}
+
+// Next waits for the next segment. It fails only with the context, with [io.EOF] if the list has ended and all of it has been had,
+// or with a [Refusal] before it has begun. It may be called after any of them, and goes on if the list has grown or been replaced.
 func (f *Follower) Next(ctx context.Context) (Segment, error) {
-	for tried := 0; ; {
-		var err error
-		if f.next >= f.list.end() || tried > 0 {
-			if err = f.reload(ctx); err != nil && !f.failing && ctx.Err() == nil {
-				f.warn(fmt.Errorf("the playlist cannot be read: %w", err))
-			}
-			f.failing = err != nil
+	for ctx.Err() == nil {
+		if !f.list.has(f.next) || f.miss.err != nil {
+			f.reload(ctx)
 		}
-		if f.next < f.list.end() {
-			e := f.list.entries[f.next-f.list.first]
-			s := Segment{Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target), Live: !f.list.ended, Break: f.broken || f.last != entry{} && e.period != f.last.period}
-			if err = f.fill(ctx, &s, e); err == nil {
-				f.next, f.last, f.broken, s.Events = f.next+1, e, false, f.events(e)
-				f.date(&s)
+		if IsRefusal(f.failure) && !f.hasBegun() {
+			return Segment{}, f.failure
+		}
+		f.steer(ctx)
+		f.complain(ctx)
+		if f.list.has(f.next) {
+			s, outcome := f.try(ctx)
+			if outcome == given {
 				return s, nil
 			}
-			status, answered := errors.AsType[StatusError](err)
-			gone := answered && (status == http.StatusNotFound || status == http.StatusGone) || f.Address.Scheme == "file"
-			if f.failing && f.Address.Scheme != "file" { // the whole server is away, and is waited for
-				tried = 0
-			} else if f.list.foreseen && tried == 1 && !f.hasLater(ctx) { // its packager is late, or has stopped
-				tried = -1
-			}
-			if tried++; ctx.Err() == nil && (e.gap || tried >= tries && (s.Live || gone) || tried >= finishedTries) {
-				f.warn(fmt.Errorf("segment %d is left out: %w", f.next, err))
-				f.next, f.last, f.broken, tried = f.next+1, e, true, 0
+			if outcome == passed {
 				continue
 			}
-		} else if err == nil && f.list.ended {
+		} else if f.list.ended {
 			return Segment{}, io.EOF
 		}
-		select {
-		case <-time.After(f.pause()):
-		case <-ctx.Done():
-			return Segment{}, ctx.Err()
-		}
+		sleep(ctx, f.pause())
 	}
+	return Segment{}, ctx.Err()
 }
 
-// date gives a segment that has just been fetched its time and, if it is live, its clock.
-func (f *Follower) date(s *Segment) {
-	if !f.wasLive {
-		s.Into = f.list.length() - f.list.from(s.Number)
-		return
-	} else if s.Break {
-		f.clock = nil
-	}
-	f.clock = append(f.clock[max(len(f.clock)+1-clockDigests, 0):], fmt.Sprintf("%.6x", sha256.Sum256(s.Data)))
-	s.Made, s.Burst, s.Clock = f.grew.Add(-f.list.from(f.next)), f.burst, strings.Join(f.clock, ",")
-}
+func (f *Follower) hasBegun() bool { return len(f.list.entries) > 0 }
 
-// hasLater reports whether some segment after the next has been made.
-func (f *Follower) hasLater(ctx context.Context) bool {
-	for back := int64(1); f.list.end()-back > f.next; back *= 2 {
-		if _, _, err := f.Client.fetch(ctx, f.list.entries[int64(len(f.list.entries))-back].data.piece); err == nil {
-			return true
-		}
-	}
-	return false
-}
+// isOver reports whether the list has ended, and all of it has been had.
+func (f *Follower) isOver() bool { return f.list.ended && !f.list.has(f.next) }
+
+func (f *Follower) isOnDisk() bool { return f.route.address.Scheme == "file" }
 
 func (f *Follower) pause() time.Duration { return min(retryPause, max(f.list.target/4, retryPause/5)) }
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
 
 func (f *Follower) warn(err error) {
 	if f.Warn != nil {
@@ -150,59 +122,158 @@ func (f *Follower) warn(err error) {
 	}
 }
 
-func (f *Follower) fill(ctx context.Context, s *Segment, e entry) (err error) {
-	if e.gap {
-		return errors.New("the playlist marks it as a gap")
+// complain says why nothing is coming, once for each cause. A failure that the next try or another route mends is not worth a word.
+func (f *Follower) complain(ctx context.Context) {
+	var why error
+	switch {
+	case ctx.Err() != nil, f.isOver():
+	case f.faults > switchAfter:
+		why = fmt.Errorf("the playlist cannot be read: %w", f.failure)
+	case f.miss.all > tries && !f.hasLater() && f.age() > f.patience():
+		why = fmt.Errorf("its segments cannot be fetched, and are waited for: %w", f.miss.err)
+	case f.failure == nil && f.miss.err == nil:
+		f.warned = ""
 	}
-	if s.Break { // a packager that has started again may use the same names
+	if why != nil && (f.warned == "" || IsRefusal(why) && f.warned != why.Error()) {
+		f.warned = why.Error()
+		f.warn(why)
+	}
+}
+
+// outcome is that of a try for the next segment.
+type outcome int
+
+const (
+	failed outcome = iota
+	given
+	passed // it has been left out
+)
+
+func (f *Follower) try(ctx context.Context) (Segment, outcome) {
+	e := f.list.at(f.next)
+	isBreak := f.broken || f.last != entry{} && e.period != f.last.period
+	if isBreak { // a packager that has started again may use the same names
 		f.small = nil
 	}
-	if e.header.address != "" {
-		if s.Header, err = f.remembered(ctx, e.header); err != nil {
-			return err
-		}
+	header, data, err := f.obtain(ctx, e)
+	if err == nil {
+		f.ragged = 0
 	}
-	if s.Data, _, err = f.Client.fetch(ctx, e.data.piece); err == nil {
-		f.had.add(e.label(f.next), s.Data)
-		s.Data, err = f.unseal(ctx, e.data, s.Data)
+	if err == nil || err == errCut && f.ragged >= mostRagged {
+		return f.give(e, header, data, isBreak), given
 	}
-	return err
+	if ctx.Err() != nil || !f.givesUp(ctx, err) {
+		return Segment{}, failed
+	}
+	number := f.next - f.list.shift
+	if err == errCut {
+		f.ragged++
+		f.warn(fmt.Errorf("segment %d is cut short, so its end may be missing", number))
+		return f.give(e, header, data, isBreak), given
+	}
+	f.warn(fmt.Errorf("segment %d is left out: %w", number, err))
+	f.pass(e)
+	f.broken = true
+	return Segment{}, passed
 }
 
-func (f *Follower) remembered(ctx context.Context, s sealed) (data []byte, err error) {
-	const most = 4
-	if data = f.small[s]; data == nil {
-		if data, _, err = f.Client.fetch(ctx, s.piece); err == nil {
-			data, err = f.unseal(ctx, s, data)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if f.small == nil || len(f.small) >= most {
-			f.small = map[sealed][]byte{}
-		}
-		f.small[s] = data
+// givesUp takes a failure to get the next segment, and reports whether to go on without it.
+func (f *Follower) givesUp(ctx context.Context, err error) bool {
+	m := &f.miss
+	m.err = err
+	m.all++
+	switch {
+	case err == errGap:
+		return !f.divert(ctx, failing)
+	case f.isOnDisk():
+		return m.all >= tries
+	case f.failure != nil && !f.list.ended, errors.Is(err, errHeld): // the whole server is away, and is waited for
+		m.count, m.hasOne = 0, false
+		return false
 	}
-	return data, nil
+	m.count++
+	if f.list.ended {
+		return f.failure == nil && m.count >= finishedTriesFor(err)
+	}
+	if !f.hasLater() && m.count >= switchAfter {
+		f.findLater(ctx)
+	}
+	return f.hasLater() && m.count >= tries && f.age() >= f.patience()
 }
 
-func (f *Follower) unseal(ctx context.Context, s sealed, data []byte) ([]byte, error) {
-	if s.key == "" {
-		return data, nil
+func isGone(err error) bool {
+	return errors.Is(err, StatusError(http.StatusNotFound)) || errors.Is(err, StatusError(http.StatusGone))
+}
+
+func finishedTriesFor(err error) int {
+	switch {
+	case isGone(err):
+		return tries
+	case err == errCut:
+		return cutTries
 	}
-	key, err := f.remembered(ctx, sealed{piece: piece{address: s.key}})
-	if err != nil {
-		return nil, fmt.Errorf("its key: %w", err)
+	return finishedTries
+}
+
+// age returns for how long the next segment has been made.
+func (f *Follower) age() time.Duration { return time.Since(f.grew) + f.list.from(f.next+1) }
+
+func (f *Follower) patience() time.Duration {
+	if isGone(f.miss.err) {
+		return max(f.stride, leastStride) * goneHalves / 2
 	}
-	iv, given := new(big.Int).SetString(s.iv, 0)
-	if !given {
-		iv = big.NewInt(f.next)
-	}
-	if block, err := aes.NewCipher(key); err == nil && len(data) > 0 && len(data)%aes.BlockSize == 0 && iv.BitLen() <= 8*aes.BlockSize {
-		cipher.NewCBCDecrypter(block, iv.FillBytes(make([]byte, aes.BlockSize))).CryptBlocks(data, data)
-		if padding := int(data[len(data)-1]); padding <= aes.BlockSize {
-			return data[:len(data)-padding], nil
+	return max(f.stride, leastStride) * failingHalves / 2
+}
+
+// hasLater reports whether a segment after the next is known to be there. Until one is, nothing is gained by leaving the next out:
+// its packager may be late, or its server or that of its key away.
+func (f *Follower) hasLater() bool { return f.list.ended || f.miss.hasOne && f.miss.later > f.next }
+
+func (f *Follower) findLater(ctx context.Context) {
+	for back := int64(1); f.list.end()-back > f.next; back *= 2 {
+		number := f.list.end() - back
+		if _, data, _ := f.obtain(ctx, f.list.at(number)); data != nil {
+			f.miss.later, f.miss.hasOne, f.miss.count = number, true, 0 // the next may have come back with it
+			return
 		}
 	}
-	return nil, errors.New("its key does not decrypt it")
+}
+
+// pass moves on from an entry.
+func (f *Follower) pass(e entry) {
+	if e.cue != "" {
+		f.ladder.report(fmt.Sprintf("the playlist's %s at segment %d is not carried; have its packager mark breaks with EXT-X-DATERANGE, or in the segments", e.cue, f.next-f.list.shift))
+	}
+	f.next++
+	f.last, f.broken, f.gave = e, false, time.Now()
+	f.miss = miss{later: f.miss.later, hasOne: f.miss.hasOne}
+}
+
+func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
+	s := Segment{
+		Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target),
+		Header: header, Data: data, Break: isBreak, Live: !f.list.ended, Events: f.events(e),
+	}
+	sum := sha256.Sum256(data)
+	f.had.add(e.label(f.next), sum)
+	f.wasMedia, _ = inspect(data)
+	f.ladder.began(f.vigil.start)
+	f.pass(e)
+	f.date(&s, sum)
+	return s
+}
+
+// date gives a segment that has just been fetched its time and, if it is live, its clock.
+func (f *Follower) date(s *Segment, sum digest) {
+	if !f.wasLive {
+		s.Into = f.list.length() - f.list.from(s.Number)
+		return
+	}
+	if s.Break {
+		f.clock = nil
+	}
+	f.clock = append(latest(f.clock, clockDigests-1), fmt.Sprintf("%.6x", sum))
+	s.Made = f.grew.Add(-f.list.from(f.next))
+	s.Burst = f.burst
+	s.Clock = strings.Join(f.clock, ",")
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,7 +32,7 @@ func (s site) RoundTrip(r *http.Request) (*http.Response, error) {
 func followTimed(list func(second int) string) *Follower {
 	began := time.Now()
 	server := site(func() string { return list(int(time.Since(began).Seconds())) })
-	return &Follower{Client: Client{&http.Client{Transport: server}}, Address: &url.URL{Scheme: "http", Host: "packager", Path: "/list"}}
+	return followAt("http://packager/list", server)
 }
 
 // until returns one list before a second, and another from then on.
@@ -56,7 +55,7 @@ func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
 		} {
 			synctest.Test(t, func(t *testing.T) {
 				f := followTimed(func(s int) string { return until(s, 5, listOf(20, 24, end), until(s, 6, then[0], then[1])) })
-				f.Live = true
+				f.ladder.options.Live = true
 				if got := rest(t, f); got != want {
 					t.Errorf("after one that stopped %s, got %q, want %q", how, got, want)
 				}
@@ -131,7 +130,7 @@ func TestOnlyFollowersOfTheSameBytesShareAClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		clock := func(path string, ahead int) []string {
 			f := followTimed(func(s int) string { return listOf(0, ahead+s, "") })
-			f.Address.Host, f.Address.Path = fmt.Sprint("mirror", ahead), path
+			f.route.address.Host, f.route.address.Path = fmt.Sprint("mirror", ahead), path
 			var s Segment
 			for range 20 {
 				s, _ = f.Next(t.Context())
@@ -154,8 +153,7 @@ func TestOnlyItsDateShowsThatWhatPrecedesADiscontinuityIsNoRehearsal(t *testing.
 			os.Chtimes(filepath.Join(dir, name), now, now)
 		}
 		os.Chtimes(filepath.Join(dir, "1"), now, now.Add(-gap))
-		address, _ := Address(filepath.Join(dir, "list"))
-		if s, err := (&Follower{Address: address}).Next(t.Context()); err != nil || s.Number != want {
+		if s, err := followAt(filepath.Join(dir, "list"), nil).Next(t.Context()); err != nil || s.Number != want {
 			t.Errorf("after a gap of %v, it begins with %d (%v)", gap, s.Number, err)
 		}
 	}

@@ -2,9 +2,12 @@ package playlist
 
 import (
 	"cmp"
+	"crypto/aes"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/url"
+	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,39 +17,57 @@ import (
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist/primitives"
 )
 
-// Variant is one quality of a programme.
-type Variant struct {
-	Address    *url.URL
-	Bandwidth  int    // at its peak, in bit/s; 0 if that is not given
-	Average    int    // in bit/s, if given
-	Codecs     string // as "avc1.64001f,mp4a.40.2", if given
-	Resolution string // as "1280x720", if given
-	Sound      []Rendition
-	Whole      bool // it and its sound are each one file, with no list
-	group      string
-}
+// mostNumber bounds a list's first number, which may have 64 bits, so that there is room to count on.
+const mostNumber = 1 << 62
 
-// Rendition is a sound track that a variant may be played with.
-type Rendition struct {
-	Address        *url.URL // nil if it is in the variant's own segments
-	Name, Language string
-	Default        bool
-}
+var errMaster = errors.New("it is a master playlist, where a list of segments was expected")
 
+// cueTags mark breaks in ways that RFC 8216 does not have.
+var cueTags = strings.Fields("EXT-X-CUE-OUT EXT-X-CUE-IN EXT-X-CUE EXT-X-SCTE35 EXT-OATCLS-SCTE35 EXT-X-SPLICEPOINT-SCTE35")
+
+// list is one reading of a track's segments.
 type list struct {
-	variants []Variant
-	entries  []entry
-	ranges   []rangeTag
-	first    int64 // the number of the first entry
-	target   time.Duration
-	ended    bool
+	entries []entry
+	ranges  []rangeTag
+	first   int64 // the number of the first entry,
+	shift   int64 // which is this much more than its own, so as to follow on from another list's
+	target  time.Duration
+	ended   bool
 	// Those of DASH have no numbers. Some do not list their segments either, but say when each should be there.
 	unnumbered, foreseen bool
 
 	provenance
+	remarks
 }
 
 func (l list) end() int64 { return l.first + int64(len(l.entries)) }
+
+func (l list) has(number int64) bool { return number >= l.first && number < l.end() }
+
+func (l list) at(number int64) entry { return l.entries[number-l.first] }
+
+// length returns how long a list plays.
+func (l list) length() time.Duration { return l.from(l.first) }
+
+// from returns how long it plays from a number on.
+func (l list) from(number int64) (sum time.Duration) {
+	for _, e := range l.entries[min(max(number, l.first), l.end())-l.first:] {
+		sum += e.length
+	}
+	return sum
+}
+
+// mean returns the length of its usual segment, which is never 0.
+func (l list) mean() time.Duration {
+	return max(l.length()/time.Duration(max(len(l.entries), 1)), time.Millisecond)
+}
+
+// shifted returns the list with so much added to its own numbers.
+func (l list) shifted(by int64) list {
+	l.first += by - l.shift
+	l.shift = by
+	return l
+}
 
 type entry struct {
 	data, header sealed
@@ -55,120 +76,210 @@ type entry struct {
 	date         time.Time     // if the list has any
 	at           time.Duration // in DASH
 	gap          bool
+	cue          string // the name of a tag before it that is not carried
 }
 
 // sealed is a piece that is encrypted with AES-128, if it has a key.
 type sealed struct {
 	piece
-	key, iv string
+	key string
+	iv  [aes.BlockSize]byte
+	own bool // the list gave that, or else it is the segment's number
 }
 
-// parse reads a playlist of either kind. gohlslib's own parser keeps only one EXT-X-MAP, and refuses a list for a tag that is not needed here.
-func parse(text string, base *url.URL) (l list, err error) {
-	if text = strings.TrimLeft(text, "\ufeff \r\n"); !strings.HasPrefix(text, "#EXTM3U") {
-		return l, errors.New("it is not an HLS playlist")
+// listParser has what the tags so far have said of the next segment.
+type listParser struct {
+	*document
+	list     list
+	before   list // the last reading, from which a delta update leaves segments out
+	next     entry
+	sequence uint64
+	after    int64  // the last range of bytes
+	method   string // of the last key
+}
+
+// parseList reads a media playlist. Partial segments and hints are passed over, since each is listed again as part of a whole segment.
+func parseList(d *document, before list) (list, error) {
+	if d.has("EXT-X-STREAM-INF") {
+		return list{}, errMaster
 	}
-	beside := func(name string) *url.URL {
-		address := locate(base, name)
-		if address == nil {
-			err = errors.New("its playlist names an address that cannot be used")
-			return base
-		}
-		return address
+	p := listParser{document: d, before: before.shifted(0), method: "NONE"}
+	for _, t := range d.tags {
+		p.listTag(t)
+		p.segmentTag(t)
 	}
-	var (
-		next    entry
-		variant *Variant
-		after   int64 // the last range
-		method  = "NONE"
-		sound   = map[string][]Rendition{}
-	)
-	ranged := func(text string, start int64) (int64, int64) {
-		var r primitives.ByteRange
-		if text != "" && r.Unmarshal(text) != nil || r.Length > mostLen || r.Start != nil && *r.Start > 1<<60 {
-			err = errors.New("its playlist has a range of bytes that cannot be used")
-		} else if r.Start != nil {
-			start = int64(*r.Start)
-		}
-		return start, int64(r.Length)
+	p.checkMethod()
+	if len(p.list.entries) == 0 && !d.has("EXT-X-TARGETDURATION") {
+		d.fail(errors.New("it lists nothing"))
 	}
-	locked := func() error {
-		if method == "NONE" || next.data.key != "" {
-			return nil
-		}
-		return fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", method)
+	if !p.list.dateBack() && len(p.list.ranges) > 0 {
+		d.leave("the playlist's date ranges are not carried, since it has no EXT-X-PROGRAM-DATE-TIME")
 	}
-	for line := range strings.Lines(text) {
-		line = strings.TrimSpace(line)
-		tag, value, _ := strings.Cut(line, ":")
-		var a primitives.Attributes
-		a.Unmarshal(value) // most tags have none
-		length, _, _ := strings.Cut(value, ",")
-		seconds, _ := time.ParseDuration(strings.TrimSpace(length) + "s")
-		number, _ := strconv.ParseUint(value, 10, 62)
-		switch tag {
-		case "#EXT-X-STREAM-INF":
-			variant = &Variant{Codecs: a["CODECS"], Resolution: a["RESOLUTION"], group: a["AUDIO"]}
-			variant.Bandwidth, _ = strconv.Atoi(a["BANDWIDTH"])
-			variant.Average, _ = strconv.Atoi(a["AVERAGE-BANDWIDTH"])
-		case "#EXT-X-MEDIA":
-			r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], Default: a["DEFAULT"] == "YES"}
-			if a["URI"] != "" {
-				r.Address = beside(a["URI"])
-			}
-			if a["TYPE"] == "AUDIO" {
-				sound[a["GROUP-ID"]] = append(sound[a["GROUP-ID"]], r)
-			}
-		case "#EXT-X-TARGETDURATION":
-			l.target = seconds
-		case "#EXT-X-MEDIA-SEQUENCE":
-			l.first = int64(number)
-		case "#EXT-X-DISCONTINUITY-SEQUENCE":
-			next.period = int64(number)
-		case "#EXT-X-DISCONTINUITY":
-			next.period++
-		case "#EXT-X-ENDLIST":
-			l.ended = true
-		case "#EXT-X-PROGRAM-DATE-TIME":
-			next.date = parseDate(value)
-		case "#EXT-X-DATERANGE":
-			l.ranges = append(l.ranges, rangeTag{timed.ParseAttributes(value), next.date})
-		case "#EXT-X-GAP":
-			next.gap = true
-		case "#EXTINF":
-			next.length = seconds
-		case "#EXT-X-BYTERANGE":
-			next.data.start, next.data.length = ranged(value, after)
-		case "#EXT-X-MAP":
-			next.header = sealed{piece{address: beside(a["URI"]).String()}, next.data.key, next.data.iv}
-			next.header.start, next.header.length = ranged(a["BYTERANGE"], 0)
-		case "#EXT-X-KEY":
-			// A segment may have a key in each of several formats, and any one of them opens it.
-			isPlain := cmp.Or(a["KEYFORMAT"], "identity") == "identity"
-			if method = a["METHOD"]; isPlain && method == "AES-128" {
-				next.data.key, next.data.iv = beside(a["URI"]).String(), a["IV"]
-			} else if isPlain || method == "NONE" {
-				next.data.key, next.data.iv = "", ""
-			}
-		default:
-			if line == "" || line[0] == '#' {
-				continue
-			} else if variant != nil {
-				variant.Address = beside(line)
-				l.variants, variant = append(l.variants, *variant), nil
-				continue
-			} else if locked() != nil {
-				return l, locked()
-			}
-			next.data.address, after = beside(line).String(), next.data.start+next.data.length
-			l.entries = append(l.entries, next)
-			if next.data.piece, next.gap = (piece{}), false; !next.date.IsZero() {
-				next.date = next.date.Add(next.length)
-			}
+	p.list.remarks = d.remarks
+	return p.list, d.err
+}
+
+// listTag takes one that is about the whole list.
+func (p *listParser) listTag(t tag) {
+	switch t.name {
+	case "EXT-X-TARGETDURATION":
+		p.list.target = seconds(t.value)
+	case "EXT-X-MEDIA-SEQUENCE":
+		p.sequence, _ = strconv.ParseUint(t.value, 10, 64)
+		p.list.first = int64(p.sequence % mostNumber)
+	case "EXT-X-DISCONTINUITY-SEQUENCE":
+		p.next.period = int64(decimal(t.value))
+	case "EXT-X-ENDLIST":
+		p.list.ended = true
+	case "EXT-X-PLAYLIST-TYPE":
+		p.list.ended = p.list.ended || t.value == "VOD"
+	case "EXT-X-SKIP":
+		p.skip(int64(decimal(p.attributes(t.value)["SKIPPED-SEGMENTS"])))
+	case "EXT-X-DATERANGE":
+		p.dateRange(t.value)
+	case "EXT-X-START":
+		p.leave(startIsUnused)
+	case "EXT-X-I-FRAMES-ONLY":
+		p.fail(Refusal{errors.New("its playlist has only key frames, for fast forward; give the master playlist's address")})
+	}
+}
+
+const startIsUnused = "the playlist's EXT-X-START is not followed: a broadcast takes a finished playlist whole, and a live one from its present"
+
+// segmentTag takes one that is about the next segment, or about all that follow.
+func (p *listParser) segmentTag(t tag) {
+	switch t.name {
+	case "EXTINF":
+		p.next.length = seconds(t.value)
+	case "EXT-X-DISCONTINUITY":
+		p.next.period++
+	case "EXT-X-PROGRAM-DATE-TIME":
+		p.next.date = parseDate(t.value)
+	case "EXT-X-GAP":
+		p.next.gap = true
+	case "EXT-X-BYTERANGE":
+		p.next.data.piece = p.byteRange(t.value, p.after)
+	case "EXT-X-MAP":
+		p.header(p.attributes(t.value))
+	case "EXT-X-KEY":
+		p.key(p.attributes(t.value))
+	case "":
+		p.segment(t.value)
+	default:
+		if slices.Contains(cueTags, t.name) {
+			p.next.cue = t.name
 		}
 	}
-	for i, v := range l.variants {
-		l.variants[i].Sound = sound[v.group]
+}
+
+func (p *listParser) segment(name string) {
+	p.checkMethod()
+	p.next.data.address = p.locate(p.expand(name, true)).String()
+	p.next.data = p.numbered(p.next.data)
+	p.list.entries = append(p.list.entries, p.next)
+	p.sequence++
+	p.follow(p.next)
+}
+
+// follow begins the segment after one.
+func (p *listParser) follow(e entry) {
+	p.after = e.data.start + e.data.length
+	p.next = entry{data: e.data, header: e.header, length: e.length, period: e.period}
+	p.next.data.piece = piece{}
+	if !e.date.IsZero() {
+		p.next.date = e.date.Add(e.length)
 	}
-	return l, cmp.Or(locked(), err)
+}
+
+// skip takes a delta update, which is never asked for but which a cache may have. It leaves out the first segments, and all their tags.
+func (p *listParser) skip(count int64) {
+	if len(p.list.entries) > 0 {
+		return
+	}
+	p.sequence += uint64(count)
+	p.list.first += count
+	if !p.before.has(p.list.first - 1) {
+		return
+	}
+	known := latest(p.before.entries[:p.list.first-p.before.first], int(count))
+	p.follow(p.before.at(p.list.first - 1))
+	p.list.entries = slices.Clone(known)
+	p.list.first -= int64(len(known))
+}
+
+func (p *listParser) byteRange(text string, start int64) piece {
+	var r primitives.ByteRange
+	if text != "" && r.Unmarshal(text) != nil || r.Length > mostLen || r.Start != nil && *r.Start > 1<<60 {
+		p.fail(errors.New("its playlist has a range of bytes that cannot be used"))
+		return piece{}
+	}
+	if r.Start != nil {
+		start = int64(*r.Start)
+	}
+	return piece{start: start, length: int64(r.Length)}
+}
+
+func (p *listParser) header(a attributes) {
+	h := p.numbered(p.next.data)
+	h.piece = p.byteRange(a["BYTERANGE"], 0)
+	h.address = p.locate(a["URI"]).String()
+	p.next.header = h
+}
+
+// key takes one of a segment's. It may have one in each of several formats, and any of them opens it.
+func (p *listParser) key(a attributes) {
+	p.method = a["METHOD"]
+	isPlain := cmp.Or(a["KEYFORMAT"], "identity") == "identity"
+	if !isPlain && p.method != "NONE" {
+		return
+	}
+	s := sealed{piece: p.next.data.piece}
+	if p.method == "AES-128" {
+		p.encrypted = true
+		s.key = p.locate(a["URI"]).String()
+		s.iv, s.own = parseIV(a["IV"])
+	}
+	p.next.data = s
+}
+
+func parseIV(text string) (iv [aes.BlockSize]byte, given bool) {
+	n, given := new(big.Int).SetString(strings.TrimPrefix(strings.ToLower(text), "0x"), 16)
+	if !given || n.BitLen() > 8*len(iv) {
+		return iv, false
+	}
+	n.FillBytes(iv[:])
+	return iv, true
+}
+
+// numbered gives a piece the IV that it has by default (RFC 8216, 5.2).
+func (p *listParser) numbered(s sealed) sealed {
+	if s.key != "" && !s.own {
+		binary.BigEndian.PutUint64(s.iv[8:], p.sequence)
+	}
+	return s
+}
+
+func (p *listParser) checkMethod() {
+	if p.method != "NONE" && p.next.data.key == "" {
+		p.fail(Refusal{fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", p.method)})
+	}
+}
+
+// dateRange leaves out any attribute that has a variable from the feed's address, since every viewer is sent it.
+func (p *listParser) dateRange(text string) {
+	all := timed.ParseAttributes(p.expand(text, false))
+	kept := slices.DeleteFunc(slices.Clone(all), func(one [2]string) bool { return reference.MatchString(one[1]) })
+	if len(kept) < len(all) {
+		p.leave("a date range's attribute is not carried, since it has a variable that may be a secret")
+	}
+	p.list.ranges = append(p.list.ranges, rangeTag{kept, p.next.date})
+}
+
+// dateBack dates the segments before the first that has a date (RFC 8216, 6.3.3). It reports whether any has one.
+func (l list) dateBack() bool {
+	first := slices.IndexFunc(l.entries, func(e entry) bool { return !e.date.IsZero() })
+	for i := first - 1; i >= 0; i-- {
+		l.entries[i].date = l.entries[i+1].date.Add(-l.entries[i].length)
+	}
+	return first >= 0
 }

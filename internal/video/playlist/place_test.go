@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -16,10 +17,9 @@ func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
 		"the second is newer": {listOf(10, 13, ""), listOf(11, 14, "")},
 		"of deleted segments": {listOf(18, 21, ""), listOf(19, 22, "")},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		inBubble(t, name, func(t *testing.T) {
 			var asked atomic.Int32
-			f := follow(t, func(name string) int {
+			f := follow(func(name string) int {
 				if (name == "20" || name == "21") && asked.Add(1) > 2 {
 					return http.StatusNotFound
 				}
@@ -33,24 +33,30 @@ func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
 }
 
 func TestAPackagerThatPlaysTheSameFilmAgainIsFollowed(t *testing.T) {
-	f := follow(t, nil, listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 1, ""), listOf(0, 2, ""), listOf(0, 3, ended))
-	if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2" {
-		t.Errorf("got %q", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(nil, listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 1, ""), listOf(0, 2, ""), listOf(0, 3, ended))
+		if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
-	f := follow(t, nil, slices.Concat([]string{listOf(20, 23, "")}, slices.Repeat([]string{listOf(0, 2, ended)}, 8), []string{listOf(21, 24, ended)})...)
-	if got := rest(t, f); got != "20 21 22 23" {
-		t.Errorf("got %q", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(nil, slices.Concat([]string{listOf(20, 23, "")}, slices.Repeat([]string{listOf(0, 2, ended)}, 8), []string{listOf(21, 24, ended)})...)
+		if got := rest(t, f); got != "20 21 22 23" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestTheSameFilmIsFollowedThoughItsRestartIsSeenLate(t *testing.T) {
-	f := follow(t, nil, slices.Concat([]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 3, "")}, slices.Repeat([]string{listOf(0, 4, "")}, 8), []string{listOf(4, 9, ended)})...)
-	if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2 3 4 5 6 7 8" {
-		t.Errorf("got %q", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(nil, slices.Concat([]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 3, "")}, slices.Repeat([]string{listOf(0, 4, "")}, 8), []string{listOf(4, 9, ended)})...)
+		if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2 3 4 5 6 7 8" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
@@ -73,9 +79,8 @@ func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
 		"a mirror is behind where it was joined":    {[]string{listOf(20, 23, ""), listOf(10, 13, "")}, often(listOf(11, 14, "")), live},
 		"the last match had got much further":       {[]string{listOf(20, 23, "")}, often(listOf(5000, 5003, "")), live},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if got := rest(t, follow(t, nil, slices.Concat(c.before, c.then, []string{listOf(21, 24, ended)})...)); got != c.want {
+		inBubble(t, name, func(t *testing.T) {
+			if got := rest(t, follow(nil, slices.Concat(c.before, c.then, []string{listOf(21, 24, ended)})...)); got != c.want {
 				t.Errorf("got %q", got)
 			}
 		})
@@ -83,22 +88,26 @@ func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
 }
 
 func TestAListThatComesBackGoesOnFromWhereItWasLeft(t *testing.T) {
-	f := follow(t, nil, slices.Concat([]string{listOf(20, 23, ""), listOf(0, 1, "")}, slices.Repeat([]string{listOf(0, 2, "")}, 6),
-		[]string{listOf(20, 24, ""), listOf(20, 28, ended)})...)
-	if got := rest(t, f); got != "20 21 22 | 0 1 | 23 24 25 26 27" {
-		t.Errorf("got %q", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(nil, slices.Concat([]string{listOf(20, 23, ""), listOf(0, 1, "")}, slices.Repeat([]string{listOf(0, 2, "")}, 6),
+			[]string{listOf(20, 24, ""), listOf(20, 28, ended)})...)
+		if got := rest(t, f); got != "20 21 22 | 0 1 | 23 24 25 26 27" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
-	var refused atomic.Int32
-	f := follow(t, func(name string) int {
-		if (name == "1" || refused.Load() > 0) && refused.Add(1) < 4*tries {
-			return http.StatusServiceUnavailable
+	synctest.Test(t, func(t *testing.T) {
+		var refused atomic.Int32
+		f := follow(func(name string) int {
+			if (name == "1" || refused.Load() > 0) && refused.Add(1) < 4*tries {
+				return http.StatusServiceUnavailable
+			}
+			return 0
+		}, listOf(0, 3, ""), listOf(0, 4, ended))
+		if got := rest(t, f); got != "0 1 2 3" {
+			t.Errorf("got %q", got)
 		}
-		return 0
-	}, listOf(0, 3, ""), listOf(0, 4, ended))
-	if got := rest(t, f); got != "0 1 2 3" {
-		t.Errorf("got %q", got)
-	}
+	})
 }

@@ -12,9 +12,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/video/media/mediatest"
@@ -30,10 +32,34 @@ func listOf(from, to int, end string) string {
 
 const ended = "#EXT-X-ENDLIST\n"
 
+// served is a network with one server on it.
+type served http.HandlerFunc
+
+func (s served) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	s(w, r)
+	answer := w.Result()
+	answer.Request = r
+	return answer, nil
+}
+
+// followAt returns a follower of a lone list, which has not been read.
+func followAt(input string, network http.RoundTripper) *Follower {
+	address, _ := Address(input)
+	l := NewLadder(&Client{HTTP: &http.Client{Transport: network}}, address, Options{Decrypt: true})
+	l.offer.variants = []Variant{{routes: []route{{address: address}}}}
+	return l.Follow(BestTrack())
+}
+
+// inBubble runs a subtest in time of its own.
+func inBubble(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+}
+
 // follow serves these lists in turn, and then the last for ever. Each segment holds its own name, unless fail gives a status for it.
-func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower {
-	var readings atomic.Int32
-	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func follow(fail func(name string) int, lists ...string) *Follower {
+	readings := 0
+	return followAt("http://packager/list", served(func(w http.ResponseWriter, r *http.Request) {
 		name, status := r.URL.Path[1:], 0
 		if fail != nil {
 			status = fail(name)
@@ -41,11 +67,11 @@ func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower
 		if status != 0 {
 			w.WriteHeader(status)
 		} else if name == "list" {
-			n := int(readings.Add(1))
-			text, date, isDated := strings.Cut(lists[min(n, len(lists))-1], "#Last-Modified: ")
+			readings++
+			text, date, isDated := strings.Cut(lists[min(readings, len(lists))-1], "#Last-Modified: ")
 			if isDated {
 				w.Header().Set("Last-Modified", date)
-			} else if n == 1 {
+			} else if readings == 1 {
 				mediatest.JustWritten(w.Header())
 			}
 			io.WriteString(w, text)
@@ -53,9 +79,6 @@ func follow(t *testing.T, fail func(name string) int, lists ...string) *Follower
 			io.WriteString(w, name)
 		}
 	}))
-	t.Cleanup(site.Close)
-	address, _ := Address(site.URL + "/list")
-	return &Follower{Address: address}
 }
 
 // rest returns the segments up to the list's end, with a bar at each break.
@@ -104,9 +127,8 @@ func TestEachSegmentComesOnceAndInOrder(t *testing.T) {
 		"a change of header":    {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"A\"\na\nb\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"B\"\nc\n" + ended}, "Aa Ab | Bc"},
 		"ranges, unheeded":      {[]string{"#EXTM3U\n#EXT-X-MAP:URI=\"abcdef\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2@1\nabcdef\n#EXT-X-BYTERANGE:3\nabcdef\n" + ended}, "abc adef"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if got := rest(t, follow(t, nil, c.lists...)); got != c.want {
+		inBubble(t, name, func(t *testing.T) {
+			if got := rest(t, follow(nil, c.lists...)); got != c.want {
 				t.Errorf("got %q, want %q", got, c.want)
 			}
 		})
@@ -115,8 +137,7 @@ func TestEachSegmentComesOnceAndInOrder(t *testing.T) {
 
 func TestAPackagerThatBeginsAgainWithTheSameNamesIsKnownByItsBytes(t *testing.T) {
 	dir := t.TempDir()
-	address, _ := Address(filepath.Join(dir, "list"))
-	f, got := &Follower{Address: address}, ""
+	f, got := followAt(filepath.Join(dir, "list"), nil), ""
 	for _, run := range [][]string{{"a", "b", "c"}, {"x", "y"}} {
 		for n, data := range run {
 			os.WriteFile(filepath.Join(dir, fmt.Sprint(n)), []byte(data), 0o600)
@@ -131,10 +152,9 @@ func TestAPackagerThatBeginsAgainWithTheSameNamesIsKnownByItsBytes(t *testing.T)
 
 func TestAFinishedListOutlivesAFaultOfItsServer(t *testing.T) {
 	for status, want := range map[int]string{503: "0 1 2", 429: "0 1 2", 403: "0 1 2", 404: "0 | 2"} {
-		t.Run(fmt.Sprint(status), func(t *testing.T) {
-			t.Parallel()
+		inBubble(t, fmt.Sprint(status), func(t *testing.T) {
 			var asked atomic.Int32
-			f := follow(t, func(name string) int {
+			f := follow(func(name string) int {
 				if name == "1" && asked.Add(1) < 3*tries {
 					return status
 				}
@@ -148,7 +168,7 @@ func TestAFinishedListOutlivesAFaultOfItsServer(t *testing.T) {
 }
 
 func TestAListThatHasEndedIsNotRepeatedButMayGoOn(t *testing.T) {
-	f := follow(t, nil, listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 4, ended))
+	f := follow(nil, listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 2, ended), listOf(0, 4, ended))
 	if got := []string{rest(t, f), rest(t, f), rest(t, f)}; fmt.Sprint(got) != "[0 1  2 3]" {
 		t.Errorf("got %q", got)
 	}
@@ -171,22 +191,22 @@ func TestRangesAndKeysWorkOnDiskAndOnTheWeb(t *testing.T) {
 	site := httptest.NewServer(http.FileServer(http.Dir(dir)))
 	defer site.Close()
 	for _, input := range []string{site.URL + "/list", filepath.Join(dir, "list")} {
-		address, _ := Address(input)
-		if got := rest(t, &Follower{Address: address}); got != "one two "+string(key) {
+		if got := rest(t, followAt(input, nil)); got != "one two "+string(key) {
 			t.Errorf("%s: got %q", input, got)
 		}
 	}
 }
 
 func TestVariantsComeWithTheirSound(t *testing.T) {
-	f := follow(t, nil, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=900,CODECS=\"avc1,mp4a\",RESOLUTION=64x36,AUDIO=\"x\"\nv/low\n#EXT-X-STREAM-INF:BANDWIDTH=5\nhigh\n"+
+	f := follow(nil, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=900,CODECS=\"avc1,mp4a\",RESOLUTION=64x36,AUDIO=\"x\"\nv/low\n#EXT-X-STREAM-INF:BANDWIDTH=5\nhigh\n"+
 		"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"x\",NAME=\"Home\",LANGUAGE=\"cy\",DEFAULT=YES,URI=\"cy\"\n#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=\"x\",URI=\"words\"\n")
-	got, err := f.Client.Open(t.Context(), f.Address)
+	err := f.ladder.Read(t.Context())
+	got := ranked(f.ladder.Variants())
 	if err != nil || len(got) != 2 || len(got[0].Sound) != 1 || len(got[1].Sound) != 0 {
 		t.Fatal(got, err)
 	}
 	v, s := got[0], got[0].Sound[0]
-	if said := fmt.Sprintln(v.Address.Path, v.Bandwidth, v.Codecs, v.Resolution, s.Address.Path, s.Name, s.Language, s.Default); said != "/v/low 900 avc1,mp4a 64x36 /cy Home cy true\n" {
+	if said := fmt.Sprintln(v.routes[0].address.Path, v.Bandwidth, v.Codecs, v.Resolution, s.routes[0].address.Path, s.Name, s.Language, s.Default); said != "/v/low 900 avc1,mp4a 64x36 /cy Home cy true\n" {
 		t.Error(said)
 	}
 }
@@ -195,19 +215,52 @@ func TestWhatCannotBeUsedIsRefusedWithoutItsAddress(t *testing.T) {
 	for want, list := range map[string]string{
 		"not an HLS": "<html>", "DRM": "#EXTM3U\n#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://x\"\na\n", "cannot be used": "#EXTM3U\nfile:///match.ts\n", "403": "",
 	} {
-		f := follow(t, func(string) int { return map[string]int{"403": 403}[want] }, list)
-		f.Address.RawQuery = "SECRET"
-		if _, err := f.Client.Open(t.Context(), f.Address); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "SECRET") {
+		f := follow(func(string) int { return map[string]int{"403": 403}[want] }, list)
+		f.ladder.address.RawQuery = "SECRET"
+		if err := f.ladder.Read(t.Context()); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "SECRET") {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
 }
 
+var somewhere = &url.URL{Scheme: "http", Host: "example.org", RawQuery: "t=file:///"}
+
+func parseText(text string) (list, error) {
+	d, err := readDocument([]byte(text), somewhere, somewhere, nil)
+	if err != nil {
+		return list{}, err
+	}
+	return parseList(d, list{})
+}
+
+func FuzzMaster(f *testing.F) {
+	f.Add("#EXTM3U\n#EXT-X-DEFINE:QUERYPARAM=\"t\"\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"x\",URI=\"{$t}a\"\n#EXT-X-STREAM-INF:AUDIO=\"x\",BANDWIDTH=9\nb\n")
+	f.Add("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=9,CODECS=\"avc1,mp4a\",STABLE-VARIANT-ID=\"a\"\nb\n#EXT-X-STREAM-INF:BANDWIDTH=9,VIDEO-RANGE=PQ\nc\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		o, err := parseOffer([]byte(text), somewhere, somewhere)
+		if err != nil {
+			return
+		}
+		tracks := []Track{BestTrack()}
+		for _, v := range o.variants {
+			tracks = append(tracks, v.Track())
+			for _, r := range slices.DeleteFunc(slices.Clone(v.Sound), func(r Rendition) bool { return !r.IsApart() }) {
+				tracks = append(tracks, r.Track())
+			}
+		}
+		for _, track := range tracks {
+			if routes := track.routes(o); len(routes) == 0 || slices.ContainsFunc(routes, func(r route) bool { return r.address.Scheme == "file" }) {
+				t.Errorf("got %+v", routes)
+			}
+		}
+	})
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add(listOf(3, 5, ended))
-	f.Add("#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0x1\n#EXT-X-MAP:URI=\"a\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2\nb\n#EXT-X-STREAM-INF:AUDIO=\"x\"\nc\n")
+	f.Add("#EXTM3U\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\",IV=0x1\n#EXT-X-MAP:URI=\"a\",BYTERANGE=\"1@0\"\n#EXT-X-BYTERANGE:2\nb\n#EXT-X-SKIP:SKIPPED-SEGMENTS=2\n{$a}\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		l, err := parse(text, &url.URL{Scheme: "http", Host: "example.org"})
+		l, err := parseText(text)
 		for _, e := range l.entries {
 			if err == nil && (strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || l.end() < l.first) {
 				t.Errorf("got %+v", e)

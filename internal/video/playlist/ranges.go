@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"layermesh/internal/video/timed"
@@ -13,13 +14,14 @@ type dateRange struct {
 	attributes string
 }
 
-// parseDate returns the zero time for one that cannot be read. ffmpeg writes no colon in the zone.
+// parseDate returns the zero time for one that cannot be read. ffmpeg writes no colon in the zone, and one with no zone is taken to be in UTC.
 func parseDate(text string) time.Time {
-	date, err := time.Parse(time.RFC3339, text)
-	if err != nil {
-		date, _ = time.Parse("2006-01-02T15:04:05Z0700", text)
+	for _, zone := range []string{"Z07:00", "Z0700", "Z07", ""} {
+		if date, err := time.Parse("2006-01-02T15:04:05"+zone, strings.ToUpper(text)); err == nil {
+			return date.UTC()
+		}
 	}
-	return date.UTC()
+	return time.Time{}
 }
 
 // rangeTag is an EXT-X-DATERANGE as it is listed, with the date of its place in the list.

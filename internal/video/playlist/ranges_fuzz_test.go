@@ -1,7 +1,6 @@
 package playlist
 
 import (
-	"net/url"
 	"strings"
 	"testing"
 	"unicode"
@@ -12,7 +11,7 @@ func FuzzDateRanges(f *testing.F) {
 	f.Add("2027-01-01T12:00:00.000+0100", `ID="a",START-DATE="2027-01-01T10:59:00Z",END-DATE="2027-01-01T11:00:01Z",SCTE35-IN=0xFC`)
 	f.Add("2027-01-01T12:00:00Z", `ID="a",START-DATE="2027-01-01T11:59:00Z",DURATION=61.5,SCTE35-IN=0xFC`)
 	f.Fuzz(func(t *testing.T, date, attributes string) {
-		l, err := parse("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:"+date+"\n#EXT-X-DATERANGE:"+attributes+"\n#EXTINF:2,\na.ts\n#EXTINF:2,\nb.ts\n", &url.URL{Scheme: "http", Host: "example.org"})
+		l, err := parseText("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-PROGRAM-DATE-TIME:" + date + "\n#EXT-X-DATERANGE:" + attributes + "\n#EXTINF:2,\na.ts\n#EXTINF:2,\nb.ts\n")
 		if err != nil {
 			return
 		}

@@ -12,7 +12,7 @@ func TestABreakEndsWhereItsLastTagSays(t *testing.T) {
 		`ID="b",SCTE35-IN=0x2`:               `ID="b",SCTE35-IN=0x2`,
 		begins + `,DURATION=2,SCTE35-IN=0x2`: "ID=\"b\",X-WHO=\"\U0001F3C3\u200d\u2640\",DURATION=2,SCTE35-IN=0x2",
 	} {
-		f := follow(t, nil, fmt.Sprintf("#EXTM3U\n#EXT-X-PROGRAM-DATE-TIME:2030-01-01T00:00:00Z\n%s#EXT-X-DATERANGE:%s\n%[1]s%[1]s#EXT-X-DATERANGE:%[3]s\n%[1]s", "#EXTINF:1,\na\n", begins, closing)+ended)
+		f := follow(nil, fmt.Sprintf("#EXTM3U\n#EXT-X-PROGRAM-DATE-TIME:2030-01-01T00:00:00Z\n%s#EXT-X-DATERANGE:%s\n%[1]s%[1]s#EXT-X-DATERANGE:%[3]s\n%[1]s", "#EXTINF:1,\na\n", begins, closing)+ended)
 		for n := range 4 {
 			if s, err := f.Next(t.Context()); err != nil || len(s.Events) != n%2 || n == 3 && string(s.Events[0].Data) != want {
 				t.Errorf("with %s, segment %d has %q (%v)", closing, n, s.Events, err)

@@ -27,6 +27,10 @@ func (s *Source) withHeaders(transport http.RoundTripper) headed {
 			h.header.Add(strings.TrimSpace(name), strings.TrimSpace(value))
 		}
 	}
+	if user := s.address.userinfo(); user != nil && h.header["Authorization"] == nil { // which a playlist's whole addresses do not repeat
+		password, _ := user.Password()
+		(&http.Request{Header: h.header}).SetBasicAuth(user.Username(), password)
+	}
 	return h
 }
 

@@ -80,7 +80,7 @@ func (s *Source) prepareLocal() error {
 	s.Open = s.onceChanged(func(ctx context.Context) (Opening, error) {
 		switch {
 		case format == "lavfi" || isFile && s.options.value("-stream_loop", "-loop") != "":
-			return Opening{Pace: Pulled, Args: args}, nil
+			return Opening{Pace: Pulled, Args: args}, s.vet(ctx, names[0])
 		case !isFile || is(os.ModeCharDevice):
 			return Opening{Pace: Pushed, Args: args}, nil
 		case is(os.ModeNamedPipe):
@@ -116,12 +116,9 @@ func (s *Source) openFiles(ctx context.Context, names, args []string) (Opening, 
 	switch {
 	case len(head) == 0 && err == io.EOF:
 		return Opening{}, errors.New("it is empty")
-	case isPlaylist(head):
+	case isLadder(head):
 		address, _ := playlist.Address(names[0])
-		return s.openPlaylist(ctx, address)
-	case isDASH(head):
-		address, _ := playlist.Address(names[0])
-		return s.openPlaylist(ctx, playlist.DASH(address))
+		return s.openLadder(ctx, address, func(l *playlist.Ladder) error { return l.Read(ctx) })
 	case demux.IsTS(head) || demux.IsFLV(head):
 		return stream(Film, r), nil
 	}

@@ -44,6 +44,7 @@ type Config struct {
 	Options    []string // as ffmpeg would take them for that input
 	Listen     bool     // wait at the address for an SRT or RTMP sender
 	Live, Film bool     // which a source on the web is, whatever its server says
+	Decrypt    bool     // a ladder in AES-128 may go out in the clear
 	AnySender  bool     // only the operator's own machines can reach a listener
 	Passphrase string   // for SRT, unless the address has one
 	StreamKey  string   // for RTMP, likewise
@@ -94,7 +95,8 @@ type Source struct {
 	address address
 	secure  *tls.Config
 	senders chan sender
-	noisy   rate.Sometimes // callers that are turned away
+	noisy   rate.Sometimes   // callers that are turned away
+	ladder  *playlist.Ladder // once one has been read
 	place   place
 	digests sync.Map     // of editions, as far as they are known
 	waiting atomic.Int32 // for a server

@@ -11,7 +11,7 @@ func TestAManifestIsKnownByItsRoot(t *testing.T) {
 		"\ufeff<?xml version='1.0'?><!--" + strings.Repeat("All rights reserved. ", 99) + `--><MPD>`: true,
 		`<html><MPD>`: false,
 	} {
-		if head, _ := peek(bufio.NewReaderSize(strings.NewReader(text), longestHead)); isDASH(head) != want {
+		if head, _ := peek(bufio.NewReaderSize(strings.NewReader(text), longestHead)); isLadder(head) != want {
 			t.Errorf("%.40q is misjudged", text)
 		}
 	}

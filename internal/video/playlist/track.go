@@ -1,0 +1,203 @@
+package playlist
+
+import (
+	"cmp"
+	"math"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+const (
+	// A backup's BANDWIDTH may be measured apart, and so differ by up to backupSlack. No two rungs of a ladder are that close.
+	backupSlack = 0.03
+	// A variant's may change by up to rateSlack between two readings in which others have come or gone.
+	rateSlack = 0.25
+)
+
+// soundCodecs are the families that are not of pictures, with those of subtitles.
+var soundCodecs = strings.Fields("mp4a ac-3 ec-3 ac-4 opus flac alac mp3 dtsc dtse dtsh dtsx mhm1 mha1 apac wvtt stpp")
+
+// Variant is one quality of a programme.
+type Variant struct {
+	Bandwidth  int    // at its peak, in bit/s; 0 if that is not given
+	Average    int    // in bit/s, if given
+	Codecs     string // as "avc1.64001f,mp4a.40.2", if given
+	Resolution string // as "1280x720", if given
+	HDR        bool
+	Sound      []Rendition
+	File       *url.URL // if it and its sound are each one file, with no list
+
+	routes             []route
+	id, pathway, group string
+	fps, score         float64
+	spatial            bool // it is for a headset
+	rank, peers        int  // among those that differ only in their rates
+}
+
+// Rendition is a sound track that a variant may be played with.
+type Rendition struct {
+	Name, Language string
+	Default        bool
+	File           *url.URL // if its variant has one
+
+	routes                      []route
+	id, group, channels, codecs string
+	number, merit               int // in its group
+}
+
+// IsApart reports whether it has a list of its own, and is not in the variant's segments.
+func (r Rendition) IsApart() bool { return len(r.routes) > 0 }
+
+// Is reports whether two are read from one list.
+func (r Rendition) Is(other Rendition) bool {
+	return r.IsApart() && other.IsApart() && r.routes[0].is(other.routes[0])
+}
+
+// Track is something to follow. It is known by what it is, since its addresses and its rate may differ at each reading of the ladder.
+type Track struct{ routes func(offer) []route }
+
+// BestTrack is the best variant that plays as it is on an ordinary screen. While that fails, the next best stands in for it.
+func BestTrack() Track {
+	return Track{func(o offer) []route {
+		all := ranked(o.variants)
+		routes := slices.Clone(all[0].routes)
+		for _, v := range all[1:] {
+			for _, r := range v.routes {
+				r.standIn = true
+				if v.canReplace(all[0]) {
+					routes = append(routes, r)
+				}
+			}
+		}
+		return routes
+	}}
+}
+
+// ranked returns variants from the best down.
+func ranked(variants []Variant) []Variant {
+	return slices.SortedStableFunc(slices.Values(variants), func(b, a Variant) int {
+		return cmp.Or(
+			compareBools(!a.spatial, !b.spatial), compareBools(!a.HDR, !b.HDR),
+			cmp.Compare(a.score, b.score), byBandwidth(a, b), cmp.Compare(a.Average, b.Average), cmp.Compare(a.pixels(), b.pixels()))
+	})
+}
+
+func (v Variant) pixels() float64 {
+	width, height, _ := strings.Cut(v.Resolution, "x")
+	return decimal(width) * decimal(height)
+}
+
+func (v Variant) canReplace(best Variant) bool {
+	apart := func(v Variant) bool { return slices.ContainsFunc(v.Sound, Rendition.IsApart) }
+	return v.HDR == best.HDR && v.spatial == best.spatial && apart(v) == apart(best)
+}
+
+// Track returns the variant's.
+func (v Variant) Track() Track {
+	return Track{func(o offer) []route {
+		if i := slices.IndexFunc(o.variants, v.hasIDOf); i >= 0 {
+			return o.variants[i].routes
+		}
+		peers := v.peersIn(o.variants)
+		if len(peers) == max(v.peers, 1) {
+			return peers[v.rank].routes
+		}
+		slices.SortStableFunc(peers, func(a, b Variant) int { return cmp.Compare(v.distance(a), v.distance(b)) })
+		if len(peers) > 0 && v.distance(peers[0]) <= rateSlack {
+			return peers[0].routes
+		}
+		return v.routes
+	}}
+}
+
+// Track returns that of a rendition which is apart.
+func (r Rendition) Track() Track {
+	return Track{func(o offer) (routes []route) {
+		for _, other := range slices.Concat(o.sounds...) {
+			if r.isSameSound(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
+				routes = other.routes
+			}
+		}
+		if routes == nil {
+			return r.routes
+		}
+		return routes
+	}}
+}
+
+func (r Rendition) isSameSound(other Rendition) bool {
+	if r.id != "" && other.id != "" {
+		return r.id == other.id
+	}
+	return r.Language == other.Language && r.channels == other.channels && r.codecs == other.codecs && (r.Name == other.Name || r.number == other.number)
+}
+
+func (v Variant) hasIDOf(other Variant) bool { return v.id != "" && v.id == other.id }
+
+// distance returns by what share two rates differ.
+func (v Variant) distance(other Variant) float64 {
+	return math.Abs(float64(v.Bandwidth-other.Bandwidth)) / float64(max(v.Bandwidth, other.Bandwidth, 1))
+}
+
+// peersIn returns those that differ from it only in their rates. A codec's level may follow the rate.
+func (v Variant) peersIn(variants []Variant) []Variant {
+	return slices.DeleteFunc(slices.Clone(variants), func(other Variant) bool {
+		return v.Resolution != other.Resolution || v.HDR != other.HDR || family(v.codecs(false)) != family(other.codecs(false))
+	})
+}
+
+func family(codec string) string {
+	name, _, _ := strings.Cut(strings.ToLower(codec), ".")
+	return name
+}
+
+// codecs returns those of its sound, or else of its pictures.
+func (v Variant) codecs(ofSound bool) string {
+	all := strings.FieldsFunc(v.Codecs, func(r rune) bool { return r == ',' || r == ' ' })
+	return strings.Join(slices.DeleteFunc(all, func(codec string) bool { return slices.Contains(soundCodecs, family(codec)) != ofSound }), ",")
+}
+
+// PictureCodec returns the family of its pictures' codec, such as "avc1", or "" if it does not say.
+func (v Variant) PictureCodec() string { return family(v.codecs(false)) }
+
+// isOnlySound goes by its size too, since some packagers leave a picture's codec out.
+func (v Variant) isOnlySound() bool {
+	return v.Codecs != "" && v.PictureCodec() == "" && v.pixels() == 0
+}
+
+func (v Variant) sharesList(other Variant) bool { return v.routes[0].is(other.routes[0]) }
+
+// withSoundOf merges two listings of the same pictures. It keeps the leaner, whose sound is the plainer, with any languages that only the other has.
+func (v Variant) withSoundOf(other Variant) Variant {
+	if other.Bandwidth < v.Bandwidth {
+		v, other = other, v
+	}
+	for _, r := range other.Sound {
+		if !slices.ContainsFunc(v.Sound, func(had Rendition) bool { return had.Language == r.Language }) {
+			r.Default = false
+			v.Sound = append(slices.Clip(v.Sound), r)
+		}
+	}
+	return v
+}
+
+// isBackedBy reports whether another is the same variant from another server (RFC 8216, 6.2.3), or by another pathway.
+func (v Variant) isBackedBy(other Variant) bool {
+	alike := v.Resolution == other.Resolution && v.codecs(false) == other.codecs(false) && v.HDR == other.HDR && v.fps == other.fps && v.spatial == other.spatial
+	return v.hasIDOf(other) || alike && v.distance(other) <= backupSlack
+}
+
+func (v Variant) withBackup(other Variant) Variant {
+	v.routes = withRoutes(v.routes, other.routes)
+	return v
+}
+
+func withRoutes(routes, more []route) []route {
+	for _, r := range more {
+		if !slices.ContainsFunc(routes, r.is) {
+			routes = append(slices.Clip(routes), r)
+		}
+	}
+	return routes
+}
