@@ -73,7 +73,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [fresh-reads](fresh-reads.md) | A member answers only after raft's ReadIndex has shown that it is up to date. |
 | [fit-members](fit-members.md) | A member counts only if it can save, keeps up, and has the same settings. |
 | [orders-happen-once](orders-happen-once.md) | Each order has an ID and an end, and names the state that it is for. |
-| [a-programme-in-doubt](a-programme-in-doubt.md) | A restored log holds its match off air, and learns from witnesses. |
+| [a-match-is-whole-only-by-proof](a-match-is-whole-only-by-proof.md) | A match ends by its frames and is sealed, and a restored log learns only from the archive. |
 | [take-overs](take-overs.md) | A standby's segment goes out only if the broadcast has not had the moment that it shows. |
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
 | [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
@@ -203,6 +203,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
+| [a-programme-in-doubt](a-programme-in-doubt.md) | Superseded by [a-match-is-whole-only-by-proof](a-match-is-whole-only-by-proof.md): a restored log learned from witnesses. |
 | [unreleased-work](unreleased-work.md) | Which parts of commit cf260e37 were carried over, and which were left out. |
 | [pause-detection](pause-detection.md) | Superseded by [a-pause-is-a-promise](a-pause-is-a-promise.md): a pause was inferred from evidence. |
 | [admission-control](admission-control.md) | Superseded by [places](places.md): each viewer read the cover, and queued itself. |

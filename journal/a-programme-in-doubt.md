@@ -1,5 +1,7 @@
 # What a log in doubt believes
 
+*What this says of witnesses is superseded by [a later design](a-match-is-whole-only-by-proof.md). Matches' IDs, and when a group is in doubt, are still as here.*
+
 **Decision.** A log that may have lost entries holds its live match off air, and learns from witnesses. What it learns only moves a match on, from scheduled to live to ended.
 
 | witness | shows |

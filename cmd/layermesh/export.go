@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/export"
 	"layermesh/internal/programs/origin"
@@ -36,11 +35,11 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if _, err := os.Lstat(c.Out); err == nil || c.Out == "-" {
 		return fmt.Errorf("%s already exists or is not a file, and is left as it is; choose another --out", c.Out)
 	}
-	kept, err := origin.OpenArchive(ctx, cfg, c.Broadcast, c.Origin)
+	kept, err := origin.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
 	if err != nil {
 		return err
 	}
-	result, settled, err := c.export(ctx, cfg, kept)
+	result, err := c.export(ctx, cfg, kept)
 	if err != nil && kept.Partial != nil {
 		return fmt.Errorf("%w; other members may have more: %w", err, kept.Partial)
 	} else if err != nil {
@@ -50,47 +49,58 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	for _, hole := range result.Holes {
 		fmt.Fprintln(stdout, "hole:", hole)
 	}
-	if kept.Partial != nil && (result.Lacks() || !settled) {
-		fmt.Fprintln(stdout, "other members may have more:", kept.Partial)
-	} else if kept.InDoubt() && result.Span.Last == kept.Last.Seq && !kept.Programme().Between() {
-		fmt.Fprintln(stdout, "the broadcast may have gone on after this, since the origin's folder is a copy or an old one")
-	} else if len(result.Holes) == 0 {
-		fmt.Fprintln(stdout, "no holes")
+	if verdict := c.verdict(kept, result); verdict != "" {
+		fmt.Fprintln(stdout, verdict)
 	}
-	if kept.At == 0 && !c.All {
+	if kept.At == 0 && kept.Count == 0 && !c.All {
 		fmt.Fprintln(stdout, "the list of this broadcast's matches has been lost, so this is all of its video")
 	}
 	return nil
 }
 
-// export writes the file, and reports whether the span that it is of is beyond doubt.
-func (c *exportCmd) export(ctx context.Context, cfg origin.Config, kept origin.Kept) (result export.Result, settled bool, err error) {
+// verdict says whether the file and its holes are all that there was. It is empty if they are, and there are holes.
+func (c *exportCmd) verdict(kept origin.Kept, result export.Result) string {
+	settled := kept.Fresh || c.Match != 0 && result.Unproved == nil
+	switch {
+	case kept.Partial != nil && (result.Lacks() || !settled):
+		return fmt.Sprint("other members may have more: ", kept.Partial)
+	case result.Unproved != nil:
+		return fmt.Sprint("not known to be whole: ", result.Unproved)
+	case len(result.Holes) > 0:
+		return ""
+	case result.Open:
+		return "no holes so far, but the match has not finished"
+	}
+	return "no holes"
+}
+
+// export writes the file.
+func (c *exportCmd) export(ctx context.Context, cfg origin.Config, kept origin.Kept) (result export.Result, err error) {
 	var m programme.Match
 	if !c.All {
 		if m, err = kept.Match(c.Match); err != nil {
-			return result, false, err
+			return result, err
 		}
 	}
-	part, err := c.choose(ctx, kept, archive.Span{First: m.First, Last: m.Last})
+	part, err := c.choose(ctx, kept, m)
 	if err != nil {
-		return result, false, err
+		return result, err
 	}
 	layer := cmp.Or(max(c.Layer, 0), stream.MaxLayers)
 	if layers, size := part.Measure(ctx, layer); c.Layer < 0 || c.Layer > layers {
-		return result, false, fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, layers)
+		return result, fmt.Errorf("there is no layer %d; use 1 to %d", c.Layer, layers)
 	} else if err := c.checkRoom(size, cfg); err != nil {
-		return result, false, err
+		return result, err
 	}
-	result, err = c.write(ctx, part, layer, cfg)
-	return result, kept.Fresh || c.Match != 0 && m.State == programme.Ended, err
+	return c.write(ctx, part, layer, cfg)
 }
 
-func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, span archive.Span) (*export.Selection, error) {
-	part, err := export.Select(ctx, kept.Stock, kept.Read, span)
+func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, m programme.Match) (*export.Selection, error) {
+	part, err := export.Select(ctx, kept.Stock, kept.Read, m)
 	if err != nil && kept.Last.Seq == 0 {
 		return nil, errors.New("the archive has no video of this broadcast yet")
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; it keeps only the newest that fits in archive_gb", err)
+		return nil, fmt.Errorf("%w; it keeps only the newest that fits in archive_gb, and what a lost disk had is gone", err)
 	} else if err = part.Trim(ctx, c.From, c.To); errors.Is(err, export.ErrEmpty) {
 		return nil, errors.New("the archive has none of that match between --from and --to; check those, or give --match or --all")
 	}

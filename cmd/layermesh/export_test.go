@@ -51,7 +51,7 @@ func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 
 	for args, want := range map[string]string{
 		"new.mp4 --broadcast final -c " + data + "/full.toml": "can spare 0",
-		"good.mp4 --broadcast final":                          "segments 1 to 1\nno holes\n",
+		"good.mp4 --broadcast final":                          "segments 1 to 1\nnot known to be whole",
 		"own.mp4 --broadcast final":                           "already exists",
 		"new.mp4 --broadcast noise":                           "does not carry H.264",
 		"new.mp4 --broadcast semi":                            "one of final, noise",
@@ -79,7 +79,7 @@ func TestAStoppedMembersExportIsCalledWholeOnlyIfItsMatchHadEnded(t *testing.T) 
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	label := archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"})
 	c := archive.NewCatalogue(f, stream.Mark{Seq: 2}, time.Hour, programme.Programme{Count: 2, Matches: []programme.Match{
-		{ID: 1, State: programme.Ended, Start: time.Hour - f.Delay - f.Segment, First: 1, Last: 1}, {ID: 2, State: programme.Live, First: 2},
+		{ID: 1, State: programme.Ended, Start: time.Hour - f.Delay - f.Segment, Stop: time.Hour, First: 1, Last: 1}, {ID: 2, State: programme.Live, First: 2},
 	}})
 	c.Shared = true
 	a := archive.New(archive.Config{Root: filepath.Join(data, "archive"), Limit: 1e9})

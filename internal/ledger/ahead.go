@@ -63,7 +63,7 @@ func (l *Ledger) extend(now mesh.Time, r *request) (*entry, error) {
 	}
 	s := m.book.tip()
 	f, err := agree(s.Format, h)
-	if err != nil || h.Again || h.Leftover || s.Doubt || !s.Programme.OnAir() || last.Taken < s.Started || !m.clock.set || l.strange(evidence{Receipt: h.Receipt}) {
+	if err != nil || h.Again || h.Leftover || !s.isUnderway() || !m.clock.set || l.strange(evidence{Receipt: h.Receipt}) {
 		return nil, errOutOfTurn
 	}
 	next, p := l.hearFeed(now, f, r)

@@ -52,6 +52,7 @@ func TestALostDiskTakesBackWhatTheEncoderKeepsAndThenJumps(t *testing.T) {
 			last, clock := w.audit.last, w.audit.manifests[1].Format.Clock
 			w.run(sec)
 			n.start()
+			n.attend()
 			w.run(4 * sec)
 			w.wantKept(t, true)
 			for seq := last - 5; seq <= last; seq++ {
@@ -85,6 +86,7 @@ func TestABlankDiskSignsNothingUntilItIsShownThePastAndFed(t *testing.T) {
 	}
 	first.kill()
 	feed(idle, true)
+	idle.attend()
 	w.run(5 * sec)
 	w.wantKept(t, true)
 }
@@ -112,6 +114,7 @@ func TestAnImageWithANewEncoderReusesNoNumberIfAViewerRedials(t *testing.T) {
 	n, forgotten := w.nodes[0], unwitnessed(w)
 	w.run(2 * sec)
 	n.show(forgotten[0])
+	n.attend()
 	w.run(4 * sec)
 	if w.wantKept(t, true); w.audit.manifests[forgotten[19].Seq] != nil || n.status().Reused != 0 {
 		t.Errorf("number %d was used again", forgotten[19].Seq)
@@ -153,6 +156,7 @@ func TestARivalStopsAnOriginUntilItIsRestarted(t *testing.T) {
 	}
 	n.kill()
 	n.start()
+	n.attend()
 	w.run(4 * sec)
 	w.wantKept(t, true)
 }

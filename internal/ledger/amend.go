@@ -23,7 +23,8 @@ var ErrExpired = errors.New("it was held up for too long")
 type Amendment struct {
 	Once Once `json:",omitzero"` // set for the operator's
 
-	Order *programme.Order `json:",omitzero"`
+	Order  *programme.Order     `json:",omitzero"`
+	Recall *programme.Programme `json:",omitzero"` // as the archive has it
 
 	Add, Remove string // members' addresses
 
@@ -67,6 +68,8 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (e *entry, err error) {
 		return nil, ErrLost
 	case a.Order != nil:
 		e, err = s.obey(t, *a.Order)
+	case a.Recall != nil:
+		e = s.recall(t, *a.Recall)
 	case a.Body != nil:
 		e, err = s.post(t, a)
 	default:

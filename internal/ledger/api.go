@@ -114,7 +114,7 @@ type Receipt struct {
 	Format stream.Format
 	Breaks uint32
 	Run    stream.Run
-	Within
+	stream.Filing
 }
 
 // Handover is a segment as an encoder gives it. An encoder hands them over in order, and repeats each until
@@ -133,10 +133,7 @@ type Handover struct {
 	Skipped     int           // segments just before this one that the encoder has dropped
 
 	Receipt  Receipt   // the last that the encoder has of this broadcast
-	Air      Air       // since that
 	Former   bool      // the encoder has a later one, of another broadcast
-	Billed   *Bulletin `json:",omitzero"` // the programme, as a viewer has shown it to another member
-	Watched  mesh.Time `json:",omitzero"` // likewise, when the latest manifest was due
 	Again    bool      // the receipt is this very segment's
 	Keeps    bool      // the encoder can hand over again what is not yet due
 	Leftover bool      // the segment is kept from before, and is never to go out as new video

@@ -57,8 +57,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	if h.Former && s.lost() && !l.member.alone() {
 		return Receipt{}, nil, errOutdated
 	}
-	l.billed, l.watched = later(l.billed, h.Billed), max(l.watched, h.Watched)
-	if e := cmp.Or(l.weigh(evidence{Receipt: h.Receipt}), s.learnBill(l.billed), s.learnMatch(h)); e != nil {
+	if e := l.weigh(evidence{Receipt: h.Receipt}); e != nil {
 		return Receipt{}, e, errWait
 	}
 	if h.Keeps && l.lacks(now, h.Receipt) {
@@ -100,9 +99,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		if c.rename && !l.member.alone() { // a follower takes the time only once its name is in the log
 			return Receipt{}, &entry{Rename: new(c.name())}, errWait
 		}
-		got := old.receipt(f)
-		got.Within = s.within(old.Seq)
-		return got, nil, nil
+		return old.receipt(f), nil, nil
 	}
 	var e *entry
 	switch {
@@ -114,7 +111,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 		err = ErrLost
 	default:
 		next, p := l.hearFeed(now, f, r)
-		if e, err = l.admit(now, r, p); err == nil {
+		if e, err = l.admit(now, r.Handover, next, p); err == nil {
 			e, err = l.place(now, s, f, r, next, p)
 		}
 	}
@@ -171,6 +168,10 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 		p.making = pace{index: last.Index, ready: last.Handed, steady: last.Handed, late: last.Late}.after(f, next.Index, next.Handed).making
 	}
 	l.paces[next.Feed], next.Late = p, p.owed
+	if !h.Noise {
+		next.Making = cmp.Or(h.Source.Making, p.making)
+	}
+	l.making = next.Making
 	return next, p
 }
 
@@ -198,7 +199,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		err = fmt.Errorf("%w: a later one of its feed has gone out", ErrOverdue)
 	case own:
 		skipped := min(int64(h.Skipped), next.Index-s.Turn.Index-1)
-		if s.Programme.Between() { // those were of no match
+		if s.Programme.Opens() { // those were of no match
 			skipped = 0
 		}
 		at, err = s.follow(f, t, natural, int(skipped))
@@ -226,7 +227,8 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	made := r.record
 	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h.Long)
-	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq)}, errWait
+	made.Filing = s.filing(f, at.Due, next, h.Skipped)
+	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq, at.Due+f.Segment)}, errWait
 }
 
 // mayReuse reports whether a later state of this disk can have given a number to other video, with no receipt to show it.
@@ -278,6 +280,14 @@ func (l *Ledger) noteFeed(t mesh.Time, name string, index int64) {
 	maps.DeleteFunc(l.paces, func(name string, _ pace) bool {
 		return !slices.ContainsFunc(l.feeds, func(f Feed) bool { return f.Name == name })
 	})
+}
+
+// silence returns the entry that the lack of segments calls for, or nil.
+func (l *Ledger) silence(now mesh.Time) *entry {
+	if e := l.giveUpTail(now); e != nil {
+		return e
+	}
+	return l.pause(now)
 }
 
 // pause returns the entry of a notice, if one is due.

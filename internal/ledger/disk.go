@@ -24,8 +24,8 @@ import (
 const (
 	// HeadFile is the name of the file that a folder has once it is a ledger's.
 	HeadFile = "ledger"
-	// headVersion is the folder's format. Formats 1 and 2 had no head.
-	headVersion = 3
+	// headVersion is the folder's format. Formats 1 and 2 had no head, and 3 had no seals.
+	headVersion = 4
 
 	draftFile    = HeadFile + ".draft"
 	videoSuffix  = ".video"
@@ -99,6 +99,14 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 			return nil, err
 		}
 	}
+	c.findFiles(fs, names)
+	c.readVideos(fs, cfg)
+	c.findBacklog(names)
+	return c, nil
+}
+
+// findFiles sorts out the folder's names, once its head has been read.
+func (c *contents) findFiles(fs store.FS, names []string) {
 	c.saves = c.Saves
 	for _, name := range names {
 		if count, ok := strings.CutPrefix(name, markerPrefix); ok {
@@ -113,9 +121,6 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	}
 	delete(c.files, c.marker)
 	c.original = c.marker != "" && c.saves == c.Saves
-	c.readVideos(fs, cfg)
-	c.findBacklog(names)
-	return c, nil
 }
 
 // spendFarewell returns the head's, unless an earlier start has found it. It then sets the marker back, which needs no room, so that no later start does.

@@ -21,7 +21,6 @@ type encoder struct {
 	line    time.Duration // how long each request takes to send
 	source  string        // the name of its input's clock
 	began   time.Duration // when its first picture came, if it says
-	offAir  bool          // it has been told so since its last receipt
 	target  int           // the member that it sends to
 
 	made, skipped int
@@ -70,7 +69,7 @@ func (e *encoder) make() {
 func (e *encoder) handover(m made) ledger.Handover {
 	h := ledger.Handover{Feed: e.name, Index: fmt.Sprint(m.index), Layers: video(e.name, m.index), Age: e.w.now - m.ready, Skipped: e.skipped, Receipt: e.receipt}
 	if e.receipt.Seq > 0 && !e.plain {
-		h.Clock, h.Air = e.w.now+e.ahead, map[bool]ledger.Air{false: ledger.OnAir, true: ledger.OffAir}[e.offAir]
+		h.Clock = e.w.now + e.ahead
 	}
 	h.Source = ledger.Source{Name: e.source, Ticks: (1<<33 + int64(m.index-12)*90_000) % (1 << 33)}
 	if e.began > 0 {
@@ -154,7 +153,6 @@ func (e *encoder) send(keeps bool) {
 	began := w.now
 	e.sendAhead()
 	e.ask(h, func(r ledger.Receipt, err error) {
-		e.offAir = err != nil && (e.offAir || err.Error() == ledger.ErrOffAir.Error())
 		switch {
 		case err == nil:
 			if e.queue[0].receipt = r; !e.plain {

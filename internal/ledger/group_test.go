@@ -53,7 +53,7 @@ func (n *node) amend(a ledger.Amendment) error {
 	got := errors.New("no answer")
 	n.call(func(now mesh.Time) { n.ledger.Amend(now, a, func(err error) { got = err }) })
 	n.w.run(ledger.LongestHold + sec)
-	return got
+	return errors.Join(got, n.w.audit.broken)
 }
 
 func wantProblem(t *testing.T, n *node, want error) {
@@ -301,6 +301,7 @@ func TestOneMemberGoesOnAloneAndPassesOverWhatTheOthersSigned(t *testing.T) {
 	w.isolate(left, false)
 	left.cfg.Alone = true
 	left.start()
+	left.attend()
 	w.run(5 * sec)
 	if w.wantKept(t, true); left.status().Jumped <= last {
 		t.Errorf("it jumped to %d, after %d", left.status().Jumped, last)
@@ -410,6 +411,7 @@ func TestAGroupThatHasLostEveryDiskRecoversFromAViewerAtAnyMember(t *testing.T) 
 	w.run(3 * sec)
 	wantProblem(t, w.leader(), ledger.ErrLost)
 	w.follower().show(w.audit.manifests[w.audit.last])
+	w.follower().attend()
 	w.run(4 * sec)
 	w.wantKept(t, true)
 }
@@ -427,6 +429,7 @@ func TestAGroupOfOldImagesThatIsFoundOutInTimeReportsNoReuse(t *testing.T) {
 		n.swapDisk(images[i])
 	}
 	w.startAll()
+	w.nodes[0].attend()
 	w.run(5 * sec)
 	if w.wantKept(t, true); w.leader().status().Reused != 0 {
 		t.Errorf("it says that %d was signed twice", w.leader().status().Reused)

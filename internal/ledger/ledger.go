@@ -25,6 +25,7 @@ type Ledger struct {
 	requests  []*request      // oldest first
 	feeds     []Feed          // that have lately called on this leader
 	paces     map[string]pace // of those
+	making    time.Duration   // as in [turn], of the last new segment that was offered
 	turnSeen  mesh.Time       // when the one whose turn it is last had a segment committed, or held back as early
 	called    mesh.Time       // last
 	woke      mesh.Time       // last, from a freeze
@@ -33,10 +34,7 @@ type Ledger struct {
 	nextLook  mesh.Time       // when the leader may have something to decide
 
 	shown       evidence  // the furthest that the log could not account for, when it was shown
-	billed      *Bulletin // the latest programme that has been shown
-	watched     mesh.Time // when the latest manifest that a viewer has shown was due
-	trial       trial     // of an encoder, as a witness
-	nextShowing mesh.Time // of those to the leader
+	nextShowing mesh.Time // of that to the leader
 	firstMade   uint32    // the first number that was given since the start, or the last jump
 	reused      uint32    // one that has been found, since the start, to have been signed twice
 	rival       bool
@@ -224,7 +222,6 @@ func (l *Ledger) applied(now mesh.Time, e *entry) {
 	isNew := e.At >= l.member.clock.time(l.opened).Truncate(time.Millisecond) // and not one that a start has replayed
 	switch {
 	case e.Doubt != nil:
-		l.trial = trial{}
 		l.firstMade, l.reused, l.rival = 0, cmp.Or(e.Doubt.Reused, l.reused), l.rival || e.Doubt.Rival && isNew
 	case e.Turn != nil && isNew:
 		l.firstMade, l.turnSeen = cmp.Or(l.firstMade, e.Segment.Seq), now

@@ -49,6 +49,7 @@ func TestALogFromBeforeEveryDiskWasLostReplacesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	for _, restored := range []bool{false, true} {
 		w, retired, members := afterLoss(t)
+		members[0].attend()
 		retired.kill()
 		for _, n := range members {
 			n.start()
@@ -101,6 +102,7 @@ func TestARetiredMemberDoesNotStopAnOriginThatHasLostItsDisk(t *testing.T) {
 	n := w.nodes[0]
 	n.cfg.Members = nil
 	n.comeBack(&store.Mem{}, 20*sec)
+	n.attend()
 	w.run(3 * sec)
 	w.nodes[1].start()
 	w.run(3 * sec)

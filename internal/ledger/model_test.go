@@ -46,6 +46,9 @@ func runTrial(seed uint64, opened func(*ledger.Ledger, mesh.Time)) (err error) {
 	t := &trial{world: newWorld(seed, size, f), size: size, images: map[*node][]*store.Mem{}}
 	t.opened, t.audit.quorum = opened, size/2+1
 	t.startAll()
+	if size == 1 { // a group must go on by itself
+		t.nodes[0].attend()
+	}
 	for range 1 + t.rng.IntN(2) {
 		t.addEncoder(t.between(0, sec)).plain = t.rng.IntN(3) == 0
 	}
@@ -212,7 +215,7 @@ func (t *trial) recover() error {
 	t.startAll()
 	t.addEncoder(0)
 	t.run(3 * sec)
-	if n := t.nodes[0]; t.diskLost && (n.status().Last.Seq == 0 || n.status().Programme.Held) {
+	if n := t.nodes[0]; t.diskLost && n.status().Last.Seq == 0 {
 		n.call(func(now mesh.Time) { n.ledger.Witness(now, t.audit.manifests[t.audit.last]) })
 	}
 	var err error

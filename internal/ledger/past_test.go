@@ -49,6 +49,7 @@ func (n *node) goOn(t *testing.T, count int) (first ledger.Receipt) {
 func TestNoNumberIsReusedThroughRepeatedLossesWhicheverManifestIsShown(t *testing.T) {
 	for seed := range uint64(20) {
 		w, n := quietOrigin()
+		n.attend()
 		rng := rand.New(rand.NewPCG(seed, 0))
 		for range 4 {
 			for taken, index, end := 0, int(w.now/ms), w.now+time.Minute; taken < 20; index++ {
@@ -72,13 +73,12 @@ func TestAPauseBeforeTwoLostDisksReusesNoNumber(t *testing.T) {
 	for _, shownAtFirst := range []bool{true, false} {
 		w, n := quietOrigin()
 		n.goOn(t, 5)
+		n.attend()
 		backup := n.disk.Snapshot()
 		w.run(20 * sec)
 		n.goOn(t, 5)
 		if n.restartOn(backup.Copy()); shownAtFirst {
 			n.show(w.audit.manifests[10])
-		} else {
-			n.release(t)
 		}
 		n.goOn(t, 40)
 		n.restartOn(&store.Mem{})

@@ -12,7 +12,7 @@ import (
 )
 
 // The programme is in the log with the segments. So each segment is in exactly one match, at every
-// member, and none is signed after a match has been ended, whoever leads by then.
+// member, and none that was begun after a match was ended is signed, whoever leads by then.
 
 // ErrOffAir refuses a segment between matches. The encoder drops it, and goes on.
 var ErrOffAir = errors.New("no match is live, so this video is not going out; start one on the dashboard, or with `layermesh match start`")
@@ -40,8 +40,9 @@ func (s *state) lastID(t mesh.Time) uint32 {
 // obeyed is an order as the log has it.
 type obeyed struct {
 	programme.Order
-	At   mesh.Time
-	Used uint32 `json:",omitzero"` // as in [programme.Air]
+	At    mesh.Time
+	Used  uint32 `json:",omitzero"` // as in [programme.Air]
+	Seals bool   `json:",omitzero"` // as all do since release 0.5
 }
 
 // obey returns the entry for an order.
@@ -50,7 +51,7 @@ func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
 	if air := s.air(t); s.Programme.Count == 0 && s.Programme.OnAir() && order.Action == programme.Schedule && air.Quiet && air.Until > t && !s.air(t-lastCall).Quiet {
 		return nil, errWait
 	}
-	o := &obeyed{Order: order, At: t}
+	o := &obeyed{Order: order, At: t, Seals: true}
 	if s.Renumber && s.Last.Seq > 0 {
 		o.Used = s.lastID(o.At - idEvery)
 	}
@@ -70,61 +71,82 @@ func (s *state) air(t mesh.Time) programme.Air {
 
 func (s *state) after(o *obeyed) (programme.Programme, error) {
 	air := s.air(o.At)
-	air.Used = o.Used
+	air.Used, air.Restored, air.Abrupt = o.Used, s.Doubt || s.Jumped > 0, !o.Seals
 	return s.Programme.Obey(o.Order, air)
 }
 
-// billOnceFed returns the bulletin that goes with a match's first segment, so that viewers can show where that began. Any other has none.
-func (s *state) billOnceFed(t mesh.Time, seq uint32) *Bulletin {
-	if !s.Programme.Between() {
+// billOnceFed returns the bulletin that goes with a segment which moves either end of its match, as viewers know those. Any other has none.
+func (s *state) billOnceFed(t mesh.Time, seq uint32, until mesh.Time) *Bulletin {
+	if m, _ := s.Programme.Open(); !s.Programme.Opens() && !m.Closing {
 		return nil
 	}
-	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq, 0).Bill().Encode(), nil)
+	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq, until, 0).Bill().Encode(), nil)
+}
+
+// setProgramme takes one that may be of an earlier release.
+func (s *state) setProgramme(p programme.Programme) {
+	s.Programme = p.Reaching(s.Last.Seq, s.Last.Due+s.Format.Segment)
 }
 
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
 func (s *state) applyProgramme(e *entry) {
-	if e.Learned != nil {
-		s.Programme, s.Renumber = *e.Learned, true
-	}
-	if o := e.Order; o != nil {
+	switch o := e.Order; {
+	case e.Learned != nil:
+		s.Renumber = true
+		s.setProgramme(*e.Learned)
+	case e.Close != nil:
+		s.Programme = s.Programme.Close(*e.Close)
+	case e.Turn != nil:
+		s.Programme = s.Programme.Fed(e.Segment.Seq, e.Segment.Due+e.Format.Segment, max(e.Turn.Source.Making-e.Format.Segment, 0))
+		s.closeIfReached(*e.Turn, e.Format)
+	case o != nil:
 		if o.Action == programme.Start && !s.Programme.OnAir() {
 			s.Started = s.At
 		}
 		s.Programme, _ = s.after(o) // the leader has tried it on this very state
-		s.Ordered, s.Renumber = true, s.Renumber && s.Programme.Count == 0
-	}
-	if e.Turn != nil {
-		s.Programme = s.Programme.Fed(e.Segment.Seq, max(e.Turn.Source.Making-e.Format.Segment, 0))
+		s.Renumber = s.Renumber && s.Programme.Count == 0
+		s.closeIfReached(s.Turn, s.Format)
 	}
 }
 
 // admit returns why a new segment may not go out, or nil. It may first need an entry, and then returns that, with errWait.
-func (l *Ledger) admit(now mesh.Time, r *request, p pace) (*entry, error) {
-	s, h := &l.member.book.now, r.Handover
-	underway := feedName(h.Feed) == s.Turn.Feed && s.Turn.Taken >= s.Started
-	switch ready := l.member.clock.time(r.ready); {
-	case s.Programme.OnAir() && ready >= s.Started && (underway || h.Noise || ready-max(p.making, h.Source.Making) >= s.Started):
+func (l *Ledger) admit(now mesh.Time, h *Handover, next turn, p pace) (*entry, error) {
+	s := &l.member.book.now
+	open, _ := s.Programme.Open()
+	takes := s.Programme.OnAir() || open.Closing
+	switch over := open.Closing && next.made() >= open.Stop; {
+	case over && s.endsTail(next):
+		return s.closing(open, next), errWait
+	case takes && !over && s.isAfterStart(open, next, p, h.Noise):
 		return nil, nil
-	case s.Programme.Held && (s.goesOn(h, ready, h.Air == Unsure) || l.trial.passedBy(h) && s.Programme.Count == 0 || s.hadNoProgramme(l.watched) || h.Noise && s.Doubt && s.Programme.Count == 0):
-		resumed := s.Programme
-		resumed.Held = false
-		return &entry{Learned: &resumed}, errWait
 	case s.unclaimed():
 		return &entry{Claim: true}, errWait
-	case s.Programme.Held && s.goesOn(h, ready, true):
-		l.trial = trialOf(h)
-		return nil, ErrOffAir
 	case s.Programme.Held && s.Doubt:
-		return nil, ErrHeld
+		return s.whileHeld(h)
 	}
-	if s.Paused != 0 && feedName(h.Feed) == s.Turn.Feed {
+	if s.Paused != 0 && next.Feed == s.Turn.Feed {
 		l.turnSeen = now // so that a standby does not begin the next match
 	}
 	if s.Programme.OnAir() {
 		return nil, ErrBeforeStart
 	}
 	return nil, ErrOffAir
+}
+
+// isAfterStart reports whether all of a segment's pictures were made after the open match was put on air.
+func (s *state) isAfterStart(open programme.Match, next turn, p pace, noise bool) bool {
+	started := s.Started
+	if open.Closing && !s.Doubt { // another may have been started since
+		started = min(started, open.Start)
+	}
+	underway := next.Feed == s.Turn.Feed && s.Turn.made() >= started
+	return next.Handed >= started && (underway || noise || next.Handed-max(p.making, next.Making) >= started)
+}
+
+// isUnderway reports whether the last segment's feed can go on with no need of [Ledger.admit].
+func (s *state) isUnderway() bool {
+	open, _ := s.Programme.Open()
+	return !s.Doubt && s.Programme.OnAir() && !open.Closing && !s.Programme.Opens() && s.Turn.Taken >= s.Started
 }
 
 // isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.

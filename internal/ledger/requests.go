@@ -122,7 +122,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	canPropose := func() bool { return m.leads() && !proposed && !l.rival && now >= l.wary }
 	canDecide := func() bool { return canPropose() && m.idle() }
 	if canDecide() {
-		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), m.book.now.learnBill(l.billed)); e != nil {
+		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown)); e != nil {
 			propose(e)
 		}
 	} else if !m.leads() {
@@ -167,7 +167,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		return err != errWait
 	})
 	if canDecide() && len(l.requests) == 0 { // a segment that is being held is no silence
-		if e := l.pause(now); e != nil {
+		if e := l.silence(now); e != nil {
 			propose(e)
 		}
 	}

@@ -1,14 +1,12 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/ledger"
-	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 )
 
@@ -72,21 +70,6 @@ func TestARehearsalThatHasStoppedDoesNotBecomeALiveMatch(t *testing.T) {
 	}
 }
 
-func TestAFormerEncodersReceiptDoesNotCutAMatchShort(t *testing.T) {
-	w, n := inMatch(t)
-	former, standby := w.encoders[0], w.addEncoder(0)
-	former.stalled = w.now + 4*sec
-	w.run(20 * sec)
-	n.obey(t, w.order(programme.End, ""))
-	want, _ := n.status().Programme.Latest()
-	standby.stalled = w.now + 10*sec
-	n.comeBack(&store.Mem{}, 2*sec)
-	w.run(20 * sec)
-	if got, _ := n.status().Programme.Latest(); got.Last != want.Last || former.receipt.Seq == want.Last {
-		t.Errorf("the match was %+v, and is %+v", want, got)
-	}
-}
-
 func TestAnImageFromBeforeTheFirstSegmentWaitsForWitnesses(t *testing.T) {
 	w, n := quietOrigin()
 	image, e := n.disk.Snapshot(), w.addEncoder(0)
@@ -96,34 +79,23 @@ func TestAnImageFromBeforeTheFirstSegmentWaitsForWitnesses(t *testing.T) {
 	w.addEncoder(0)
 	w.run(sec)
 	n.call(func(now mesh.Time) { n.ledger.Witness(now, w.audit.manifests[w.audit.last]) })
+	n.attend()
 	w.run(5 * sec)
 	w.wantKept(t, true)
 }
 
-func TestARestoredChannelWithNoProgrammeGoesOnAtTheWordOfAViewerOrTheOperator(t *testing.T) {
+func TestARestoredChannelWithNoProgrammeGoesOnAtTheOperatorsWord(t *testing.T) {
 	for _, members := range []int{1, 3} {
-		for _, viewer := range []bool{false, true} {
-			w := onAir(1, members)
-			w.encoders[0].stopped = true
-			w.run(sec)
-			for _, n := range w.nodes {
-				n.comeBack(n.disk.Copy(), 0)
-			}
-			w.addEncoder(0)
-			w.run(10 * sec)
-			n := w.nodes[members-1]
-			if err := n.status().Problem; !errors.Is(err, ledger.ErrDoubt) {
-				t.Fatal("with no witness, it says", err)
-			}
-			if viewer {
-				n.call(func(now mesh.Time) { n.ledger.Witness(now, w.audit.manifests[w.audit.last]) })
-			} else {
-				n.release(t)
-			}
-			w.run(2 * sec)
-			if w.wantKept(t, true); n.status().Programme.Count != 0 {
-				t.Errorf("it has the programme %+v", n.status().Programme)
-			}
+		w := onAir(1, members)
+		for _, n := range w.nodes {
+			n.comeBack(n.disk.Copy(), 0)
+		}
+		w.run(10 * sec)
+		n := w.nodes[members-1]
+		wantProblem(t, n, ledger.ErrDoubt)
+		n.release(t)
+		if w.wantKept(t, true); n.status().Programme.Count != 0 {
+			t.Errorf("it has the programme %+v", n.status().Programme)
 		}
 	}
 }
@@ -139,11 +111,13 @@ func TestSchedulingInAHiccupLeavesAChannelOnAir(t *testing.T) {
 func TestARestoreDoesNotStretchAMatch(t *testing.T) {
 	w, n := inMatch(t)
 	backup := n.disk.Copy()
+	want, _ := n.status().Programme.Live()
 	n.obey(t, w.order(programme.End, ""))
-	want, _ := n.status().Programme.Latest()
+	n.obey(t, w.order(programme.Start, "two"))
 	n.comeBack(backup, time.Minute)
 	w.run(3 * sec)
-	if got, _ := n.status().Programme.Latest(); got.End != want.End {
+	n.obey(t, w.order(programme.End, ""))
+	if got, _ := n.status().Programme.Latest(); got.End != want.End || got.Last != want.Last || got.Sealed() {
 		t.Errorf("it was %+v, and is %+v", want, got)
 	}
 }

@@ -43,7 +43,6 @@ type state struct {
 	Bulletins []Bulletin
 	Programme programme.Programme `json:",omitzero"`
 	Started   mesh.Time           `json:",omitzero"` // when the operator last put the channel on air
-	Ordered   bool                `json:",omitzero"` // the operator has changed the programme since the log was last put in doubt
 	Renumber  bool                `json:",omitzero"` // matches' IDs after the programme's last may have been used
 
 	Done []Once `json:",omitzero"` // the operator's changes that could still be repeated
@@ -57,8 +56,12 @@ type turn struct {
 	Late   time.Duration `json:",omitzero"` // what its [pace] owed
 	Lags   int           `json:",omitzero"` // for how many segments in a row its line has not kept up
 	Source Source        `json:",omitzero"`
+	Making time.Duration `json:",omitzero"` // how long before it was ready its first picture was made, by the source or else by the pace
 	Taken  mesh.Time     // when it was taken
 }
+
+// made returns when the segment's first picture was.
+func (t turn) made() mesh.Time { return t.Handed - t.Making }
 
 // record is all that a segment's manifest depends on, apart from the video and the settings.
 type record struct {
@@ -70,9 +73,10 @@ type record struct {
 	Clock   uint32
 	Breaks  uint32 `json:",omitzero"`
 	Run     stream.Run
-	After   *Receipt `json:",omitzero"` // if set, the places between that and this have no video
-	Extras  []byte   `json:",omitzero"`
-	Ahead   bool     `json:",omitzero"` // it may have been committed together with the one before
+	stream.Filing
+	After  *Receipt `json:",omitzero"` // if set, the places between that and this have no video
+	Extras []byte   `json:",omitzero"`
+	Ahead  bool     `json:",omitzero"` // it may have been committed together with the one before
 }
 
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
@@ -93,7 +97,8 @@ type entry struct {
 	Then     string               `json:",omitzero"` // the next entry is to add this one
 	Bulletin *Bulletin            `json:",omitzero"`
 	Order    *obeyed              `json:",omitzero"`
-	Learned  *programme.Programme `json:",omitzero"` // from witnesses
+	Learned  *programme.Programme `json:",omitzero"` // from the archive
+	Close    *time.Duration       `json:",omitzero"` // the match that is closing, which is short by so much
 	Claim    bool                 `json:",omitzero"` // by an encoder
 	Once     Once                 `json:",omitzero"`
 }
@@ -192,7 +197,8 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 	s.Last = stream.Mark{Seq: max(s.Last.Seq, shown.Seq), Due: max(s.Last.Due, shown.Due)}
 	if s.Renumber = true; !s.Doubt {
 		s.suspect()
-		s.Programme.Held, s.Ordered = s.Programme.Held && !goesOn, d.Started
+		s.Programme = s.Programme.Doubt(shown.Due - shown.Format.Delay) // an image may have sealed a match since
+		s.Programme.Held = s.Programme.Held && !goesOn
 	}
 	s.Floor, s.Paused = max(s.Floor, horizon(s.Format, now)), 0
 }
@@ -200,9 +206,9 @@ func (s *state) distrust(now mesh.Time, d *doubt) {
 // suspect takes in that the log may have missed entries.
 func (s *state) suspect() {
 	s.Doubts++
-	s.Doubt, s.Claimed, s.Ordered, s.Renumber, s.Paused = true, false, false, true, 0
+	s.Doubt, s.Claimed, s.Renumber, s.Paused = true, false, true, 0
 	if s.Last.Seq > 0 || s.Programme.Count > 0 {
-		s.Programme = s.Programme.Hold()
+		s.Programme = s.Programme.Doubt(mesh.Never).Hold()
 	}
 }
 
@@ -266,16 +272,17 @@ func (r record) receipt(f stream.Format) Receipt {
 	if f.Began, f.Clock = r.Began, r.Clock; r.Ladder != nil {
 		f.Ladder = r.Ladder
 	}
-	return Receipt{Mark: r.Mark, Format: f, Breaks: r.Breaks, Run: r.Run}
+	return Receipt{Mark: r.Mark, Format: f, Breaks: r.Breaks, Run: r.Run, Filing: r.Filing}
 }
 
 // place gives the record a heading's place.
 func (r *record) place(h stream.Heading) {
 	r.Mark, r.Ladder, r.Began, r.Clock, r.Breaks, r.Run = h.Mark(), h.Format.Ladder, h.Format.Began, h.Format.Clock, h.Breaks, h.Run
+	r.Filing = h.Filing
 }
 
 func (r Receipt) heading() stream.Heading {
-	return stream.Heading{Seq: r.Seq, Due: r.Due, Format: r.Format, Breaks: r.Breaks, Run: r.Run}
+	return stream.Heading{Seq: r.Seq, Due: r.Due, Format: r.Format, Breaks: r.Breaks, Run: r.Run, Filing: r.Filing}
 }
 
 // voids returns the headings of the places between a receipt and a number.

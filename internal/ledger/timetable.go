@@ -90,7 +90,7 @@ type slot struct {
 // Up to skipped places before it, whose video the encoder has dropped, are numbered too if they are overdue.
 func (s *state) follow(f stream.Format, now, natural mesh.Time, skipped int) (slot, error) {
 	prev, patience := s.Last, Patience(f)
-	if skipped > 0 || s.Programme.Between() {
+	if skipped > 0 || s.Programme.Opens() {
 		patience = f.Segment / 2 // it is not late, but follows some that were left out
 		voids := min(time.Duration(skipped), (now-prev.Due)/f.Segment, (natural-prev.Due-f.Segment/2)/f.Segment)
 		if voids > 0 && voids <= mostVoids && s.Floor <= prev.Due+f.Segment {

@@ -17,7 +17,7 @@ type evidence struct {
 // Witness takes a manifest that a viewer, tracker or relay has shown, already verified.
 func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 	shown := evidence{Receipt{Mark: m.Mark(), Format: m.Format, Breaks: m.Breaks, Run: m.Run}, m}
-	if l.watched = max(l.watched, m.Due); l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
+	if l.strange(shown) && m.Seq < stream.MaxSeq && (m.Seq > l.shown.Seq || !l.strange(l.shown)) {
 		l.shown = shown
 		l.settle(now)
 	}
@@ -27,9 +27,9 @@ func (l *Ledger) Witness(now mesh.Time, m *stream.Manifest) {
 func (l *Ledger) passOn(now mesh.Time) {
 	m, s := &l.member, &l.member.book.now
 	overdue := s.Doubt || l.shown.Due < m.clock.time(now)
-	if _, led := m.leader(); led && now >= l.nextShowing && (overdue && l.strange(l.shown) || s.Doubt && s.lacksBill(l.billed) || s.Programme.Held && s.hadNoProgramme(l.watched)) {
+	if _, led := m.leader(); led && now >= l.nextShowing && overdue && l.strange(l.shown) {
 		l.nextShowing = now + LongestHold
-		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt, Billed: l.billed, Watched: l.watched}}, ready: now, local: true, answer: func(Receipt, error) {}})
+		l.open(now, &request{forwarded: forwarded{ID: m.rng.Uint64(), Handover: &Handover{Receipt: l.shown.Receipt}}, ready: now, local: true, answer: func(Receipt, error) {}})
 	}
 }
 

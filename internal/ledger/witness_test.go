@@ -11,30 +11,11 @@ import (
 	"layermesh/internal/network/programme"
 )
 
-func TestAnEncoderThatSaysOnlyWhatItSkippedIsAWitnessUnlessItCountsRefusals(t *testing.T) {
-	for counts := range 2 {
-		w, n := quietOrigin()
-		last, _ := n.submit(segment(0))
-		n.comeBack(&store.Mem{}, 17*sec)
-		w.run(2 * sec)
-		for i := range 4 {
-			w.run(sec)
-			next := segment(20 + i)
-			next.Receipt, next.Skipped = last, 19+i*counts
-			n.submit(next)
-		}
-		if aired := w.audit.last > last.Seq; aired != (counts == 0) {
-			t.Errorf("it counts each refusal %d times, and aired is %v", counts, aired)
-		}
-	}
-}
-
 // The answer to a segment is lost with the disk, and its repeat lies for a while in a buffer.
 func TestTheFirstRequestAfterALostDiskIsNotAiredAgainIfItWasHeldUp(t *testing.T) {
 	w, n := quietOrigin()
 	again := segment(1)
 	again.Receipt, _ = n.submit(segment(0))
-	again.Air = ledger.OnAir
 	w.run(sec)
 	n.submit(again)
 	n.comeBack(&store.Mem{}, 0)
@@ -142,7 +123,7 @@ func TestAnEncoderThatHasHadNoVideoSinceItsReceiptDoesNotReopenAMatch(t *testing
 	n.comeBack(&store.Mem{}, 20*sec)
 	w.run(3 * sec)
 	h := segment(0)
-	h.Receipt, h.Air = e.receipt, ledger.OnAir
+	h.Receipt = e.receipt
 	if n.submit(h); n.status().Programme.OnAir() {
 		t.Error("it is on air")
 	}

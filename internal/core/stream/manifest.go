@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	manifestVersion = 3
-	signingContext  = "layermesh manifest\x00"
+	// A manifest of filedVersion has a match and an omission too. One that has neither is plain, and spares every viewer those bytes.
+	plainVersion, filedVersion = 3, 4
+	signingContext             = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
 	// broadcaster chooses the blocks, so a forger needs a second preimage, not
@@ -25,15 +26,19 @@ const (
 	// byte here, even one that plays only the base.
 	DigestLen = 16
 
-	fixedLen = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + runLen + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, run, extras
-	runLen   = 4 + 4 + 5 + 1                                      // count, vacant, age, long
-	layerLen = 4 + 4 + 2                                          // rate, size, packets in a block
+	fixedLen  = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + runLen + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, run, extras
+	runLen    = 4 + 4 + 5 + 1                                      // count, vacant, age, long
+	filingLen = 4 + 2                                              // match, omission
+	layerLen  = 4 + 4 + 2                                          // rate, size, packets in a block
+
+	// MaxOmitted is the longest omission that a manifest can tell of.
+	MaxOmitted = math.MaxUint16 * time.Millisecond
 
 	// MaxExtrasLen bounds a manifest's extras. Every viewer fetches them.
 	MaxExtrasLen = 1024
 
 	// MaxManifestLen and MaxBlockLen bound the length of a piece.
-	MaxManifestLen = fixedLen + MaxExtrasLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
+	MaxManifestLen = fixedLen + filingLen + MaxExtrasLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
 	MaxBlockLen    = 1 << 20
 )
 
@@ -53,9 +58,38 @@ type Heading struct {
 	// before. [Heading.After] fills it in, with Run.
 	Breaks uint32
 	Run    Run
+	Filing
 	// Extras is signed with the segment, for whatever must reach the player with its picture.
 	// The mesh does not read it.
 	Extras []byte
+}
+
+// Filing is what an archive needs to know of a segment. The mesh does not read it.
+type Filing struct {
+	Match uint32 `json:",omitzero"` // the ID of its match, or 0 if there was no programme
+	// Omitted is how much of the source was left out just before it, beyond what the due times show. It is in whole milliseconds.
+	Omitted time.Duration `json:",omitzero"`
+}
+
+// encode returns the version of a manifest with this filing, and the bytes that come before its extras.
+func (f Filing) encode() (version byte, raw []byte) {
+	if f == (Filing{}) {
+		return plainVersion, nil
+	}
+	return filedVersion, appendMs(binary.BigEndian.AppendUint32(nil, f.Match), f.Omitted, 2)
+}
+
+// decodeFiling returns a manifest's, and what follows it. It reports false if the manifest is too short, or of an unknown version.
+func decodeFiling(raw []byte) (f Filing, rest []byte, ok bool) {
+	if len(raw) < fixedLen+filingLen {
+		return f, nil, false
+	}
+	rest = raw[fixedLen:]
+	if raw[0] != filedVersion {
+		return f, rest, raw[0] == plainVersion
+	}
+	f = Filing{binary.BigEndian.Uint32(rest), time.Duration(readUint(rest[4:filingLen])) * time.Millisecond}
+	return f, rest[filingLen:], true
 }
 
 // Manifest is the broadcaster's word on one segment. It never changes once made.
@@ -128,7 +162,8 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 
 	be := binary.BigEndian
 	id := Identity{key.Public().(ed25519.PublicKey), name}
-	raw := be.AppendUint64([]byte{manifestVersion}, id.Tag())
+	version, filing := h.Filing.encode()
+	raw := be.AppendUint64([]byte{version}, id.Tag())
 	raw = be.AppendUint32(raw, seq)
 	raw = appendMs(raw, due, 6)
 	raw = appendMs(raw, min(max(due-cmp.Or(f.Began, due), 0), MaxAge), 5)
@@ -140,7 +175,7 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 	if h.Run.Long {
 		raw[len(raw)-1] = 1
 	}
-	raw = append(be.AppendUint16(raw, uint16(len(h.Extras))), h.Extras...)
+	raw = slices.Concat(be.AppendUint16(raw, uint16(len(h.Extras))), filing, h.Extras)
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
 		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
@@ -186,15 +221,16 @@ func (Identity) Check(m *Manifest, piece int, data []byte) bool {
 
 // decode reads a manifest without checking who made it.
 func decode(raw []byte) (*Manifest, error) {
-	if len(raw) < fixedLen || raw[0] != manifestVersion {
+	filing, rest, ok := decodeFiling(raw)
+	if !ok {
 		return nil, ErrMalformed
 	}
 	be := binary.BigEndian
-	dueMs, layers, extras, rest := readUint(raw[13:19]), int(raw[29]), int(be.Uint16(raw[52:])), raw[fixedLen:]
+	dueMs, layers, extras := readUint(raw[13:19]), int(raw[29]), int(be.Uint16(raw[52:]))
 	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || extras > MaxExtrasLen || len(rest) < extras+layers*layerLen {
 		return nil, ErrMalformed
 	}
-	m := &Manifest{Raw: raw}
+	m := &Manifest{Heading: Heading{Filing: filing}, Raw: raw}
 	m.Seq, m.Due, m.Breaks = be.Uint32(raw[9:]), mesh.Time(dueMs)*time.Millisecond, be.Uint32(raw[34:])
 	m.Run = Run{be.Uint32(raw[38:]), be.Uint32(raw[42:]), m.Due - time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51] == 1}
 	m.Extras, rest = rest[:extras:extras], rest[extras:]

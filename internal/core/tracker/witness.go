@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -31,12 +30,9 @@ func (t *Tracker) Segment() time.Duration {
 	return t.witness.held.Format.Segment
 }
 
-// show answers an origin that has none from the given number on. It may have lost the programme too.
-func (w *witness) show(net mesh.Network, beyond uint32, bulletins *serving.Bulletins) {
+// show answers an origin that has none from the given number on.
+func (w *witness) show(net mesh.Network, beyond uint32) {
 	if w.held != nil && w.held.Seq >= beyond {
-		for b := range bulletins.Of(stream.Programme) {
-			net.Send(mesh.Origin, mesh.Frame{Head: b.Append(nil)})
-		}
 		piece := wire.Piece{Ref: wire.Ref{Seq: w.held.Seq}}
 		net.Send(mesh.Origin, mesh.Frame{Head: piece.Append(nil), Body: w.held.Raw})
 	}

@@ -6,8 +6,11 @@ import (
 	"bytes"
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 )
 
 // These are on mounts that only the audit and its processes can see.
@@ -98,6 +101,34 @@ func (d loneDisk) restoreImage() {
 func (d loneDisk) lose(replacement string) {
 	d.encoder.forgetHistory()
 	d.note(event{Kind: diskLost, Node: origin, Text: replacement})
+	go d.attend()
+}
+
+// attend is the operator who, as the guide says to, puts an origin back on air once it is held.
+func (d loneDisk) attend() {
+	const attendFor, lookEvery = 30 * time.Second, 100 * time.Millisecond
+	admin, data := d.encoder.admin, dataDir
+	for i, began := 0, time.Now(); time.Since(began) < attendFor; i++ {
+		if n := d.plan.members; n > 0 {
+			admin, data = memberAdmin(i%n), memberDisk(i%n)+"/data"
+		}
+		go release(admin, data)
+		time.Sleep(lookEvery)
+	}
+}
+
+func release(admin, data string) {
+	token, _ := os.ReadFile(data + "/admin.token") // an origin that has not started refuses anyway
+	ask := func(method, body string) []byte {
+		r, err := http.NewRequest(method, admin+"/programme", strings.NewReader(body))
+		must(err)
+		r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+		_, answer := outcome(patient.Do(r))
+		return answer
+	}
+	if bytes.Contains(ask(http.MethodGet, ""), []byte(`"on_air":false`)) {
+		ask(http.MethodPatch, `{"action": "start"}`)
+	}
 }
 
 func (d loneDisk) fill() {

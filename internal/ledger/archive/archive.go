@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -117,7 +118,7 @@ func (a *Archive) scan() error {
 }
 
 // Learn takes in a source's catalogues, and keeps to the limit.
-// It must be called before any segment that they tell of is put, so that the disk never has one of an unknown match.
+// It must be called before any segment that they tell of is put, so that the disk has no match's segments without its title.
 func (a *Archive) Learn(known Inventory) error { return a.learn(known, saveEvery) }
 
 func (a *Archive) learn(known Inventory, saveAfter time.Duration) error {
@@ -170,7 +171,7 @@ func (a *Archive) known() (all Inventory, scanned bool) {
 	defer a.mu.Unlock()
 	all = Inventory{}
 	for label, s := range a.shelves {
-		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0}
+		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0, Limit: cmp.Or(a.cfg.Limit, math.MaxInt64)}
 	}
 	return all, a.scanned
 }
@@ -272,9 +273,10 @@ func (a *Archive) put(label Label, segments []stream.Segment, spare int64) error
 		return err
 	}
 	a.locked(func() {
-		for seq := range records {
-			s.files.Add(seq)
-			s.judge(seq, true)
+		for _, seg := range segments {
+			s.files.Add(seg.Seq)
+			s.judge(seg.Seq, true)
+			s.catalogue = s.catalogue.filing(seg.Manifest)
 		}
 		a.used += growth
 	})

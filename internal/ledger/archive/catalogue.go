@@ -16,9 +16,10 @@ type Catalogue struct {
 	Format stream.Format
 	Last   stream.Mark // the furthest place that the broadcast is known to have reached
 
-	// Matches are those that have had video. In one that was live when it was last heard of, End and Last say how far it had got.
+	// These are as in [programme.Programme], but no match that has started is ever forgotten.
 	Matches []programme.Match
-	Count   uint32 // the highest ID that has been given
+	Count   uint32
+	Changed mesh.Time `json:",omitzero"`
 	// Unplanned says that the ledger had no programme, and so broadcast whatever it was fed.
 	Unplanned bool
 
@@ -30,15 +31,17 @@ type Catalogue struct {
 
 // NewCatalogue returns what a ledger knows as of an entry.
 func NewCatalogue(f stream.Format, last stream.Mark, at mesh.Time, p programme.Programme) Catalogue {
-	c := Catalogue{At: at, Format: f, Last: last, Count: p.Count, Unplanned: p.Count == 0}
-	for _, m := range p.Matches {
-		if m.State == programme.Live {
-			m.End, m.Last = at, last.Seq
-		}
-		if m.First > 0 {
-			c.Matches = append(c.Matches, m)
-		}
-	}
+	return Catalogue{At: at, Format: f, Last: last, Unplanned: p.Count == 0}.with(p)
+}
+
+// Whole returns the programme with every match, as a ledger that has lost it needs it.
+func (c Catalogue) Whole() programme.Programme {
+	return programme.Programme{Matches: c.Matches, Count: c.Count, Changed: c.Changed}
+}
+
+func (c Catalogue) with(p programme.Programme) Catalogue {
+	p = c.Whole().Merge(p)
+	c.Matches, c.Count, c.Changed = p.Matches, p.Count, p.Changed
 	return c
 }
 
@@ -53,81 +56,74 @@ func (c Catalogue) Merge(later Catalogue) Catalogue {
 		}
 		later.Format, later.Last = c.Format, c.Last
 	}
-	later.Count, later.Shared, later.Witnessed = max(c.Count, later.Count), c.Shared || later.Shared, c.Witnessed.With(later.Witnessed)
-	later.Jumped = c.Jumped.With(later.Jumped)
-	both := slices.Concat(c.Matches, later.Matches)
-	slices.SortStableFunc(both, func(a, b programme.Match) int { return cmp.Compare(a.ID, b.ID) })
-	later.Matches = nil
-	for _, m := range both {
-		i := len(later.Matches) - 1
-		for i >= 0 && later.Matches[i].ID == m.ID && !same(later.Matches[i], m) {
-			i--
+	later.Shared, later.Witnessed, later.Jumped = c.Shared || later.Shared, c.Witnessed.With(later.Witnessed), c.Jumped.With(later.Jumped)
+	return later.with(c.Whole())
+}
+
+// filing returns the catalogue with a segment in the match that its manifest names.
+func (c Catalogue) filing(m *stream.Manifest) Catalogue {
+	id := m.Match
+	if live, _ := c.Whole().Live(); id == 0 && live.Changed == 0 && m.Seq > live.Last { // releases 0.3 and 0.4 signed none
+		id = live.ID
+	}
+	if known, _ := c.Whole().Find(id); id == 0 || spanOf(known).Has(m.Seq) {
+		return c
+	}
+	f := m.Format
+	found := programme.Match{ID: id, State: programme.Live, Start: m.Due - f.Delay - f.Segment, End: m.Due + f.Segment, First: m.Seq, Last: m.Seq, Found: true}
+	return c.with(programme.Programme{Matches: []programme.Match{found}, Count: id})
+}
+
+func spanOf(m programme.Match) Spans { return unite([]Span{{m.First, m.Last}}) }
+
+// filed returns the numbers that some match spans.
+func (c Catalogue) filed() Spans {
+	var all []Span
+	for _, m := range c.Matches {
+		all = append(all, spanOf(m)...)
+	}
+	return unite(all)
+}
+
+// Others returns the numbers that lie within a match, but are of others. One that was resumed after a restore may have some in its midst.
+func (c Catalogue) Others(m programme.Match) Spans {
+	var all []Span
+	for _, other := range c.Matches {
+		if m.First > 0 && other.ID != m.ID && other.First > m.First {
+			all = append(all, spanOf(other)...)
 		}
-		if i >= 0 && same(later.Matches[i], m) {
-			later.Matches[i] = mergeMatch(later.Matches[i], m)
-		} else {
-			later.Matches = append(later.Matches, m)
-		}
 	}
-	slices.SortStableFunc(later.Matches, func(a, b programme.Match) int { return cmp.Compare(a.First, b.First) })
-	return later
+	return unite(all)
 }
 
-// same reports whether two records are of one match. A lost ledger may learn only its first segment, from an encoder, or only its start, from a viewer.
-func same(a, b programme.Match) bool {
-	return a.ID == b.ID && (a.First == b.First || a.Start == b.Start)
-}
-
-func (c Catalogue) lists(m programme.Match) bool {
-	return slices.ContainsFunc(c.Matches, func(own programme.Match) bool { return same(own, m) })
-}
-
-// mergeMatch gives a match its latest title, and its first end. A restored ledger may end it again, and can then only guess where.
-func mergeMatch(a, b programme.Match) programme.Match {
-	title := cmp.Or(b.Title, a.Title)
-	if b.End < a.End || b.End == a.End && a.Guessed {
-		a, b = b, a
-	}
-	if a.State == programme.Live || a.Guessed && b.State == programme.Ended && b.Last > a.Last {
-		a.State, a.End, a.Last, a.Guessed = b.State, b.End, max(a.Last, b.Last), b.Guessed
-	}
-	a.Title, a.First, a.Lag = title, min(a.First, b.First), max(a.Lag, b.Lag)
-	return a
-}
-
-// Programme returns the matches that have had video, oldest first. No segment is in two.
+// Programme returns the matches that have had video, in the order of their last segments.
 func (c Catalogue) Programme() programme.Programme {
 	p, taken := programme.Programme{Count: c.Count}, uint32(0)
-	matches := slices.Clone(c.Matches)
-	for i := 1; i < len(matches); i++ {
-		// A backup may have a catalogue from before a match ended, and segments from after.
-		if m := &matches[i-1]; m.First < matches[i].First && (m.First > 1 || m.Title != "") {
-			m.Last = min(m.Last, matches[i].First-1)
+	aired := slices.SortedStableFunc(slices.Values(c.Matches), func(a, b programme.Match) int { return cmp.Compare(a.Last, b.Last) })
+	for i, m := range aired {
+		if m.First == 1 && (m.Unplanned || m.Title == "") { // a ledger that had neither its log nor this takes all that went before for one match
+			m.First = taken + 1
+		}
+		m.Last = lastOwn(m, aired[i+1:])
+		if m.First > 0 && m.First <= m.Last {
+			p.Matches, taken = append(p.Matches, m.Public()), m.Last
 		}
 	}
-	slices.SortStableFunc(matches, func(a, b programme.Match) int {
-		return cmp.Or(cmp.Compare(a.Last, b.Last), cmp.Compare(b.First, a.First))
-	})
-	for _, m := range matches {
-		// A ledger that was lost takes all that went before for one match.
-		if m.First = max(m.First, taken+1); m.First <= m.Last {
-			p.Matches, taken = append(p.Matches, m), m.Last
-		}
-	}
-	if n := len(p.Matches); n > 0 && c.Unplanned && p.Matches[n-1].State == programme.Ended && c.Last.Seq > taken {
-		p.Matches = append(p.Matches, programme.Match{State: programme.Live, Start: p.Matches[n-1].End, First: taken + 1})
+	if latest, any := p.Latest(); c.Unplanned && any && latest.Last == taken && c.Last.Seq > taken {
+		p.Matches = append(p.Matches, programme.Match{State: programme.Live, Start: latest.End, First: taken + 1, Restored: true})
 	}
 	if c.Unplanned && len(p.Matches) == 0 {
 		p.Count = 0
 	}
-	for i := range p.Matches {
-		if m := &p.Matches[i]; m.State == programme.Live && i == len(p.Matches)-1 && (m.End >= c.At || c.Unplanned) {
-			m.End, m.Last = 0, 0
-		} else {
-			m.State = programme.Ended
-		}
-	}
 	return p
+}
+
+// lastOwn returns a match's last number that is not the next one's. A backup of release 0.4 may have a catalogue from before a match ended, and segments from after.
+func lastOwn(m programme.Match, later []programme.Match) uint32 {
+	if len(later) > 0 && later[0].First > m.First {
+		return min(m.Last, later[0].First-1)
+	}
+	return m.Last
 }
 
 // InDoubt reports whether the broadcast may have gone further than any ledger can tell.
@@ -158,8 +154,9 @@ func (c Catalogue) untitled() Spans {
 	}
 	var all []Span
 	for _, m := range p.Matches {
-		if span := (Span{m.First, cmp.Or(m.Last, c.Last.Seq)}); m.Title == "" {
-			all = append(all, Span{max(span.First, c.Witnessed.Within(span).Last()+1), span.Last})
+		if span := (Span{m.First, cmp.Or(m.Last, c.Last.Seq)}); m.Title == "" && !m.Found {
+			span.First = max(span.First, c.Witnessed.Within(span).Last()+1)
+			all = append(all, unite([]Span{span}).Without(c.Others(m))...)
 		}
 	}
 	return unite(all)
@@ -168,16 +165,5 @@ func (c Catalogue) untitled() Spans {
 // sameMatches reports whether two catalogues differ only in how far the broadcast has got.
 func (c Catalogue) sameMatches(d Catalogue) bool {
 	return c.Count == d.Count && c.Unplanned == d.Unplanned && c.Shared == d.Shared && slices.Equal(c.Witnessed, d.Witnessed) && slices.Equal(c.Jumped, d.Jumped) &&
-		slices.Equal(c.Programme().Matches, d.Programme().Matches)
-}
-
-// reaching returns the catalogue with a segment that was archived after it was saved. Had the matches changed meanwhile, it would have been saved again.
-func (c Catalogue) reaching(m *stream.Manifest) Catalogue {
-	c.Format, c.Last, c.Matches = m.Format, m.Mark(), slices.Clone(c.Matches)
-	for i, match := range c.Matches {
-		if match.State == programme.Live && match.End >= c.At {
-			c.Matches[i].Last = m.Seq
-		}
-	}
-	return c
+		slices.EqualFunc(c.Matches, d.Matches, func(a, b programme.Match) bool { return a.Public() == b.Public() })
 }

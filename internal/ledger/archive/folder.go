@@ -229,7 +229,7 @@ func (f Folder) writeCatalogue(c Catalogue) error {
 	return store.WriteFile(store.Peek(f.Path), catalogueFile, line, []byte{'\n'}, digestLine(line))
 }
 
-// readCatalogue returns the folder's, brought up to the newest of its files. One that is missing or damaged knows of no matches, and has no At.
+// readCatalogue returns the folder's, with all of its files in their matches. One that is missing or damaged has no At, and knows only that.
 func (f Folder) readCatalogue(files Spans) (c Catalogue) {
 	data, _ := os.ReadFile(filepath.Join(f.Path, catalogueFile))
 	if line, sum, _ := bytes.Cut(data, []byte{'\n'}); !bytes.Equal(sum, digestLine(line)) || json.Unmarshal(line, &c) != nil {
@@ -243,10 +243,30 @@ func (f Folder) readCatalogue(files Spans) (c Catalogue) {
 			}
 		}
 	}
-	for i := files.Len() - 1; i >= 0 && files.At(i) > c.Last.Seq; i-- {
-		if seg, err := f.Read(files.At(i)); err == nil {
-			return c.reaching(seg.Manifest)
-		}
+	for _, span := range files.Without(c.filed()) {
+		c = f.fileAll(c, span)
 	}
 	return c
+}
+
+// fileAll puts some segments in their matches. A match's numbers are in a row, so few manifests need be read.
+func (f Folder) fileAll(c Catalogue, span Span) Catalogue {
+	first, last := f.manifest(span.First), f.manifest(span.Last)
+	if first != nil && last != nil && first.Match == last.Match {
+		if last.Seq > c.Last.Seq {
+			c.Format, c.Last = last.Format, last.Mark()
+		}
+		return c.filing(first).filing(last)
+	} else if span.First == span.Last {
+		return c
+	}
+	middle := (span.First + span.Last) / 2
+	return f.fileAll(f.fileAll(c, Span{span.First, middle}), Span{middle + 1, span.Last})
+}
+
+// manifest returns a segment's, or nil.
+func (f Folder) manifest(seq uint32) *stream.Manifest {
+	raw, _ := f.Part(seq, 0)
+	m, _ := f.Stream.Open(raw)
+	return m
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 )
@@ -50,6 +51,16 @@ func TestAMemberWithNoArchiveRetiresNoneThatHasTheOnlyOne(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if err := k.OnlyAt("member0"); !errors.Is(err, ErrAway) {
 			t.Errorf("of one that does not answer, it says %v", err)
+		}
+	})
+}
+
+func TestAMemberIsNotRetiredWithVideoThatTheOthersHaveNoRoomFor(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		k := run(t, config(t.TempDir(), "final", 10), Union{}, fill(t, config(t.TempDir(), "final", 100), Span{1, 50}))
+		time.Sleep(time.Minute)
+		if err := k.OnlyAt("member0"); err == nil || !strings.Contains(err.Error(), "archive_gb") || k.OnlyAt("") != nil {
+			t.Errorf("with %v, it says %v", heldBy(k, final), err)
 		}
 	})
 }

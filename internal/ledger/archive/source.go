@@ -44,13 +44,14 @@ type Stock struct {
 	Catalogue
 	Held    Spans
 	Dropped Spans `json:",omitzero"` // what an archive's limit leaves no room for
-	Fresh   bool  `json:",omitzero"` // the group has just confirmed that the catalogue is up to date
+	Fresh   bool  `json:",omitzero"` // a ledger that is in no doubt vouches that the catalogue is up to date
 	Lasting bool  `json:",omitzero"` // the source has an archive of it, and not only a ledger's history
+	Limit   int64 `json:",omitzero"` // beyond which that deletes video
 }
 
 // With returns what two sources have together.
 func (s Stock) With(t Stock) Stock {
-	return Stock{s.Merge(t.Catalogue), s.Held.With(t.Held), s.Dropped.With(t.Dropped), s.Fresh || t.Fresh, s.Lasting || t.Lasting}
+	return Stock{s.Merge(t.Catalogue), s.Held.With(t.Held), s.Dropped.With(t.Dropped), s.Fresh || t.Fresh, s.Lasting || t.Lasting, max(s.Limit, t.Limit)}
 }
 
 // Inventory is what a source has. It is never changed once it has been returned.

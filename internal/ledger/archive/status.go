@@ -126,7 +126,7 @@ func (k *Archivist) Lacks() error {
 	}
 	for label, stock := range offered {
 		for _, m := range stock.Matches {
-			if m.State == programme.Ended && !own[label].lists(m) {
+			if _, listed := own[label].Whole().Find(m.ID); m.State == programme.Ended && !listed {
 				return errors.New("this member has yet to copy the list of matches from the others")
 			}
 		}
@@ -165,11 +165,22 @@ func (k *Archivist) OnlyAt(address string) error {
 	for _, holds := range holdings {
 		staying = staying.With(holds.lasting())
 	}
-	var lots []lot
-	for label, stock := range k.settled(going, staying) {
-		lots = append(lots, lot{label, stock.Held.Without(staying[label].Held).Without(staying[label].Dropped)})
+	return onlyIn(k.settled(going, staying), staying)
+}
+
+// onlyIn says what video some members lack of another's. What their limit has dropped does not count if its own is about to drop that too.
+func onlyIn(going, staying Inventory) error {
+	var uncopied, dropped []lot
+	for label, stock := range going {
+		only, others := stock.Held.Without(staying[label].Held), staying[label]
+		uncopied = append(uncopied, lot{label, only.Without(others.Dropped)})
+		if stock.Limit > others.Limit {
+			dropped = append(dropped, lot{label, only.Among(others.Dropped)})
+		}
 	}
-	if only := length(lots, going); only > 0 {
+	if only := length(dropped, going); only > 0 {
+		return fmt.Errorf("that member has %v of the archive that the others have no room for; raise archive_gb on one of them, or export it and stop that member to give it up", only)
+	} else if only := length(uncopied, going); only > 0 {
 		return fmt.Errorf("that member has %v of the archive that no other has copied yet; wait until they have, or stop it first to give that up", only)
 	}
 	return nil

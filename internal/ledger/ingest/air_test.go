@@ -37,12 +37,6 @@ func headersSent(t *testing.T, name string, status int, answer string) (sent []s
 	return sent
 }
 
-func TestAFeedSaysThatItWasOnAirOnlyOnceASegmentOfThisRunIsTaken(t *testing.T) {
-	if got := headersSent(t, airHeader, http.StatusOK, `{"seq": 1}`); !slices.Equal(got, []string{"unsure", "on", "on"}) {
-		t.Errorf("it said %q", got)
-	}
-}
-
 func TestAFeedDoesNotCountWhatAHeldMatchRefusedAsSkipped(t *testing.T) {
 	if got := headersSent(t, skippedHeader, http.StatusGone, ledger.ErrHeld.Error()); !slices.Equal(got, []string{"", "", ""}) {
 		t.Errorf("it said %q", got)
@@ -53,9 +47,17 @@ func TestAFeedDoesNotCountWhatAHeldMatchRefusedAsSkipped(t *testing.T) {
 func TestTheFirstWordOfAReceiptInAMatchIsAReceiptWithNoMatch(t *testing.T) {
 	plain := receipt{tag: 1, place: stream.Mark{Seq: 9, Due: time.Hour}, format: slowly}
 	whole := plain
-	whole.within = ledger.Within{Match: 3, First: 5}
+	whole.filing = stream.Filing{Match: 3}
 	if got, ok := parseReceipt(strings.Fields(whole.String())[0]); !ok || !reflect.DeepEqual(got, plain) {
 		t.Errorf("the first word of %q was read as %q", whole, got)
+	}
+}
+
+// Release 0.4 signed no match, so the segment of such a receipt must be signed again with none.
+func TestAReceiptOfAnEarlierReleaseNamesNoMatch(t *testing.T) {
+	plain := receipt{tag: 1, place: stream.Mark{Seq: 9, Due: time.Hour}, format: slowly}
+	if got, ok := parseReceipt(plain.String() + " 3-5"); !ok || !reflect.DeepEqual(got, plain) {
+		t.Errorf("it was read as %q", got)
 	}
 }
 

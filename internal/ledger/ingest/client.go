@@ -156,7 +156,6 @@ type extras struct {
 	clock    time.Duration // how far the broadcast's is ahead of node.Now,
 	hasClock bool          // if that is known
 	health   *Health
-	air      ledger.Air
 }
 
 func (more extras) header(receipt string) http.Header {
@@ -169,7 +168,6 @@ func (more extras) header(receipt string) http.Header {
 	set(receiptHeader, receipt != "", receipt)
 	set(formerHeader, len(more.former) > 0, strings.Join(more.former, " "))
 	set(clockHeader, more.hasClock, (node.Now() + more.clock).Milliseconds())
-	set(airHeader, more.air != 0, airs[more.air])
 	set(keepsHeader, more.keeps, "yes")
 	set(leftoverHeader, more.leftover, "yes")
 	set(aheadHeader, more.ahead, "yes")

@@ -24,8 +24,6 @@ const (
 	warnEvery = 5 * time.Second
 	// checkEvery is how often a feed with nothing to hand over shows its receipt, and asks whether the origin still has the rest.
 	checkEvery = 1500 * time.Millisecond
-	// A feed that has been frozen for longestLapse may have missed the end of its match.
-	longestLapse = 4 * checkEvery
 	// longestBurst is more than an encoder looks ahead, all of which comes at once when its input ends.
 	longestBurst = time.Second
 	// mostQueued bounds memory. A segment further behind than this is overdue in any broadcast.
@@ -51,16 +49,15 @@ type Feed struct {
 
 	// These are Run's own.
 	holdings
-	memory    *memory
-	clock     keptClock
-	owed      int              // the first index that has neither gone out, nor been turned down as unwanted
-	ahead     int              // how many segments may go with the next
-	untried   int              // the first index that has never been sent
-	took      [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
-	drained   time.Time        // when there was last no queue, or nothing had been taken for a delay
-	lead      int              // how many were waiting when it took over from another encoder, unless it has since caught up
-	attentive bool             // it has been running ever since the last receipt
-	taken     time.Time        // when a segment last was
+	memory  *memory
+	clock   keptClock
+	owed    int              // the first index that has neither gone out, nor been turned down as unwanted
+	ahead   int              // how many segments may go with the next
+	untried int              // the first index that has never been sent
+	took    [3]time.Duration // to hand over the last segments: enough that a stall or two does not decide
+	drained time.Time        // when there was last no queue, or nothing had been taken for a delay
+	lead    int              // how many were waiting when it took over from another encoder, unless it has since caught up
+	taken   time.Time        // when a segment last was
 
 	mu     sync.Mutex
 	queue  []Segment
@@ -120,15 +117,11 @@ func (f *Feed) first(ctx context.Context) (Segment, bool) {
 		if f.receipt != "" {
 			idle = time.After(checkEvery)
 		}
-		since, due := time.Now().Round(0), false // the wall clock counts a machine's sleep
 		select {
 		case <-idle:
-			due = true
+			f.check(ctx)
 		case <-f.added:
 		case <-ctx.Done():
-		}
-		if f.attentive = f.attentive && time.Since(since) < longestLapse; due {
-			f.check(ctx)
 		}
 	}
 	return Segment{}, false
@@ -183,9 +176,6 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 			ack, err = f.client.put(ctx, s, f.receipt, more)
 		}
 	}
-	if is(err, ledger.ErrOffAir) {
-		f.noteOffAir()
-	}
 	if err != nil {
 		return ack, err
 	}
@@ -203,7 +193,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 
 // accept takes a segment's acknowledgement.
 func (f *Feed) accept(s Segment, ack Ack) {
-	f.owed, f.taken, f.attentive = s.Index+1, time.Now(), true
+	f.owed, f.taken = s.Index+1, time.Now()
 	f.acknowledged(s, ack.Receipt)
 	f.memory.post(f.holdings)
 	if f.Acked != nil {

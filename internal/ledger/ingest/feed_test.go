@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/ledger"
+	"layermesh/internal/network/programme"
+
 	"layermesh/internal/network/node"
 )
 
@@ -37,6 +40,11 @@ func TestAFeedOutlastsLostRequestsAndLostAnswersWithNoWarning(t *testing.T) {
 func TestAfterALostDiskAFeedGivesBackItsSegmentsAndGoesOn(t *testing.T) {
 	withStation(t, func(s *station) {
 		time.AfterFunc(4500*time.Millisecond, s.loseDisk)
+		time.AfterFunc(5500*time.Millisecond, func() {
+			s.with(func(l *ledger.Ledger) {
+				l.Amend(s.now(), ledger.Amendment{Order: &programme.Order{Action: programme.Start}}, func(error) {})
+			})
+		})
 		s.film(s.feed(), 10)
 		if got := s.numbers(); len(got) < 8 || got[4] != 5 || got[5] <= 6 {
 			s.Errorf("it has announced %v", got)

@@ -170,8 +170,8 @@ func TestARequestThatMayHaveBeenHeldUpIsAskedForAgain(t *testing.T) {
 func TestAReceiptCarriesAllThatSigningAgainNeeds(t *testing.T) {
 	f := slowly
 	f.Began, f.Clock = time.Hour, 0xfedcba98
-	for long, within := range map[bool]ledger.Within{false: {}, true: {Match: 3, First: 5}} {
-		want := receipt{1 << 63, stream.Mark{Seq: 9, Due: 3 * time.Hour}, f, 4, stream.Run{Count: 2, Vacant: 3, Due: 2 * time.Hour, Long: long}, 77, within, long}
+	for long, filing := range map[bool]stream.Filing{false: {}, true: {Match: 3, Omitted: time.Second}} {
+		want := receipt{1 << 63, stream.Mark{Seq: 9, Due: 3 * time.Hour}, f, 4, stream.Run{Count: 2, Vacant: 3, Due: 2 * time.Hour, Long: long}, 77, filing, long}
 		if got, ok := parseReceipt(want.String()); !ok || !reflect.DeepEqual(got, want) {
 			t.Errorf("%s was read as %+v", want, got)
 		}

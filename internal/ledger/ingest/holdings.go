@@ -18,7 +18,6 @@ const mostFormer = 8
 // holdings is what an origin that has lost its disk needs of a feed.
 type holdings struct {
 	receipt string
-	offAir  bool     // a segment has been refused since, as no match was live
 	former  []string // the last of each other broadcast, oldest first
 	kept    []kept   // the segments that were acknowledged, oldest first
 }
@@ -42,7 +41,7 @@ func (h *holdings) acknowledged(s Segment, next string) {
 		})
 		h.former = append(former[max(len(former)+1-mostFormer, 0):], h.receipt)
 	}
-	h.receipt, h.offAir = next, false
+	h.receipt = next
 	h.keep(kept{Segment: s, sum: digest(s.id(), s.Layers...), receipt: next})
 }
 
@@ -60,29 +59,14 @@ func (f *Feed) past() extras {
 	if f.kept = slices.DeleteFunc(f.kept, func(k kept) bool { return time.Now().After(k.until) }); len(f.kept) < had {
 		f.memory.post(f.holdings)
 	}
-	air := ledger.Unsure
-	if f.offAir {
-		air = ledger.OffAir
-	} else if f.attentive {
-		air = ledger.OnAir
-	}
-	return extras{air: air, keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
+	return extras{keeps: len(f.kept) > 0, former: f.former, clock: f.clock.ahead, hasClock: f.clock.known()}
 }
 
 // check shows the origin the receipt, which one with an old disk needs to know of, and gives it what it has lost.
 // If that fails, it is tried again with the next segment, or after a while.
 func (f *Feed) check(ctx context.Context) {
-	if d, err := f.client.describe(ctx, f.receipt, f.past()); statusOf(err) == http.StatusPreconditionFailed {
+	if _, err := f.client.describe(ctx, f.receipt, f.past()); statusOf(err) == http.StatusPreconditionFailed {
 		_ = f.restore(ctx)
-	} else if d.OffAir {
-		f.noteOffAir()
-	}
-}
-
-func (f *Feed) noteOffAir() {
-	if !f.offAir {
-		f.offAir = true
-		f.memory.post(f.holdings)
 	}
 }
 

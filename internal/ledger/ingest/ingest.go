@@ -27,7 +27,6 @@ const (
 	formerHeader   = "Layermesh-Former-Receipts"
 	lengthHeader   = "Layermesh-Segment-Ms"
 	clockHeader    = "Layermesh-Clock-Ms"
-	airHeader      = "Layermesh-Air"
 	sourceHeader   = "Layermesh-Source"
 	makingHeader   = "Layermesh-Making-Ms"
 	keepsHeader    = "Layermesh-Keeps"

@@ -12,9 +12,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/ledger"
-	"layermesh/internal/ledger/store"
-	"layermesh/internal/network/programme"
 )
 
 // over returns a live feed whose requests first pass a function, which may answer for the origin with a status.
@@ -129,56 +126,5 @@ func TestALongOutageKeepsOnlyTheNewestSegments(t *testing.T) {
 	}
 	if q := feed.queue; len(q) != mostQueued || q[len(q)-1].Index != 10*mostQueued-1 {
 		t.Errorf("it kept %d, up to %d", len(q), q[len(q)-1].Index)
-	}
-}
-
-func TestAFeedTellsABlankDiskWhetherItsMatchHadEnded(t *testing.T) {
-	for _, ended := range []bool{false, true} {
-		withStation(t, func(s *station) {
-			order := func(o programme.Order) {
-				s.with(func(l *ledger.Ledger) { l.Amend(s.now(), ledger.Amendment{Order: &o}, func(error) {}) })
-				time.Sleep(100 * time.Millisecond)
-			}
-			f := s.feed()
-			order(programme.Order{Action: programme.Start, Title: "Final"})
-			if s.film(f, 3); ended {
-				order(programme.Order{Action: programme.End})
-				s.film(f, 1)
-			}
-			s.boot("final", false, &store.Mem{})
-			s.film(f, 5)
-			if st := s.Status(); (st.Jumped == 0) != ended || st.Programme.Held || len(st.Programme.Matches) != 1 {
-				s.Errorf("if it had ended is %v, and it went on from %d with %+v", ended, st.Jumped, st.Programme)
-			}
-		})
-	}
-}
-
-func TestAFeedWithNoVideoStillKnowsWhetherItIsOnAir(t *testing.T) {
-	for _, ended := range []bool{false, true} {
-		withStation(t, func(s *station) {
-			f := s.feed()
-			ctx, stop := context.WithCancel(s.Context())
-			defer stop()
-			go f.Run(ctx)
-			film := func() {
-				for i := range 5 {
-					f.Add([][]byte{{byte(i)}})
-					time.Sleep(usual.Segment)
-				}
-			}
-			if film(); ended {
-				s.with(func(l *ledger.Ledger) {
-					l.Amend(s.now(), ledger.Amendment{Order: &programme.Order{Action: programme.End}}, func(error) {})
-				})
-			}
-			time.Sleep(3 * time.Second)
-			s.stop()
-			time.Sleep(20 * time.Second)
-			s.boot("final", false, &store.Mem{})
-			if film(); (s.Status().Jumped == 0) != ended {
-				s.Errorf("if it had ended is %v, and it went on from %d", ended, s.Status().Jumped)
-			}
-		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,23 +21,20 @@ type receipt struct {
 	breaks uint32
 	run    stream.Run
 	own    uint64 // a digest of the segment's id and bytes
-	within ledger.Within
+	filing stream.Filing
 	secret bool // as in [Handler]
 }
 
 func newReceipt(tag uint64, r ledger.Receipt, own uint64) receipt {
-	return receipt{tag, r.Mark, r.Format, r.Breaks, r.Run, own, r.Within, false}
+	return receipt{tag, r.Mark, r.Format, r.Breaks, r.Run, own, r.Filing, false}
 }
-
-// airs are the values of the airHeader.
-var airs = []string{ledger.OnAir: "on", ledger.OffAir: "off", ledger.Unsure: "unsure"}
 
 // A receipt is its tag, number, due time, the broadcast's start, segment length and delay, and the digest; then
 // the clock's name, the breaks and the run; and the ladder. Times are in milliseconds.
 const (
 	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
-	// If the segment is in a match, its ID and its first segment follow. What comes before the space is a receipt too.
-	withinFormat = " %d-%d"
+	// Any filing follows. What comes before the space is a receipt too. Release 0.4 put there a match that it had not signed, and its first segment in place of the 0.
+	filingFormat = " %d-0-%d"
 	// That may be followed by this.
 	secretMark = " unlisted"
 	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
@@ -49,8 +45,8 @@ func (r receipt) String() string {
 	f := r.format
 	text := fmt.Sprintf(receiptFormat, r.tag, r.place.Seq, r.place.Due.Milliseconds(), f.Began.Milliseconds(), f.Segment.Milliseconds(), f.Delay.Milliseconds(), r.own,
 		f.Clock, r.breaks, r.run.Count, r.run.Vacant, r.run.Due.Milliseconds(), r.run.Long, join(f.Ladder, func(kbps int) int { return kbps }))
-	if r.within.Match != 0 {
-		text += fmt.Sprintf(withinFormat, r.within.Match, r.within.First)
+	if r.filing != (stream.Filing{}) {
+		text += fmt.Sprintf(filingFormat, r.filing.Match, r.filing.Omitted.Milliseconds())
 	}
 	if r.secret {
 		text += secretMark
@@ -64,12 +60,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	var ladder string
 	var err error
 	text, r.secret = strings.CutSuffix(text, secretMark)
-	if i := strings.IndexByte(text, withinFormat[0]); i >= 0 {
-		if _, err := fmt.Sscanf(text[i:], withinFormat, &r.within.Match, &r.within.First); err != nil || r.within.Match == 0 {
-			return r, false
-		}
-		text = text[:i]
-	}
+	text, r.filing = cutFiling(text)
 	head := []any{&r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own}
 	if strings.Count(text, ".") == strings.Count(receiptFormat02, ".") {
 		_, err = fmt.Sscanf(text, receiptFormat02, append(head, new(uint64), new(uint64), &ladder)...)
@@ -81,7 +72,17 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	f := &r.format
 	f.Segment, f.Delay, f.Began, f.Ladder = time.Duration(segmentMs)*time.Millisecond, time.Duration(delayMs)*time.Millisecond, time.Duration(beganMs)*time.Millisecond, split(ladder)
 	inOrder := -stream.MaxAge.Milliseconds() <= beganMs && beganMs <= dueMs && 0 <= runMs && runMs <= dueMs && dueMs <= mesh.Never.Milliseconds()/2
-	return r, err == nil && inOrder && r.within.First <= r.place.Seq && f.Validate() == nil
+	return r, err == nil && inOrder && f.Validate() == nil
+}
+
+func cutFiling(text string) (string, stream.Filing) {
+	var match uint32
+	var omittedMs uint16
+	head, _, _ := strings.Cut(text, " ")
+	if _, err := fmt.Sscanf(text[len(head):], filingFormat, &match, &omittedMs); err != nil {
+		return head, stream.Filing{}
+	}
+	return head, stream.Filing{Match: match, Omitted: time.Duration(omittedMs) * time.Millisecond}
 }
 
 func digest(id string, layers ...[]byte) uint64 {
@@ -109,10 +110,9 @@ func (h *Handler) readPast(r *http.Request, out *ledger.Handover) (receipt, erro
 			if !given.secret && h.WasPublic != nil {
 				h.WasPublic()
 			}
-			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run, Within: given.within}
+			out.Receipt = ledger.Receipt{Mark: given.place, Format: given.format, Breaks: given.breaks, Run: given.run, Filing: given.filing}
 			if out.Former = text != last; !out.Former { // or else its segments and its clock are another broadcast's
 				out.Keeps, out.Clock = r.Header.Get(keepsHeader) != "", time.Duration(clock)*time.Millisecond
-				out.Air = ledger.Air(max(slices.Index(airs, r.Header.Get(airHeader)), 0))
 			}
 			return given, nil
 		}

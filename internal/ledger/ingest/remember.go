@@ -42,7 +42,6 @@ const (
 // list is what listFile holds.
 type list struct {
 	Receipt string
-	OffAir  bool     `json:",omitempty"`
 	Former  []string `json:",omitempty"`
 	Kept    []listed
 }
@@ -90,7 +89,7 @@ func recall(disk store.FS) (h holdings) {
 	} else if _, ok := parseReceipt(l.Receipt); !ok {
 		return h
 	}
-	h.receipt, h.offAir, h.former = l.Receipt, l.OffAir, l.Former
+	h.receipt, h.former = l.Receipt, l.Former
 	for _, entry := range l.Kept {
 		if k := entry.read(disk); k != nil {
 			h.kept = append(h.kept, *k)
@@ -202,7 +201,7 @@ func (m *memory) run(log *slog.Logger) {
 
 // write begins with the list, since the receipt matters most.
 func (m *memory) write(h holdings) error {
-	l := list{Receipt: h.receipt, OffAir: h.offAir, Former: h.former}
+	l := list{Receipt: h.receipt, Former: h.former}
 	for _, k := range h.kept {
 		l.Kept = append(l.Kept, k.listed())
 	}

@@ -39,8 +39,9 @@ func Synthesize(ctx context.Context, l Ledger) {
 		st := l.Status()
 		f, seq := ledger.WithLadder(st.Format), st.Last.Seq+1
 		age := st.Time - (st.Last.Due - f.Delay + f.Segment)
-		if wait = retryEvery; !st.Leads || !st.Programme.OnAir() && !st.Programme.Held || age < 0 {
-			wait = min(wait, age.Abs())
+		_, open := st.Programme.Open()
+		if wait = retryEvery; !st.Leads || st.Programme.Count > 0 && !open || age < 0 {
+			wait = min(wait, max(age.Abs(), time.Nanosecond))
 			continue
 		}
 		// Make up for a short outage, as an encoder would, but not for a long one.

@@ -11,8 +11,3 @@ func (k *Keeper) Bulletin(topic stream.Topic) (b ledger.Bulletin) {
 	k.loop.Do(func(mesh.Time) { b = k.ledger.Bulletin(topic) })
 	return b
 }
-
-// WitnessProgramme is [ledger.Ledger.WitnessProgramme].
-func (k *Keeper) WitnessProgramme(b stream.Bulletin) {
-	k.loop.Do(func(now mesh.Time) { k.ledger.WitnessProgramme(now, b) })
-}

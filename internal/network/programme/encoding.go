@@ -16,6 +16,7 @@ func (p Programme) Encode() (b []byte) {
 	}
 	b = binary.AppendUvarint(b, uint64(p.Count))
 	for _, m := range p.Matches {
+		m = m.Public()
 		for _, n := range []int64{int64(m.ID), int64(m.State), m.Planned.Milliseconds(), m.Start.Milliseconds(), m.End.Milliseconds(), int64(m.First), int64(m.Last), int64(len(m.Title))} {
 			b = binary.AppendUvarint(b, uint64(max(n, 0)))
 		}
@@ -50,7 +51,7 @@ func Decode(body []byte) (p Programme, err error) {
 			return Programme{}, errMalformed
 		}
 		m.Title, body, state = string(body[:size]), body[size:], m.State
-		p.Matches = append(p.Matches, m)
+		p.Matches = append(p.Matches, m.Public())
 	}
 	if err != nil {
 		return Programme{}, err

@@ -50,12 +50,14 @@ type Order struct {
 
 // Air is how the broadcast stands when an order is carried out.
 type Air struct {
-	Now   mesh.Time
-	Last  uint32    // the newest segment, or 0
-	Began mesh.Time // when the first was made
-	Until mesh.Time // when the newest leaves viewers' screens
-	Quiet bool      // the feed has stopped
-	Used  uint32    // IDs up to this may have been given, in a part of the log that was lost
+	Now      mesh.Time
+	Last     uint32    // the newest segment, or 0
+	Began    mesh.Time // when the first was made
+	Until    mesh.Time // when the newest leaves viewers' screens
+	Quiet    bool      // the feed has stopped
+	Used     uint32    // IDs up to this may have been given, in a part of the log that was lost
+	Restored bool      // the log has at some time been in doubt
+	Abrupt   bool      // the order is from a log of release 0.3 or 0.4, in which a match ended at once, with no seal
 }
 
 // Aim returns an order with the number of the match that it would act on now, so that it can act on no other later.
@@ -89,14 +91,9 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	} else if p.Count == 0 && p.Held && o == (Order{Action: Start}) {
 		return Programme{}, nil
 	}
-	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held && (p.Count > 0 || air.Last > 0)}
-	// Whatever went out before there was a programme becomes its first match. If that is still being fed, only an End stops it.
+	next := Programme{slices.Clone(p.Matches), max(p.Count, air.Used), p.Held && (p.Count > 0 || air.Last > 0), max(air.Now, p.Changed+1)}
 	if p.Count == 0 && air.Last > 0 {
-		next.add(Match{State: Live, Start: air.Began, First: 1})
-		if (air.Quiet || air.Until <= air.Now) && o.Action != End {
-			next.Matches[0].end(air, air.Until)
-			next.Held = false
-		}
+		next.addUnplanned(o, air)
 	}
 	if err := next.apply(o, air); err != nil {
 		return p, err
@@ -105,15 +102,25 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 	return next, nil
 }
 
+// addUnplanned makes a match of whatever went out before there was a programme. If that is still being fed, only an End stops it.
+func (p *Programme) addUnplanned(o Order, air Air) {
+	i := p.add(Match{State: Live, Start: air.Began, End: air.Until, First: 1, Last: air.Last, Restored: air.Restored, Unplanned: true})
+	if (air.Quiet || air.Until <= air.Now) && o.Action != End {
+		p.end(i, air)
+		p.Matches[i].End, p.Matches[i].Closing = air.Until, false
+	}
+}
+
 // tidy puts the matches in order, and forgets the oldest.
 func (p *Programme) tidy() {
-	slices.SortStableFunc(p.Matches, func(a, b Match) int {
-		if a.State == Scheduled && b.State == Scheduled {
-			return cmp.Compare(a.Planned, b.Planned)
-		}
-		return cmp.Compare(b.State, a.State)
-	})
+	p.sort()
 	p.Matches = p.Matches[max(p.ended()-MaxEnded, 0):]
+}
+
+func (p *Programme) sort() {
+	slices.SortFunc(p.Matches, func(a, b Match) int {
+		return cmp.Or(cmp.Compare(b.State, a.State), cmp.Compare(a.Begins(), b.Begins()), cmp.Compare(a.Stop, b.Stop), cmp.Compare(a.ID, b.ID))
+	})
 }
 
 func (o Order) check(now mesh.Time) error {
@@ -174,7 +181,8 @@ func (p *Programme) apply(o Order, air Air) error {
 		p.add(Match{Title: o.Title, State: Scheduled, Planned: o.Planned})
 	case Change:
 		m := &p.Matches[named]
-		m.Title, m.Planned = cmp.Or(o.Title, m.Title), cmp.Or(o.Planned, m.Planned)
+		m.Title, m.Planned, m.Changed = cmp.Or(o.Title, m.Title), cmp.Or(o.Planned, m.Planned), p.Changed
+		m.replan(o.Planned)
 	case Cancel:
 		p.Matches = slices.Delete(p.Matches, named, named+1)
 	case Start:
@@ -183,8 +191,7 @@ func (p *Programme) apply(o Order, air Air) error {
 		if live < 0 || named >= 0 && named != live {
 			return errors.New("only a match that is live can be ended")
 		}
-		p.Matches[live].end(air, max(air.Now, air.Until))
-		p.Held = false
+		p.end(live, air)
 	}
 	return nil
 }
@@ -205,34 +212,68 @@ func (p *Programme) start(named int, title string, air Air) error {
 	case named < 0:
 		return errors.New("no match is scheduled; give a title to start one now")
 	}
-	if p.Held = false; named == live {
-		return nil
-	} else if live >= 0 {
-		p.Matches[live].end(air, max(air.Now, air.Until))
+	if named != live {
+		if live >= 0 {
+			p.end(live, air)
+		}
+		p.Matches[named].State, p.Matches[named].Start = Live, air.Now
 	}
-	p.Matches[named].State, p.Matches[named].Start = Live, air.Now
+	p.Matches[named].Changed, p.Held = p.Changed, false
 	return nil
 }
 
 // add returns the new match's place.
 func (p *Programme) add(m Match) int {
 	p.Count++
-	m.ID = p.Count
+	m.ID, m.Changed = p.Count, p.Changed
 	p.Matches = append(p.Matches, m)
 	return len(p.Matches) - 1
 }
 
-func (m *Match) end(air Air, at mesh.Time) {
-	if m.State, m.End = Ended, at; m.First > 0 {
-		m.Last = air.Last
+// replan takes a new start time as the operator's word that the match has yet to be played.
+func (m *Match) replan(planned mesh.Time) { m.Restored = m.Restored && planned == 0 }
+
+// end ends the match in a place. One that is held ends where it was last known to be.
+func (p *Programme) end(i int, air Air) {
+	m := &p.Matches[i]
+	m.State, m.Changed = Ended, p.Changed
+	if p.Held {
+		m.End, m.Restored, p.Held = max(m.End, m.Start), true, false
+		return
+	}
+	m.End = max(m.End, air.Now, air.Until)
+	if !air.Abrupt {
+		m.Stop, m.Closing = air.Now, true
 	}
 }
 
-// Fed returns the programme after a new segment.
-func (p Programme) Fed(seq uint32, lag time.Duration) Programme {
-	if i := p.first(Live); i >= 0 && p.Matches[i].First == 0 {
+// Fed returns the programme after a new segment, which leaves the screens at a time.
+func (p Programme) Fed(seq uint32, until mesh.Time, lag time.Duration) Programme {
+	return p.withOpen(func(m *Match) {
+		if m.First == 0 {
+			m.First, m.Lag = seq, lag
+		}
+		m.Last, m.End = seq, max(m.End, until)
+	})
+}
+
+// Close returns the programme once the oldest match that is closing has had all its video, but for so much.
+func (p Programme) Close(short time.Duration) Programme {
+	return p.withOpen(func(m *Match) { m.Closing, m.Short = false, short })
+}
+
+// Reaching returns a programme of release 0.3 or 0.4, which did not say how far its live match had got, with that.
+func (p Programme) Reaching(seq uint32, until mesh.Time) Programme {
+	if m, _ := p.Open(); m.First == 0 || m.Last != 0 {
+		return p
+	}
+	return p.withOpen(func(m *Match) { m.Last, m.End, m.Restored = seq, until, p.Held })
+}
+
+func (p Programme) withOpen(change func(*Match)) Programme {
+	if i := p.open(); i >= 0 {
 		p.Matches = slices.Clone(p.Matches)
-		p.Matches[i].First, p.Matches[i].Lag = seq, lag
+		change(&p.Matches[i])
 	}
 	return p
 }

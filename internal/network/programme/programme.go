@@ -37,12 +37,35 @@ type Match struct {
 	Lag time.Duration `json:",omitzero"`
 	// End is when its last picture leaves viewers' screens, which is about a delay after the operator ended it.
 	End mesh.Time
-
-	// First is the number of its first segment, or 0 while it has had none.
-	// Last is that of its last segment, or 0 until it has ended with any.
+	// First and Last are the numbers of its first and last segments, or 0 while it has had none.
+	// While it is live, End and Last say how far it has got. [Match.Public] leaves those out.
 	First, Last uint32
-	// Guessed says that End and Last are by an encoder's receipt, and so may be too early. Viewers are not told.
-	Guessed bool `json:",omitzero"`
+
+	// Viewers are told none of the rest.
+
+	Changed mesh.Time `json:",omitzero"` // by an order, last
+	// Stop is when the operator ended it, or 0 if that is not known. It is then Closing, until the pictures from before that have come.
+	Stop    mesh.Time `json:",omitzero"`
+	Closing bool      `json:",omitzero"`
+	// Short is how much of the time before its Stop no video came for.
+	Short time.Duration `json:",omitzero"`
+	// Restored says that some of it may have been in a part of the log that was lost.
+	Restored bool `json:",omitzero"`
+	// Found says that it is known only by its segments, so it may have had a title.
+	Found bool `json:",omitzero"`
+	// Unplanned says that it is what went out before there was a programme.
+	Unplanned bool `json:",omitzero"`
+}
+
+// Sealed reports whether one unbroken log has seen the match from its start to its last picture. Nothing else proves that it has no more.
+func (m Match) Sealed() bool { return m.Stop != 0 && !m.Closing && !m.Restored }
+
+// Public returns the match as it is listed: with no End or Last until it has ended.
+func (m Match) Public() Match {
+	if m.State == Live {
+		m.End, m.Last = 0, 0
+	}
+	return m
 }
 
 // Begins returns when the match started, or else when it is to.
@@ -62,6 +85,8 @@ type Programme struct {
 	Count uint32
 	// Held keeps the live match, or a channel that has had none, off air, since it may have been ended in a part of the log that was lost. Viewers are not told.
 	Held bool `json:",omitzero"`
+	// Changed is when the last order was given. Viewers are not told.
+	Changed mesh.Time `json:",omitzero"`
 }
 
 // OnAir reports whether video is to go out.
@@ -74,6 +99,19 @@ func (p Programme) Find(id uint32) (Match, bool) {
 
 // Live returns the match that is live.
 func (p Programme) Live() (Match, bool) { return p.at(p.first(Live)) }
+
+// Open returns the match that the next segment may be of: the oldest that is closing, or else the live one.
+func (p Programme) Open() (Match, bool) { return p.at(p.open()) }
+
+func (p Programme) open() int {
+	return slices.IndexFunc(p.Matches, func(m Match) bool { return m.Closing || m.State == Live })
+}
+
+// Opens reports whether the next segment that is taken will be the first of a match.
+func (p Programme) Opens() bool {
+	m, _ := p.Open()
+	return p.Count > 0 && m.First == 0
+}
 
 // Next returns the scheduled match that is soonest.
 func (p Programme) Next() (Match, bool) { return p.at(p.first(Scheduled)) }
@@ -132,7 +170,7 @@ func (p Programme) Seen(now mesh.Time) Programme {
 	return p
 }
 
-// Between reports whether the next segment, whenever it comes, will be the first of a match.
+// Between reports whether there is a programme, and no live match has had video.
 func (p Programme) Between() bool {
 	live, _ := p.Live()
 	return p.Count > 0 && live.First == 0

@@ -1,6 +1,7 @@
 package programme
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"strings"
@@ -27,6 +28,8 @@ func (c *channel) obey(orders ...Order) *channel {
 		var err error
 		if c.Programme, err = c.Obey(o, c.Air); err != nil {
 			c.Fatalf("%+v: %v", o, err)
+		} else if m, _ := c.Open(); m.Closing {
+			c.Programme = c.Close(0)
 		}
 	}
 	return c
@@ -35,7 +38,8 @@ func (c *channel) obey(orders ...Order) *channel {
 func (c *channel) feed(seconds int) *channel {
 	for range seconds {
 		c.Now, c.Last = c.Now+time.Second, c.Last+1
-		c.Programme, c.Until = c.Fed(c.Last, 0), c.Now+9*time.Second
+		c.Until = c.Now + 9*time.Second
+		c.Programme = c.Fed(c.Last, c.Until, 0)
 	}
 	return c
 }
@@ -51,7 +55,7 @@ func (c *channel) want(want string) *channel {
 func summary(p Programme) string {
 	var all []string
 	for _, m := range p.Matches {
-		all = append(all, fmt.Sprintf("%d %s %s %d-%d", m.ID, m.Title, m.State, m.First, m.Last))
+		all = append(all, fmt.Sprintf("%d %s %s %d-%d", m.ID, m.Title, m.State, m.First, m.Public().Last))
 	}
 	return strings.Join(all, ", ")
 }
@@ -142,13 +146,13 @@ func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
 		t.Errorf("it has %d matches from number %d, and another draws %v", len(c.Matches), c.Matches[0].ID, err)
 	}
 	body := c.Bill().Encode()
-	if got, err := Decode(body); err != nil || len(got.Matches) != 3 || !reflect.DeepEqual(got, c.Bill()) || len(body) > stream.MaxBulletinLen {
+	if got, err := Decode(body); err != nil || len(got.Matches) != 3 || summary(got) != summary(c.Bill()) || !bytes.Equal(got.Encode(), body) || len(body) > stream.MaxBulletinLen {
 		t.Errorf("%d bytes are read as %+v, %v", len(body), got, err)
 	}
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Programme{[]Match{{1, "a", Ended, noon, noon, 0, noon, 1, 9, false}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}, 2, false}.Encode())
+	f.Add(Programme{Count: 2, Matches: []Match{{ID: 1, Title: "a", State: Ended, Start: noon, End: noon, First: 1, Last: 9}, {ID: 2, Title: "b", State: Scheduled, Planned: noon}}}.Encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		p, err := Decode(body)
 		if err != nil {

@@ -27,6 +27,7 @@ type Match struct {
 	End     time.Time `json:"end,omitzero"`
 	First   uint32    `json:"first,omitzero"`
 	Last    uint32    `json:"last,omitzero"`
+	Closing bool      `json:"closing,omitzero"`
 }
 
 // List returns a programme with at most so many of its past matches.
@@ -39,8 +40,11 @@ func List(p programme.Programme, now mesh.Time, ended int) Listing {
 	}
 	l := Listing{Now: date(now), OnAir: p.OnAir(), Matches: []Match{}}
 	for i, m := range p.Matches {
+		if m = m.Public(); m.Closing { // it may yet have more
+			m.Last = 0
+		}
 		if later := i + ended; later >= len(p.Matches) || p.Matches[later].State != programme.Ended {
-			l.Matches = append(l.Matches, Match{m.ID, m.Title, m.State.String(), date(m.Planned), date(m.Start), date(m.End), m.First, m.Last})
+			l.Matches = append(l.Matches, Match{m.ID, m.Title, m.State.String(), date(m.Planned), date(m.Start), date(m.End), m.First, m.Last, m.Closing})
 		}
 	}
 	return l

@@ -41,6 +41,8 @@ const (
 	Away     Cause = "on a member that does not answer"
 	NotVideo Cause = "not video"
 	Pause    Cause = "the feed paused"
+	LeftOut  Cause = "left out by the encoder, or as another took over"
+	Unknown  Cause = "lost with a disk, or never made"
 )
 
 // Hole is a stretch that the file leaves out.
@@ -74,6 +76,10 @@ type Result struct {
 	Length   time.Duration
 	Bytes    int64
 	Holes    []Hole
+	// Unproved is why there may have been more than the file and its holes, or nil.
+	Unproved error
+	// Open says that more may yet be broadcast.
+	Open bool
 }
 
 // Lacks reports whether any hole is of video that was broadcast, and so may exist elsewhere.
@@ -90,7 +96,8 @@ type File interface {
 // Selection is the segments to be written.
 type Selection struct {
 	read   func(context.Context, uint32) (stream.Segment, error)
-	known  archive.Catalogue
+	known  archive.Stock
+	match  programme.Match
 	want   archive.Span
 	held   archive.Spans
 	sample *stream.Manifest // of the first that can be read
@@ -99,10 +106,11 @@ type Selection struct {
 	from, to mesh.Time
 }
 
-// Select returns the segments of a span. An end that is 0 stands for as far as the broadcast is known to go.
-func Select(ctx context.Context, stock archive.Stock, read func(context.Context, uint32) (stream.Segment, error), want archive.Span) (*Selection, error) {
-	want = archive.Span{First: max(want.First, 1), Last: cmp.Or(want.Last, stock.Last.Seq)}
-	s := &Selection{read: read, known: stock.Catalogue, want: want, held: stock.Held.Within(want)}
+// Select returns the segments of a match, or for the zero Match, of the whole broadcast.
+func Select(ctx context.Context, stock archive.Stock, read func(context.Context, uint32) (stream.Segment, error), m programme.Match) (*Selection, error) {
+	known, _ := stock.Whole().Find(m.ID) // which says how far a live one has got
+	want, others := archive.Span{First: max(m.First, 1), Last: cmp.Or(m.Last, known.Last, stock.Last.Seq)}, stock.Others(m)
+	s := &Selection{read: read, known: stock, match: m, want: want, held: stock.Held.Within(want).Without(others)}
 	if s.sample = s.firstOf(ctx, s.held); s.sample == nil {
 		return nil, ErrEmpty
 	}
@@ -184,7 +192,7 @@ func (s *Selection) Measure(ctx context.Context, layer int) (layers int, size fl
 
 // Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
-	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed, skipped: s.known.Skipped()}
+	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed, skipped: s.known.Skipped(), restores: s.known.Restores()}
 	synced := int64(0)
 	for seq := range s.held.Numbers {
 		seg, err := s.read(ctx, seq)
@@ -213,9 +221,8 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 		}
 	}
 	w.skipTo(s.want.Last+1, NotKept)
-	if m := w.last; m != nil && m.Seq == s.want.Last && s.after(m) > w.length {
-		w.Holes = append(w.Holes, Hole{At: w.Length, Length: s.after(m), Cause: Pause})
-	}
+	w.Holes = append(w.Holes, s.after(w.last, w.Length)...)
+	w.Unproved, w.Open = s.proof()
 	if err := w.movie.Finish(); err != nil {
 		return Result{}, err
 	}
@@ -223,36 +230,47 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 	return w.Result, file.Sync()
 }
 
+// proof returns why the selection may lack what nobody knows of, and whether more of it may yet be broadcast.
+func (s *Selection) proof() (unproved error, open bool) {
+	m := s.match
+	if s.to != 0 && !m.Restored && !m.Found { // the video that follows it bounds it
+		return nil, false
+	}
+	return s.known.Unproved(m), m.ID != 0 && (m.State == programme.Live || m.Closing)
+}
+
 // before returns any hole that comes before the first segment that is wanted, and has no numbers.
 func (s *Selection) before(first *stream.Manifest) []Hole {
 	if s.from != 0 && first.Due > s.from+first.Length() {
 		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
 	}
-	for _, m := range s.known.Matches {
-		switch gap := first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag; {
-		case m.First != first.Seq:
-		case archive.AfterJump(first) && gap > first.Format.Delay: // a ledger that was lost in mid-match takes its next segment for the match's first
-			return []Hole{{Length: gap, Cause: NotKept}}
-		case gap > 2*first.Length(): // the segment that was being made at the start is no part of the match
-			return []Hole{{Length: gap, Cause: Pause}}
-		}
+	m := s.match
+	gap := first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag
+	switch {
+	case m.ID == 0 || m.First != first.Seq || gap <= 2*first.Length(): // the segment that was being made at the start is no part of the match
+		return nil
+	case m.Restored || archive.AfterJump(first):
+		return []Hole{{Length: gap, Cause: Unknown}}
 	}
-	return nil
+	return []Hole{{Length: gap, Cause: Pause}}
 }
 
-// after returns how much of the time that is wanted comes after its last segment.
-func (s *Selection) after(last *stream.Manifest) time.Duration {
-	over := last.Due + last.Length()
-	if s.to != 0 {
-		return s.to - over
+// after returns any hole that comes after the last segment that is wanted, and has no numbers. Last is the last that was read, or nil.
+func (s *Selection) after(last *stream.Manifest, at time.Duration) []Hole {
+	if last == nil || last.Seq != s.want.Last {
+		return nil
 	}
-	for _, m := range s.known.Matches {
-		// A match that is ended after its last picture has gone takes the time of that order, which is a delay ahead of due times.
-		if m.State == programme.Ended && m.Last == last.Seq && m.End > over+leastPause {
-			return m.End + last.Format.Delay - last.Due
-		}
+	m, over := s.match, last.Due+last.Length()
+	switch {
+	case s.to > over+last.Length():
+		return []Hole{{At: at, Length: s.to - over, Cause: Pause}}
+	case s.to != 0:
+	case m.Short > leastPause:
+		return []Hole{{At: at, Length: m.Short, Cause: Pause}}
+	case m.Stop == 0 && m.End > over+leastPause: // an earlier release took the time of the order, which is a delay ahead of due times
+		return []Hole{{At: at, Length: m.End + last.Format.Delay - last.Due, Cause: Unknown}}
 	}
-	return 0
+	return nil
 }
 
 type writer struct {
@@ -262,7 +280,7 @@ type writer struct {
 	next   uint32           // the first number that is not accounted for
 	last   *stream.Manifest // that was read
 
-	witnessed, skipped archive.Spans // as in [archive.Catalogue]
+	witnessed, skipped, restores archive.Spans // as in [archive.Catalogue]
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
@@ -274,6 +292,9 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 		w.explainGap(w.last, seg.Manifest)
 	}
 	w.skipTo(seg.Seq, NotKept)
+	if w.last != nil && seg.Omitted > 0 {
+		w.Holes = append(w.Holes, Hole{At: w.Length, Length: seg.Omitted, Cause: LeftOut})
+	}
 	w.last = seg.Manifest
 	if err := w.movie.Add(media.Layers(seg, layer)); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
@@ -306,8 +327,16 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 	}
 	// Due times follow the encoder's clock, by up to a five-hundredth.
 	if w.skipTo(next.Seq, NotKept); rest() > leastPause+time.Duration(between+1)*w.length/500 {
-		w.Holes = append(w.Holes, Hole{At: w.Length, Length: rest(), Cause: Pause})
+		w.Holes = append(w.Holes, Hole{At: w.Length, Length: rest(), Cause: w.causeOfSilence(last, next)})
 	}
+}
+
+// causeOfSilence says why time has passed between two segments. The feed is blamed only if one ledger has seen all of it.
+func (w *writer) causeOfSilence(last, next *stream.Manifest) Cause {
+	if between := (archive.Span{First: last.Seq, Last: next.Seq - 1}); len(w.restores.Within(between)) > 0 {
+		return Unknown
+	}
+	return Pause
 }
 
 func (w *writer) leaveOut(seq uint32, why Cause) {

@@ -39,7 +39,11 @@ type recording struct {
 }
 
 func (r recording) choose(t testing.TB, span archive.Span) *Selection {
-	return must(Select(t.Context(), r.Stock, func(_ context.Context, seq uint32) (stream.Segment, error) { return r.Read(seq) }, span))
+	m := programme.Match{First: span.First, Last: span.Last}
+	if i := slices.IndexFunc(r.Matches, func(m programme.Match) bool { return m.First == span.First }); i >= 0 {
+		m = r.Matches[i]
+	}
+	return must(Select(t.Context(), r.Stock, func(_ context.Context, seq uint32) (stream.Segment, error) { return r.Read(seq) }, m))
 }
 
 // broadcast makes an archive from a letter for each second: video, video that was not kept, a place with none, noise, a pause, or a jump after a lost disk.
@@ -186,17 +190,17 @@ func TestTimeThatIsMissingAtEitherEndIsAHole(t *testing.T) {
 	a := broadcast(t, "xxxxxxxxxxxjvv", theClip)
 	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, Start: time.Duration(kickOff.UnixNano()), First: 112, Last: 113}}
 	got, _ = write(t, a.choose(t, archive.Span{First: 112}), 1)
-	wantHoles(t, got, "at 0:00:00, 12s is missing (not in the archive)")
+	wantHoles(t, got, "at 0:00:00, 12s is missing (lost with a disk, or never made)")
 }
 
 func TestAMatchThatHadNoFeedAtItsStartOrItsEndHasHoles(t *testing.T) {
 	t.Parallel()
 	a, start := broadcast(t, "pppppvv", theClip), time.Duration(kickOff.UnixNano())
-	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, Start: start, End: start + 37*time.Second, First: 1, Last: 2}}
+	a.Matches = []programme.Match{{ID: 1, State: programme.Ended, Start: start, End: start + 37*time.Second, Stop: start + 37*time.Second, Short: 30 * time.Second, First: 1, Last: 2}}
 	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
 	wantHoles(t, got, "at 0:00:00, 5s is missing (the feed paused)", "at 0:00:02, 30s is missing (the feed paused)")
 
-	a.Matches[0].Start, a.Matches[0].End = start+4*time.Second, start+16*time.Second // when the last picture left the screen
+	a.Matches[0].Start, a.Matches[0].Short = start+4*time.Second, 0
 	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
 	wantHoles(t, got)
 

@@ -78,6 +78,7 @@ func (l *library) open() {
 	if l.limits.Limit > 0 {
 		_ = s.saved.Mkdir(string(l.limits.Current)) // which tells the key, if the archive has no folder that does; the ledger reports its disk
 	}
+	s.tasks.Go(l.keepRecalling)
 	s.tasks.Go(l.reserve)
 	s.tasks.Go(l.settleEarlier)
 	if s.group != nil {
@@ -208,9 +209,11 @@ func otherMembers(s *Server) (servers []string) {
 	return servers
 }
 
-// catalogue returns the current broadcast's matches, with those that the ledger has lost or forgotten.
-func (l *library) catalogue() archive.Catalogue {
-	return l.archive.Catalogue().Merge(l.server.keeper.Catalogue())
+// catalogue returns the current broadcast's matches, with those that the ledger has lost or forgotten, and whether the ledger vouches for that.
+func (l *library) catalogue() archive.Stock {
+	archived := l.archive.Catalogue()
+	logged := l.server.keeper.Catalogue()
+	return archive.Stock{Catalogue: archived.Merge(logged), Fresh: logged.Vouches(archived)}
 }
 
 // lacks says what this member has yet to copy from the others, or returns nil.
@@ -237,7 +240,7 @@ func (l *library) List(ctx context.Context) (archive.Inventory, error) {
 	l.members.Survey(ctx)
 	all, err := archive.Union{l.kept.Own(), l.members}.List(ctx)
 	if stock := all[l.limits.Current]; stale == nil {
-		stock.Fresh = true
+		stock.Fresh = l.catalogue().Fresh
 		all[l.limits.Current] = stock
 	}
 	return all, cmp.Or(stale, err)

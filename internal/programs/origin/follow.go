@@ -85,11 +85,7 @@ func (f *follower) step() {
 	if g == nil {
 		return
 	}
-	shown, billed := g.follow(news, st, ahead, serving)
-	if b := billed[stream.Programme]; b.Version > f.bulletins[stream.Programme].Version {
-		s.keeper.WitnessProgramme(b)
-	}
-	for _, m := range shown {
+	for _, m := range g.follow(news, st, ahead, serving) {
 		s.keeper.Witness(m)
 	}
 	s.reckonReserve(g, st.Format)

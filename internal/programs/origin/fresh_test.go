@@ -289,7 +289,7 @@ func testOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
 	g.start(0)
 	want(0, ledger.ErrCatchingUp, 503)
 	g.crash(0)
-	must(0, os.RemoveAll(g.members[0].saved.path))
+	must(0, errors.Join(os.RemoveAll(g.members[0].saved.path), os.RemoveAll(g.cfgs[0].archiveRoot())))
 	g.cfgs[0].Member, g.cfgs[0].Members = "", nil
 	g.start(0)
 	want(0, ledger.ErrLost, 200)

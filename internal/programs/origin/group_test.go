@@ -378,6 +378,7 @@ func testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 	}
 	g.members[0] = startWith(t, g.cfgs[0], Options{Alone: true})
 	must(0, <-answered)
+	g.members[0].released(t)
 	e.more(t, 3)
 	if st := g.members[0].keeper.Status(); st.Jumped <= used+1 {
 		t.Errorf("after %d, it went on with %d", used, st.Jumped)

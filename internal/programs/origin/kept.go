@@ -24,6 +24,9 @@ const (
 	outOfReachAfter = 10 * time.Second
 )
 
+// closedWithin is longer than the last pictures of a match take to come from a live playlist.
+const closedWithin = 30 * time.Second
+
 // Kept is a broadcast's archive, as a command sees it: what the data folder has, and if the origin is running, all that it and the other members have.
 type Kept struct {
 	Label archive.Label
@@ -31,7 +34,8 @@ type Kept struct {
 	// Partial is why there may be more than that, or nil.
 	Partial error
 
-	source archive.Source
+	source  archive.Source
+	running bool // its origin has answered, and has a ledger that vouches for it
 }
 
 // Read is as [archive.Source.Read].
@@ -68,6 +72,7 @@ func OpenArchive(ctx context.Context, cfg Config, name, address string) (Kept, e
 		elsewhere, unasked = running.List(ctx)
 	}
 	k, err := openKept(ctx, cfg, name, elsewhere)
+	k.running = elsewhere[k.Label].Fresh
 	if elsewhere != nil {
 		k.source, k.Partial = archive.Union{k.source, &patient{Source: running}}, cmp.Or(unasked, k.Partial)
 	} else if k.Shared || len(cfg.Members) > 1 || address != "" {
@@ -76,10 +81,22 @@ func OpenArchive(ctx context.Context, cfg Config, name, address string) (Kept, e
 	return k, err
 }
 
+// OpenMatch is [OpenArchive], but gives a match that has just been ended the time to take its last pictures.
+func OpenMatch(ctx context.Context, cfg Config, name, address string, id uint32) (Kept, error) {
+	for limit := time.Now().Add(closedWithin); ; time.Sleep(askAgainEvery) {
+		k, err := OpenArchive(ctx, cfg, name, address)
+		open, _ := k.Whole().Open()
+		awaited := k.running && open.Closing && (id == 0 || id == open.ID)
+		if !awaited || time.Now().After(limit) || ctx.Err() != nil {
+			return k, err
+		}
+	}
+}
+
 // ReadCatalogue returns the matches of the named broadcast, or else of the current one, as the data folder has them.
-func ReadCatalogue(cfg Config, name string) (stream.Identity, archive.Catalogue, error) {
+func ReadCatalogue(cfg Config, name string) (stream.Identity, archive.Stock, error) {
 	k, err := openKept(context.Background(), cfg, name, nil)
-	return k.Label.Identity(), k.Catalogue, err
+	return k.Label.Identity(), k.Stock, err
 }
 
 // openKept finds a broadcast in the data folder, or among those that are known to be elsewhere.
@@ -111,14 +128,26 @@ func openKept(ctx context.Context, cfg Config, name string, elsewhere archive.In
 		ledgers = append(ledgers, peekLedger(cfg, label, key))
 	}
 	disk := archive.Disk(cfg.archiveRoot())
-	all, err := archive.Union{ledgers, disk}.List(ctx)
+	all, err := listFolder(ctx, ledgers, disk)
 	all = all.With(elsewhere)
 	// One name may have been used with several keys.
 	label := slices.MaxFunc(labels, func(a, b archive.Label) int { return cmp.Compare(all[a].Last.Due, all[b].Last.Due) })
 	if i := slices.IndexFunc(labels, func(l archive.Label) bool { return key != nil && l.Identity().Key.Equal(key.Public()) && all[l].At > 0 }); i >= 0 {
 		label = labels[i]
 	}
-	return Kept{label, all[label], err, archive.Union{disk, ledgers, disk}}, nil
+	return Kept{Label: label, Stock: all[label], Partial: err, source: archive.Union{disk, ledgers, disk}}, nil
+}
+
+// listFolder returns what a data folder's ledgers and archive have together. A ledger that is behind the archive is an image, and vouches for nothing.
+func listFolder(ctx context.Context, ledgers, disk archive.Source) (archive.Inventory, error) {
+	logged, unread := ledgers.List(ctx)
+	archived, unlisted := disk.List(ctx)
+	all := logged.With(archived)
+	for label, stock := range all {
+		stock.Fresh = stock.Fresh && logged[label].Vouches(archived[label].Catalogue)
+		all[label] = stock
+	}
+	return all, cmp.Or(unread, unlisted)
 }
 
 // RoomIn returns the bytes that may be written in a folder, and still leave an origin on the same disk room to record.

@@ -13,6 +13,12 @@ import (
 	"layermesh/internal/programs/dashboard"
 )
 
+// found waits until something has shown an origin how far its broadcast had got.
+func (r running) found(t *testing.T) running {
+	await(t, "it has been shown the past", func() bool { return r.keeper.Status().Last.Seq > 0 })
+	return r
+}
+
 // released gives an origin the operator's word to go on, if it is waiting for that.
 func (r running) released(t *testing.T) running {
 	await(t, "it is on air", func() bool {

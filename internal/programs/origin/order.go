@@ -123,6 +123,17 @@ func (e *errand) await(sign func() error) error {
 	return nil
 }
 
+// awaitTail gives a match that has been ended a moment to take its last segment, so that the answer can name that.
+func (e *errand) awaitTail() {
+	for began := time.Now(); time.Now().Before(e.limit) && e.ctx.Err() == nil; time.Sleep(followEvery) {
+		st := e.server.keeper.Status()
+		open, _ := st.Programme.Open()
+		if moment := 2 * st.Format.Segment; !open.Closing || time.Since(began) > moment || st.Time > st.Fed+moment {
+			return
+		}
+	}
+}
+
 // obey has the group carry out an order.
 func (o orders) obey(ctx context.Context, given Order) error {
 	s := o.server
@@ -133,6 +144,9 @@ func (o orders) obey(ctx context.Context, given Order) error {
 	e, err := o.begin(ctx, given.Expires)
 	if err != nil {
 		return err
+	}
+	if err := e.recallFirst(); err != nil {
+		return fmt.Errorf("nothing has been changed: %w", err)
 	}
 	order := e.found.Programme.Aim(meant)
 	if e.waited && order.Match != seen.Aim(meant).Match {
@@ -145,6 +159,9 @@ func (o orders) obey(ctx context.Context, given Order) error {
 	}
 	if err := e.amend(func() (ledger.Amendment, error) { return ledger.Amendment{Order: &order}, nil }); err != nil {
 		return err
+	}
+	if order.Action == programme.End {
+		e.awaitTail()
 	}
 	p := s.keeper.Status().Programme
 	live, _ := p.Live()

@@ -106,7 +106,7 @@ func testALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 
 	cfg.Data = t.TempDir()
 	os.WriteFile(filepath.Join(cfg.Data, ingestTokenFile), must(first.folder.Read(ingestTokenFile)), 0o600)
-	second := start(t, cfg, false)
+	second := start(t, cfg, false).found(t).released(t)
 	await(t, "it is on air", func() bool { return second.condition().status == dashboard.OnAir })
 	second.stop()
 	for _, path := range must(filepath.Glob(filepath.Join(first.saved.path, "*.video")))[:used] {

@@ -85,6 +85,7 @@ func testAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 		t.Fatal(err)
 	}
 
+	must(0, os.RemoveAll(cfg.archiveRoot())) // or that would give it away
 	second := start(t, cfg, false)
 	if st := second.keeper.Status(); !st.Serving || st.Last.Seq != 3 {
 		t.Fatalf("the image did not pass for the original: %+v", st)

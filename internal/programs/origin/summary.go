@@ -58,8 +58,8 @@ func labelCounts(cfg Config) (failure error) {
 }
 
 // airOf goes by the catalogue, which has the matches that a lost or restored ledger has forgotten.
-func airOf(now mesh.Time, c archive.Catalogue) summary.Air {
-	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Witnessed}
+func airOf(now mesh.Time, c archive.Stock) summary.Air {
+	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Restores(), Unvouched: !c.Fresh}
 }
 
 func airNow(s *Server) summary.Air {
@@ -183,10 +183,7 @@ func Summarise(ctx context.Context, cfg Config, name, address string, id uint32)
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
 	match, err := summaryOf(air, id)
-	if name != current && match.End == 0 { // it ended with its broadcast
-		match.State, match.Last, match.End = programme.Ended, air.Last.Seq, air.Last.Due+air.Format.Segment
-		air.Now = max(air.Now, match.End)
-	}
+	air.Over = name != current
 	if err == nil {
 		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)
 	}

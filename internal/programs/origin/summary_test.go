@@ -44,7 +44,9 @@ func testASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
 	must(CreateSigningKey(cfg.Key))
 	playMatch(t, cfg, 3)
 	must(0, os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)))
-	wantSecondsWatched(t, cfg, 3)
+	if sum, err := Summarise(t.Context(), cfg, "", "", 1); err != nil || int(sum.Minutes*60+0.5) != 3 || len(sum.Doubts) != 1 {
+		t.Fatalf("with no ledger to vouch for it, it has %v s and the doubts %q (%v)", sum.Minutes*60, sum.Doubts, err)
+	}
 
 	cfg.Key = filepath.Join(t.TempDir(), "key")
 	must(CreateSigningKey(cfg.Key))

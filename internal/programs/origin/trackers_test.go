@@ -105,7 +105,7 @@ func testATrackerIsAWitnessForABlankDisk(t *testing.T) {
 	used := handInRun(t, first, "a", 0, 25)[24].Seq
 	first.stop()
 	cfg.Data = t.TempDir()
-	if got := handInRun(t, start(t, cfg, false), "b", 0, 1)[0].Seq; got <= used {
+	if got := handInRun(t, start(t, cfg, false).found(t).released(t), "b", 0, 1)[0].Seq; got <= used {
 		t.Fatalf("%d numbers had been used, and the blank disk went on with %d", used, got)
 	}
 }

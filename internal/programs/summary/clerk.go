@@ -39,6 +39,8 @@ type Air struct {
 	Programme programme.Programme
 	Skipped   archive.Spans // the numbers that were passed over
 	Doubted   archive.Spans // those at which a lost or restored disk took up the broadcast
+	Unvouched bool          // no ledger says that this is how far the broadcast has got
+	Over      bool          // another broadcast has followed it
 	Stale     bool          // the other members may have changed what is on screen by now
 }
 
@@ -92,6 +94,7 @@ type Clerk struct {
 	counted map[uint64]receipt
 	stints  stints // likewise
 	swept   mesh.Time
+	marks   marks
 }
 
 // NewClerk returns one that keeps a broadcast's counts in a folder under root, beside those of earlier broadcasts. It saves nothing until it is run.
@@ -180,9 +183,11 @@ func (c *Clerk) save(patience time.Duration) error {
 func (c *Clerk) shelve() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a, _ := c.fileWaiting()
+	a, matches := c.fileWaiting()
+	c.mark(a, matches)
 	if a.Now >= c.swept+time.Minute {
 		c.swept = a.Now
+		c.seal(a, matches)
 		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
 	}
 	for s, m := range c.own {

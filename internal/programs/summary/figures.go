@@ -4,7 +4,7 @@
 //	figures.go  what is added up
 //	clerk.go    putting each report in its match and its minutes
 //	files.go    the disk; edge.go, what a crash lost; members.go, what the other members have counted; apart.go, what they missed
-//	summary.go  a whole match; words.go and page.go, that for people
+//	summary.go  a whole match; proof.go, whether that is all of it; words.go and page.go, that for people
 package summary
 
 import (
@@ -98,6 +98,8 @@ type minute struct {
 	Groups map[string]*group `json:"groups"` // a viewer is in three: its device's, its network's and its route's
 	// Relayed is the bytes that relays have sent their neighbours in the mesh, who took those for a viewer's.
 	Relayed float64 `json:"relayed,omitzero"`
+	// Sealed is only in the [sealMinute]. It is the weight of all the others.
+	Sealed float64 `json:"sealed,omitzero"`
 
 	Edge    edge `json:"edge"`
 	resumed edge // as it was when this run of the member took the count from its disk

@@ -2,7 +2,6 @@ package summary
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -86,32 +85,20 @@ func Saved(root, broadcast string, a Air, m programme.Match) (Summary, error) {
 }
 
 func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error) {
-	sheets, err := f.list(scope{book: book{broadcast, m.First}})
+	all, damaged, err := f.minutesOf(book{broadcast, m.First})
 	if err != nil {
 		return Summary{}, err
 	}
-	all := minutes{}
-	for s := range sheets {
-		if sound := f.get(s); sound != nil {
-			all[s.minute] = sound
-		}
+	doubts := a.doubts(m, all, damaged)
+	if a.Over && m.End == 0 { // it ended with its broadcast
+		m.State, m.Last, m.End = programme.Ended, a.Last.Seq, a.Last.Due+a.Format.Segment
+		a.Now = max(a.Now, m.End)
 	}
 	newest := a.Last.Due + a.Format.Segment
 	shown, made := a.onScreen(m), span{m.Start + m.Lag + a.Format.Delay, cmp.Or(m.End, newest)}
 	shown.to = max(min(made.to, a.Now), shown.from)
 	s := Summary{Match: m.ID, Title: m.Title, Live: made.to > a.Now || m.ID > 0 && m.End == 0, Start: dated(shown.from), End: dated(shown.to)}
-	// A match is started and ended between two segments, and some last a thousandth longer.
-	numbers := archive.Span{First: m.First, Last: cmp.Or(m.Last, a.Last.Seq)}
-	video := (float64(numbers.Last-numbers.First+1) - float64(a.Skipped.Within(numbers).Len())) * a.Format.Segment.Seconds()
-	if paused := made.seconds() - video; paused > 2*a.Format.Segment.Seconds()+video/1000 {
-		s.FeedPausedS = paused
-	}
-	if a.Skipped.With(a.Doubted).Within(numbers).Len() > 0 {
-		s.Doubts = append(s.Doubts, "The figures may be too low: the origin's disk was lost or restored before the match had ended.")
-	}
-	if damaged := len(sheets) - len(all); damaged > 0 {
-		s.Doubts = append(s.Doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, len(sheets)))
-	}
+	s.Doubts, s.FeedPausedS = doubts, a.paused(m, made)
 
 	t := add(all)
 	s.LayersKbps, s.Viewers = t.ladder, t.viewers("", diary.Devices[:]...)
@@ -121,6 +108,38 @@ func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error)
 	}
 	s.Audience = chart(t.audience(diary.Devices[:]), shown)
 	return s, nil
+}
+
+// minutesOf returns a match's, and how many more are damaged.
+func (f *shelf) minutesOf(b book) (all minutes, damaged int, _ error) {
+	sheets, err := f.list(scope{book: b})
+	all = minutes{}
+	for s := range sheets {
+		if sound := f.get(s); sound != nil {
+			all[s.minute] = sound
+		}
+	}
+	return all, len(sheets) - len(all), err
+}
+
+func (a Air) numbers(m programme.Match) archive.Span {
+	return archive.Span{First: m.First, Last: cmp.Or(m.Last, a.Last.Seq)}
+}
+
+// video returns the seconds that a match has numbers for.
+func (a Air) video(m programme.Match) float64 {
+	numbers := a.numbers(m)
+	return (float64(numbers.Last-numbers.First+1) - float64(a.Skipped.Within(numbers).Len())) * a.Format.Segment.Seconds()
+}
+
+// paused returns for how much of a match's time no video was made. What may have been lost with a disk is not put down to the feed.
+func (a Air) paused(m programme.Match, made span) float64 {
+	// A match is started and ended between two segments, and some last a thousandth longer.
+	video := a.video(m)
+	if paused := made.seconds() - video; paused > 2*a.Format.Segment.Seconds()+video/1000 && !a.wasCut(m) {
+		return paused
+	}
+	return 0
 }
 
 func dated(t mesh.Time) time.Time { return time.Unix(0, int64(t)).Truncate(time.Second) }

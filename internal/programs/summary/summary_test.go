@@ -20,7 +20,6 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
-	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
@@ -42,7 +41,7 @@ func must[T any](v T, err error) T {
 
 // match returns one that was on the screens between two times from the kick-off.
 func match(id uint32, from, to time.Duration) programme.Match {
-	return programme.Match{ID: id, Title: "Rovers v United", State: programme.Ended, Start: kickOff + from - format.Delay, End: kickOff + to, First: uint32(from/s) + 1, Last: uint32(to / s)}
+	return programme.Match{ID: id, Title: "Rovers v United", State: programme.Ended, Start: kickOff + from - format.Delay, End: kickOff + to, Stop: kickOff + to - format.Delay, First: uint32(from/s) + 1, Last: uint32(to / s)}
 }
 
 const final = "final~0a"
@@ -278,20 +277,13 @@ func BenchmarkSummary(b *testing.B) {
 	}
 }
 
-func TestNumbersThatWerePassedOverDoNotHideAnOutage(t *testing.T) {
+func TestTimeThatWasLostWithADiskIsDoubtedAndNotBlamedOnTheFeed(t *testing.T) {
 	m := match(1, 0, 60*s)
-	m.Last = m.First + 99
-	skipped := archive.Spans{{First: m.First + 10, Last: m.First + 74}}
-	near(t, "the pause", must(Saved(t.TempDir(), final, Air{Now: m.End, Format: format, Skipped: skipped}, m)).FeedPausedS, 25, 1e-9)
-}
-
-func TestOnlyAMatchInWhichADiskWasLostIsDoubtedForIt(t *testing.T) {
-	m := match(1, 0, 60*s)
-	for at, doubts := range map[uint32]int{m.First + 10: 1, m.Last + 10: 0} {
-		air := Air{Now: m.End, Format: format, Doubted: archive.Spans{{First: at, Last: at}}}
-		if got := must(Saved(t.TempDir(), final, air, m)).Doubts; len(got) != doubts {
-			t.Errorf("with a disk lost at %d, it says %q", at, got)
-		}
+	m.Last = m.First + 34
+	near(t, "the pause", must(Saved(t.TempDir(), final, Air{Now: m.End, Format: format}, m)).FeedPausedS, 25, 1e-9)
+	m.Restored = true
+	if got := must(Saved(t.TempDir(), final, Air{Now: m.End, Format: format}, m)); got.FeedPausedS != 0 || len(got.Doubts) != 1 {
+		t.Errorf("the feed stopped for %v s, and it says %q", got.FeedPausedS, got.Doubts)
 	}
 }
 

@@ -3,7 +3,10 @@
 // This is the only logic that is written twice. Go's is in core/stream and core/peer/clock, and both are held to
 // ../testdata/vectors.json. docs/protocol.md gives the bytes. Times are in ms.
 
-const VERSION = 3, FIXED = 54, PER_LAYER = 10, DIGEST = 16, SIGNATURE = 64;
+// Each version has so many bytes before its extras.
+/** @type {Record<number, number>} */
+const FIXED = { 3: 54, 4: 60 };
+const PER_LAYER = 10, DIGEST = 16, SIGNATURE = 64;
 const MAX_LAYERS = 8, MAX_BLOCKS = 63;
 // A block fills so many packets, but for some room.
 /** @param {number} packets */
@@ -48,9 +51,9 @@ export async function identify({ key, name }) {
  */
 export async function openManifest({ key, tag }, raw) {
   const signed = raw.subarray(0, -SIGNATURE), number = numbersIn(signed);
-  if (signed.length < FIXED || raw[0] !== VERSION || hex(raw.subarray(1, 9)) !== tag) throw new Error("not a manifest of this broadcast");
+  if (!(signed.length >= FIXED[raw[0]]) || hex(raw.subarray(1, 9)) !== tag) throw new Error("not a manifest of this broadcast");
   if (!(await crypto.subtle.verify("Ed25519", key, raw.subarray(-SIGNATURE), joined("layermesh manifest\0", signed)))) throw new Error("a forged manifest");
-  const ladder = number(29, 1), table = FIXED + number(52, 2), digests = signed.subarray(table + ladder * PER_LAYER);
+  const ladder = number(29, 1), table = FIXED[raw[0]] + number(52, 2), digests = signed.subarray(table + ladder * PER_LAYER);
   const layers = Array.from({ length: ladder }, (_, j) => ({ size: number(table + j * PER_LAYER + 4, 4), block: blockLength(number(table + j * PER_LAYER + 8, 2)) }));
   const blocks = layers.reduce((n, { size, block }) => n + (block > 0 ? Math.ceil(size / block) : Infinity), 0);
   if (!ladder || ladder > MAX_LAYERS || blocks > MAX_BLOCKS || signed.length !== table + ladder * PER_LAYER + blocks * DIGEST) throw new Error("a malformed manifest");

@@ -41,7 +41,7 @@ func TestARestoredOriginAirsNothingAfterTheEndOfAMatch(t *testing.T) {
 			if w.run(20 * sec); w.audit.last != last {
 				t.Errorf("from a disk that is a %s, with a plain encoder %v, it has gone on air by itself", kind, plain)
 			}
-			if st := n.status(); !st.Serving || !plain && st.Problem != nil {
+			if st := n.status(); !st.Serving {
 				t.Errorf("from a disk that is a %s, it serves nobody until the next match: %v", kind, st.Problem)
 			}
 			n.obey(t, w.order(programme.Start, "two"))
@@ -50,51 +50,72 @@ func TestARestoredOriginAirsNothingAfterTheEndOfAMatch(t *testing.T) {
 	}
 }
 
-func TestAMatchThatWasOnAirToTheLastGoesOnUnderItsOwnID(t *testing.T) {
-	for _, blank := range []bool{false, true} {
-		for _, plain := range []bool{false, true} {
-			w, n := inMatch(t)
-			w.encoders[0].plain = plain
-			disk := map[bool]*store.Mem{false: n.disk.Copy(), true: {}}[blank]
-			n.obey(t, w.order(programme.End, ""))
-			n.obey(t, w.order(programme.Start, "two"))
-			want, _ := n.status().Programme.Live()
-			n.comeBack(disk, 30*sec)
-			w.run(5 * sec)
-			w.wantKept(t, true)
-			if got, _ := n.status().Programme.Live(); got.ID != want.ID || got.First != want.First {
-				t.Errorf("the match was %+v, and is %+v", want, got)
+func TestNoWitnessPutsARestoredOriginOnAirOrChangesItsMatches(t *testing.T) {
+	for _, planned := range []bool{false, true} {
+		for _, blank := range []bool{false, true} {
+			w := onAir(1, 1)
+			n := w.nodes[0]
+			if planned {
+				n.obey(t, w.order(programme.Start, "one"))
 			}
+			disk, want := n.disk.Copy(), n.status().Programme.Doubt(mesh.Never).Hold()
+			if blank {
+				disk, want = &store.Mem{}, programme.Programme{Held: true}
+			}
+			w.run(5 * sec)
+			last := w.audit.last
+			n.comeBack(disk, sec)
+			n.call(func(now mesh.Time) { n.ledger.Witness(now, w.audit.manifests[last]) })
+			w.run(20 * sec)
+			if got := n.status(); w.audit.last != last || got.Last.Seq != last || !got.Programme.Equal(want) {
+				t.Errorf("from %d it went to %d, knows of %d, and has %+v", last, w.audit.last, got.Last.Seq, got.Programme)
+			}
+			n.release(t)
+			w.wantKept(t, true)
 		}
 	}
 }
 
-func TestAViewersProgrammeKeepsABlankDiskWithANewEncoderOffAir(t *testing.T) {
+func TestAMatchThatTheArchiveRecallsIsHeldAndGoesOnUnderItsOwnID(t *testing.T) {
 	for _, members := range []int{1, 3} {
 		w := onAir(1, members)
-		for _, a := range []ledger.Amendment{w.order(programme.Start, "one"), w.order(programme.End, ""), w.fixture("two")} {
-			w.leader().obey(t, a)
-		}
-		n, last := w.leader(), w.audit.last
-		bill, want := n.posts[len(n.posts)-1], n.status().Programme.Bill()
-		w.encoders[0].stopped = true
+		w.leader().obey(t, w.order(programme.Start, "one"))
+		w.leader().obey(t, w.order(programme.End, ""))
+		w.leader().obey(t, w.order(programme.Start, "two"))
+		w.leader().obey(t, w.fixture("three"))
+		archived, last := w.leader().status().Programme, w.audit.last
 		for _, n := range w.nodes {
-			n.kill()
-			n.swapDisk(&store.Mem{})
+			n.comeBack(&store.Mem{}, 0)
 		}
-		w.startAll()
-		if w.run(10 * sec); members > 1 {
-			n = w.follower()
+		w.run(10 * sec)
+		n := w.nodes[members-1]
+		n.obey(t, ledger.Amendment{Recall: &archived})
+		if got, want := n.status().Programme, archived.Doubt(mesh.Never).Hold(); w.audit.last != last || !got.Equal(want) {
+			t.Fatalf("%d members went from %d to %d, with %+v", members, last, w.audit.last, got)
 		}
-		n.call(func(now mesh.Time) {
-			n.ledger.WitnessProgramme(now, bill)
-			n.ledger.Witness(now, w.audit.manifests[last])
-		})
-		w.addEncoder(0)
-		w.run(20 * sec)
-		if got := n.status(); w.audit.last != last || !slices.Equal(got.Programme.Matches, want.Matches) {
-			t.Errorf("%d members went from %d to %d, with %+v", members, last, w.audit.last, got.Programme)
+		two, _ := archived.Live()
+		n.obey(t, w.order(programme.Start, "two"))
+		w.wantKept(t, true)
+		n.obey(t, w.order(programme.End, ""))
+		if got, _ := n.status().Programme.Latest(); got.First != two.First || w.audit.manifests[got.Last].Match != two.ID || got.Sealed() {
+			t.Errorf("the match was %+v, and is %+v", two, got)
 		}
+	}
+}
+
+func TestAnImageThatIsFoundOutUnsealsWhatItHasEndedSince(t *testing.T) {
+	w, n := inMatch(t)
+	forgotten := unwitnessed(w)
+	w.encoders[1].stopped = true
+	w.run(10 * sec)
+	n.obey(t, w.order(programme.End, ""))
+	w.run(10 * sec)
+	archived := n.status().Programme
+	n.show(forgotten[0])
+	n.obey(t, ledger.Amendment{Recall: &archived})
+	was, _ := archived.Latest()
+	if got, _ := n.status().Programme.Latest(); !was.Sealed() || got.Sealed() {
+		t.Errorf("the match was %+v, and is %+v", was, got)
 	}
 }
 
@@ -277,8 +298,8 @@ func TestABackupFromBeforeTheProgrammeStaysOffAirWithNoWitness(t *testing.T) {
 func TestViewersAreToldWhereTheLiveMatchBegan(t *testing.T) {
 	_, n := inMatch(t)
 	bill, _ := programme.Decode(n.posts[len(n.posts)-1].Body)
-	if got, _ := bill.Live(); got.First == 0 || !slices.Contains(n.status().Programme.Matches, got) {
-		t.Errorf("a blank disk would learn %+v from them", got)
+	if got, _ := bill.Live(); got.First != n.status().Programme.Matches[1].First || got.First == 0 || got.Last != 0 {
+		t.Errorf("they are told %+v", got)
 	}
 }
 
@@ -299,26 +320,9 @@ func TestAHeldMatchKeepsItsLadderAndStaysHeld(t *testing.T) {
 	n.comeBack(n.disk.Copy(), 4*sec)
 	w.run(2000 * sec)
 	h := segment(0)
-	h.Receipt, h.Air, h.Skipped = e.receipt, ledger.OnAir, 2000
+	h.Receipt, h.Skipped = e.receipt, 2000
 	if _, err := n.submit(h); fmt.Sprint(err) != ledger.ErrHeld.Error() || !slices.Equal(n.status().Format.Ladder, format.Ladder) {
 		t.Errorf("it got %v, with the ladder %v", err, n.status().Format.Ladder)
-	}
-}
-
-func TestAViewersProgrammeDeletesNoPostponedMatch(t *testing.T) {
-	w, n := inMatch(t)
-	n.obey(t, w.fixture("semi"))
-	semi := n.status().Programme.Count
-	n.obey(t, w.fixture("final"))
-	backup, postpone := n.disk.Copy(), w.fixture("")
-	postpone.Order.Action, postpone.Order.Match = programme.Change, semi
-	n.obey(t, postpone)
-	bill := n.posts[len(n.posts)-1]
-	n.comeBack(backup, sec)
-	n.call(func(now mesh.Time) { n.ledger.WitnessProgramme(now, bill) })
-	w.run(sec)
-	if _, kept := n.status().Programme.Find(semi); !kept {
-		t.Error("it is gone")
 	}
 }
 
@@ -344,6 +348,16 @@ func TestARestoreOntoAClockThatIsALittleSlowReusesNoNumber(t *testing.T) {
 func (n *node) release(t *testing.T) {
 	t.Helper()
 	n.obey(t, n.w.order(programme.Start, ""))
+}
+
+// attend has an operator give that word from now on, within a moment of the channel being held.
+func (n *node) attend() {
+	n.w.after(100*ms, n.attend)
+	if n.ledger == nil || !n.status().Programme.Held {
+		return
+	}
+	start := ledger.Amendment{Once: ledger.Once{ID: uint64(n.w.now), Until: n.status().Time + 10*sec}, Order: &programme.Order{Action: programme.Start}}
+	n.call(func(now mesh.Time) { n.ledger.Amend(now, start, func(error) {}) })
 }
 
 func (n *node) restartOn(disk *store.Mem) {

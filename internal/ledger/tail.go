@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/programme"
+)
+
+// A match ends by the time of its pictures. The order ends it at once, so no restore can put it back on air. But it takes
+// the segments that were begun before the order, until it has them all or they would be overdue. Only then is it sealed.
+
+// leastOmitted is more than two encoders' dates for one picture differ by.
+const leastOmitted = 100 * time.Millisecond
+
+// closeIfReached closes a match whose last segment has the moment at which it was ended.
+func (s *state) closeIfReached(last turn, f stream.Format) {
+	if m, _ := s.Programme.Open(); m.Closing && m.First > 0 && last.made()+f.Segment >= m.Stop {
+		s.Programme = s.Programme.Close(0)
+	}
+}
+
+// endsTail reports whether a segment from after a match's end shows that no more of it will come. A standby's input may be ahead of the other's.
+func (s *state) endsTail(next turn) bool {
+	return next.Feed == s.Turn.Feed || s.Turn.Feed == "" || s.Programme.OnAir() && s.air(next.Taken).Quiet
+}
+
+// closing returns the entry that closes a match, given any segment that has come after its end.
+func (s *state) closing(m programme.Match, next turn) *entry {
+	short := max(m.Stop-s.Turn.made()-s.Format.Segment, 0)
+	followsOn := next.Feed == s.Turn.Feed && next.Index == s.Turn.Index+1
+	if m.First == 0 || followsOn && short < s.Format.Segment/2 { // dates are not exact
+		short = 0
+	}
+	return &entry{Close: &short}
+}
+
+// giveUpTail returns the entry that closes a match, once whatever it lacks would be overdue.
+func (l *Ledger) giveUpTail(now mesh.Time) *entry {
+	m, s := &l.member, &l.member.book.now
+	open, _ := s.Programme.Open()
+	if !open.Closing || !m.clock.set {
+		return nil
+	}
+	ready := max(open.Stop+max(s.Turn.Making, l.making), s.Turn.Taken) - m.clock.offset
+	if at := max(ready+l.cfg.Format.Delay, max(m.raft.ledSince, l.woke)+longestBacklogWait); now < at {
+		l.nextLook = min(l.nextLook, at)
+		return nil
+	}
+	return s.closing(open, turn{})
+}
+
+// filing returns that of a new segment, which is to be due at a time, and before which its feed has dropped so many.
+func (s *state) filing(f stream.Format, due mesh.Time, next turn, skipped int) stream.Filing {
+	open, _ := s.Programme.Open()
+	omitted := next.after(s.Turn, f, skipped) - (due - s.Last.Due)
+	if s.Doubt || s.Programme.Opens() || omitted < leastOmitted {
+		omitted = 0
+	}
+	return stream.Filing{Match: open.ID, Omitted: min(omitted, stream.MaxOmitted).Truncate(time.Millisecond)}
+}
+
+// after returns how much later in the source a segment begins than the last, or 0 if that is not known.
+func (t turn) after(last turn, f stream.Format, skipped int) time.Duration {
+	switch d, known := t.Source.since(last.Source); {
+	case t.Feed == last.Feed:
+		return time.Duration(min(int64(skipped)+1, t.Index-last.Index)) * f.Segment
+	case known:
+		return d
+	case t.Source.Making > 0 && last.Source.Making > 0:
+		return t.made() - last.made()
+	}
+	return 0
+}

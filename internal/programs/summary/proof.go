@@ -1,0 +1,119 @@
+package summary
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/programme"
+)
+
+// A summary is whole only if its match is proved to be, and its counts are too. Every minute of a match has a file, even with no viewers,
+// so one that is missing shows. The counts are complete if the ledger beside them has never been restored since, or if they were sealed before that.
+
+// sealMinute is the minute whose file is a match's seal. Members copy it like any other.
+const sealMinute = 0
+
+// marks is how far a clerk has got with those files.
+type marks struct {
+	until  mesh.Time
+	sealed map[uint32]bool // by the matches' first segments
+}
+
+// doubts returns a sentence for each reason why a match's figures may not be whole.
+func (a Air) doubts(m programme.Match, all minutes, damaged int) (doubts []string) {
+	if why := a.unproved(m, all, damaged); why != "" {
+		doubts = append(doubts, "The figures may be too low: "+why+".")
+	}
+	if damaged > 0 {
+		doubts = append(doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, len(all)+damaged))
+	}
+	return doubts
+}
+
+func (a Air) unproved(m programme.Match, all minutes, damaged int) string {
+	switch why := (archive.Stock{Fresh: !a.Unvouched}).Unproved(m); {
+	case a.wasCut(m):
+		return archive.ErrRestored.Error()
+	case why != nil:
+		return why.Error()
+	case damaged == 0 && a.lacksMinutes(m, all):
+		return "some of the match's minutes have no count, since the origin was off or their files have been lost"
+	case all[sealMinute] == nil && !a.isUnbrokenSince(m):
+		return "the origin's folder is a copy, or has been restored, from before the last of the match's viewers can have reported"
+	}
+	return ""
+}
+
+// wasCut reports whether some of a match may have been lost with a disk.
+func (a Air) wasCut(m programme.Match) bool {
+	return m.Restored || !m.Sealed() && a.Skipped.With(a.Doubted).Within(a.numbers(m)).Len() > 0
+}
+
+// isUnbrokenSince reports whether the data folder has been the same one since a match began.
+func (a Air) isUnbrokenSince(m programme.Match) bool {
+	return !a.Unvouched && a.Doubted.Last() < m.First
+}
+
+// lacksMinutes reports whether a match has fewer than its video or its seal calls for.
+func (a Air) lacksMinutes(m programme.Match, all minutes) bool {
+	if seal := all[sealMinute]; seal != nil {
+		const rounding = 1e-6
+		return all.weight() < seal.Sealed*(1-rounding)
+	} else if m.Changed == 0 || m.Unplanned { // nothing marked its minutes
+		return false
+	}
+	last := int64((m.End - 1) / time.Minute)
+	return len(all) < int(math.Round(a.video(m)/60)) || m.Sealed() && all[last] == nil
+}
+
+func (all minutes) weight() (seconds float64) {
+	for _, m := range all {
+		seconds += m.weight()
+	}
+	return seconds
+}
+
+// mark gives a file to each minute in which a match has come on screen since the last call, or is about to. The caller holds the lock.
+func (c *Clerk) mark(a Air, matches []programme.Match) {
+	if c.marks.until == 0 {
+		c.marks.until = a.Now
+	}
+	since := span{max(c.marks.until, a.Now-openFor), max(a.Now, a.Last.Due+a.Format.Segment)}
+	c.marks.until = a.Now
+	for _, m := range matches {
+		part := since.within(a.onScreen(m))
+		for at := part.from.Truncate(time.Minute); m.ID != 0 && at < part.to && part.from < part.to; at += time.Minute {
+			c.shelf.begin(sheet{book{c.broadcast, m.First}, int64(at / time.Minute)}, 0)
+		}
+	}
+}
+
+// seal closes the count of each match that can no longer be replayed, once any reports that were held up have come. The caller holds the lock.
+func (c *Clerk) seal(a Air, matches []programme.Match) {
+	if c.marks.sealed == nil {
+		c.marks.sealed = map[uint32]bool{}
+	}
+	for i := 1; i < len(matches); i++ {
+		m, settled := matches[i-1], a.onScreen(matches[i]).from+wire.LongestExperience
+		if c.marks.sealed[m.First] || !m.Sealed() || a.Now < settled {
+			continue
+		}
+		b := book{c.broadcast, m.First}
+		all, damaged, err := c.shelf.minutesOf(b)
+		if err == nil && len(a.doubts(m, all, damaged)) == 0 {
+			c.shelf.begin(sheet{b, sealMinute}, all.weight())
+		}
+		c.marks.sealed[m.First] = err == nil
+	}
+}
+
+// begin gives a sheet a file with no viewers, unless it has one.
+func (f *shelf) begin(s sheet, sealed float64) {
+	if f.get(s) == nil {
+		f.improve(s, &minute{Groups: map[string]*group{}, Sealed: sealed})
+	}
+}

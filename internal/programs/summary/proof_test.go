@@ -1,0 +1,56 @@
+package summary
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/programme"
+)
+
+// season runs a clerk through a match of three minutes and into the next, until a time from the kick-off.
+func season(folder string, until time.Duration) (programme.Match, Air) {
+	one, two := match(1, 0, 180*s), match(2, 300*s, 3600*s)
+	one.Changed = one.Stop
+	air := Air{Format: format, Programme: programme.Programme{Matches: []programme.Match{one, two}, Count: 2}}
+	c := NewClerk(folder, final, func() Air { return air })
+	for air.Now = kickOff; air.Now <= kickOff+until; air.Now += 30 * s {
+		air.Last = stream.Mark{Seq: 1, Due: air.Now}
+		if air.Now == kickOff+90*s {
+			c.Hear(watched(7*s, 70*s, 77*s))
+		}
+		must(0, c.save(time.Minute))
+	}
+	return one, air
+}
+
+func TestARestoreLeavesDoubtsOnlyOfAMatchWhoseCountWasNotSealed(t *testing.T) {
+	t.Parallel()
+	for until, want := range map[time.Duration]int{14 * time.Minute: 1, 17 * time.Minute: 0} {
+		folder := t.TempDir()
+		m, air := season(folder, until)
+		if got := must(Saved(folder, final, air, m)).Doubts; len(got) != 0 {
+			t.Errorf("with no restore, it says %q", got)
+		}
+		air.Doubted = archive.Spans{{First: m.Last + 10, Last: m.Last + 10}}
+		if got := must(Saved(folder, final, air, m)).Doubts; len(got) != want {
+			t.Errorf("from a backup of %v after the kick-off, it says %q", until, got)
+		}
+	}
+}
+
+func TestAMinuteWhoseFileHasGoneIsDoubted(t *testing.T) {
+	t.Parallel()
+	for _, until := range []time.Duration{4 * time.Minute, 17 * time.Minute} {
+		folder := t.TempDir()
+		m, air := season(folder, until)
+		second := sheet{book{final, m.First}, int64(kickOff/time.Minute) + 1}
+		must(0, os.Remove(filepath.Join(newShelf(folder).of(second.book), second.name())))
+		if got := must(Saved(folder, final, air, m)).Doubts; len(got) != 1 {
+			t.Errorf("%v after the kick-off, it says %q", until, got)
+		}
+	}
+}
