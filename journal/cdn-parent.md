@@ -88,6 +88,7 @@ Now every request ends in a verdict, and one brake for each source holds the obj
 and to under 40 once the viewer stopped asking for numbers that it had passed. On real processes it draws 11 kbit/s.
 
 A flat limit would have to allow 64 blocks a segment, which is a flood in itself. So a request that brings a new piece is repaid, and the budget bounds only the rest. Upper layers cannot spend the base's part.
+At 1,000 viewers, on seeds 1 to 5, `rtc-safety-net` and `rtc-hybrid` scored exactly as before, so the budget never binds in them.
 
 ## Limits
 

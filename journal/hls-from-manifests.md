@@ -54,6 +54,12 @@ The cure is for a relay not to lack segments, by fetching them from the origin. 
 An address names the run as well as the number, so an origin that used a number twice would almost always give it another. A digest of the bytes would be surer,
 but a relay cannot list by content what it has missed. With tickets, codes are made from a key for each 32 numbers, which can be handed to a viewer without the secret.
 
+## A plain proxy
+
+At first any proxy was refused when another relay might do better, and nginx was sent back by `X-Accel-Redirect`. Every other proxy passed the 503 on, so hls.js gave up in an outage that it outlasts at a relay's own URL.
+A relay cannot tell a proxy with nowhere else to go from a cache whose other relay is well: neither asks again. So it now refuses only a cache that says `Layermesh-Last-Resort: 0`.
+Any other proxy gets a player's answer after 1.2 s, by when a cache that follows the guide has timed out and moved on. The redirect, its query and the relay's path prefix are gone.
+
 ## Chromium's own player
 
 By its source, it keeps the last three of the segments that are new at a reload, and stops at a hole of over 2 s unless the count of discontinuities has changed.

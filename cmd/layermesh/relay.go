@@ -47,7 +47,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	machine, _ := os.Hostname() // the name is only for the dashboard to show
-	r, err := relay.Start(relay.Config{Key: key, TrackersFile: filepath.Join(c.Port.Data, "trackers"), Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Address: c.Port.Address, Upload: upload, Memory: int(min(int64(c.RewindMB)*1e6, math.MaxInt)), Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
+	r, err := relay.Start(relay.Config{Key: key, TrackersFile: filepath.Join(c.Port.Data, "trackers"), Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Memory: int(min(int64(c.RewindMB)*1e6, math.MaxInt)), Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
 		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}, log)
 	if err != nil {

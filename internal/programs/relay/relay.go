@@ -19,10 +19,8 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"net/url"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -57,7 +55,6 @@ const (
 // Config says what to relay, and how.
 type Config struct {
 	Link    streamlink.Link
-	Address string // its own URL, if that is known
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 	Memory  int     // the bytes of older video that it keeps for viewers who rewind
@@ -121,9 +118,6 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
-	if own, err := url.Parse(cfg.Address); err == nil {
-		r.hls.Prefix = strings.TrimRight(own.EscapedPath(), "/")
-	}
 	r.visitors.came = map[string]time.Time{}
 	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.ration.allowReplay}
 	r.hls.Allow, r.hls.Refund = r.televisions.counting(r.hls.Names, r.ration.allow), r.ration.refund
@@ -143,6 +137,9 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	}
 	for path, handler := range r.routes(link) {
 		mux.Handle("GET "+path, handler)
+	}
+	for _, path := range []string{r.source.objects.Folder(), link.HLSPath()} {
+		mux.HandleFunc("OPTIONS "+path, func(w http.ResponseWriter, _ *http.Request) { httpd.Preflight(w, "*") })
 	}
 
 	var ctx context.Context

@@ -118,8 +118,13 @@ func (o *outpost) order(action programme.Action) (m dashboard.Match) {
 
 // ask is a cache's request, which is never given a last resort unasked.
 func (o *outpost) ask(method, path string) *httptest.ResponseRecorder {
+	return o.resort(method, path, "0")
+}
+
+func (o *outpost) resort(method, path, level string) *httptest.ResponseRecorder {
 	w, req := httptest.NewRecorder(), httptest.NewRequestWithContext(o.Context(), method, path, nil)
 	req.Header.Set("Via", "1.1 cache")
+	req.Header.Set("Layermesh-Last-Resort", level)
 	o.relay.ServeHTTP(w, req)
 	return w
 }
@@ -182,7 +187,7 @@ func TestEveryRouteOfAStaleRelayGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 	} {
 		t.Run(fault, func(t *testing.T) {
 			o := newOutpost(t)
-			playlist := func() string { return o.ask(http.MethodGet, o.cfg.Link.HLSPath()+"1.m3u8?last-resort=1").Body.String() }
+			playlist := func() string { return o.resort(http.MethodGet, o.cfg.Link.HLSPath()+"1.m3u8", "1").Body.String() }
 			o.order(programme.Start)
 			await(t, "the first match to be listed", func() bool { return strings.Contains(playlist(), "EXTINF") })
 			ended := o.order(programme.End)

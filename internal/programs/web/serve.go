@@ -91,10 +91,10 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body := f.plain
-	if accepted := r.Header.Get("Accept-Encoding"); f.brotli != nil && strings.Contains(accepted, "br") {
+	if f.brotli != nil && httpd.Accepts(r, "br") {
 		header.Set("Content-Encoding", "br")
 		body = f.brotli
-	} else if f.zipped != nil && strings.Contains(accepted, "gzip") {
+	} else if f.zipped != nil && httpd.Accepts(r, "gzip") {
 		header.Set("Content-Encoding", "gzip")
 		body = f.zipped
 	}

@@ -39,6 +39,12 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 	}
 }
 
+func TestACodingThatIsRefusedIsNotSent(t *testing.T) {
+	if coding := get(Handler(), "/", "Accept-Encoding", "br;q=0, gzip;q=0").Header().Get("Content-Encoding"); coding != "" {
+		t.Error("it is sent", coding)
+	}
+}
+
 func TestAReturningViewerDownloadsNothing(t *testing.T) {
 	h := Handler()
 	if w := get(h, "/", "If-None-Match", get(h, "/").Header().Get("ETag")); w.Code != http.StatusNotModified || w.Body.Len() > 0 {

@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"path"
 	"regexp"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -24,29 +23,12 @@ const (
 
 	playlistType = "application/vnd.apple.mpegurl"
 
-	// A cache says by lastHeader or lastQuery that it has no other server to ask.
-	lastHeader = "Layermesh-Last-Resort"
-	lastQuery  = "last-resort"
-
 	// There is no stale-if-error, or a cache would give its old playlist where it should ask for a last resort.
 	briefly = "public, max-age=1"
 	never   = "no-store"
 )
 
-// A resort is how far a cache has had to lower its sights.
-type resort int
-
-const (
-	firstTry  resort = iota
-	makeDo           // every server has refused
-	evenStale        // every one has refused that too, or there is no cache
-)
-
-var (
-	variantName = regexp.MustCompile(`^[1-8]\.m3u8$`)
-	// takesGzip finds that coding in an Accept-Encoding, unless its weight is 0.
-	takesGzip = regexp.MustCompile(`(?i)\bgzip\s*($|,|;\s*q=(1|0\.0*[1-9]))`)
-)
+var variantName = regexp.MustCompile(`^[1-8]\.m3u8$`)
 
 // ErrUnsure is wrapped by a [Guards.Admit] that cannot tell yet. Another server may.
 var ErrUnsure = errors.New("try again in a moment")
@@ -72,15 +54,22 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name string) {
-	list, doubt, exists := s.playlist(name)
-	early := func() bool {
-		return list == nil && exists && resortOf(r) == evenStale || list != nil && s.holds(r, list)
-	}
-	for until := time.Now().Add(longestHold); early() && time.Now().Before(until) && r.Context().Err() == nil; {
-		time.Sleep(holdStep)
+// awaitPlaylist is [Server.playlist], once there is no more to be gained by holding the request.
+func (s *Server) awaitPlaylist(r *http.Request, name string) (list *playlist, doubt resort, exists bool) {
+	for came := time.Now(); ; time.Sleep(holdStep) {
 		list, doubt, exists = s.playlist(name)
+		early := exists && resortOf(r) == evenStale
+		if list != nil {
+			early = doubt > firstTry && time.Since(came) < graceOf(r) || s.holds(r, list)
+		}
+		if !early || time.Since(came) >= longestHold || r.Context().Err() != nil {
+			return list, doubt, exists
+		}
 	}
+}
+
+func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name string) {
+	list, doubt, exists := s.awaitPlaylist(r, name)
 	caching := briefly
 	switch {
 	case !exists:
@@ -88,7 +77,7 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 		return
 	case list == nil || resortOf(r) < doubt:
 		w.Header().Set("Retry-After", "2")
-		s.passOn(w, r, evenStale, s.excuse(), http.StatusServiceUnavailable)
+		fail(w, s.excuse(), http.StatusServiceUnavailable)
 		return
 	case s.Admit != nil:
 		onward, err := s.Admit(r.URL.Query())
@@ -107,7 +96,8 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 		caching = never
 	}
 	body := list.plain
-	if w.Header().Set("Vary", "Accept-Encoding"); takesGzip.MatchString(r.Header.Get("Accept-Encoding")) {
+	w.Header().Set("Vary", "Accept-Encoding")
+	if httpd.Accepts(r, "gzip") {
 		w.Header().Set("Content-Encoding", "gzip")
 		body = list.zipped()
 	}
@@ -138,13 +128,15 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 	best, read := s.find(asked)
 	blank := best.Layer == 0 && asked.Layer > 0
 	if read == nil || blank && resortOf(r) < makeDo {
-		s.passOn(w, r, makeDo, "this relay does not have that segment", http.StatusNotFound)
+		fail(w, "this relay does not have that segment", http.StatusNotFound)
 		return
 	}
 	// With any query that it liked, a stranger could draw the same bytes past a cache again and again.
-	if query := r.URL.RawQuery; best != asked || r.URL.ForceQuery || query != "" && query != lastQuery+"=1" {
-		if w.Header().Set("Cache-Control", briefly); blank { // or a stranger could have that cached for everyone
-			w.Header().Set("Cache-Control", never)
+	if best != asked || r.URL.ForceQuery || r.URL.RawQuery != "" {
+		w.Header().Set("Cache-Control", briefly)
+		if blank {
+			w.Header().Set("Cache-Control", never) // or a stranger could have that cached for everyone
+			time.Sleep(graceOf(r))
 		}
 		name := names.Name(best)
 		w.Header().Set("Location", strings.Repeat("../", strings.Count(name, "/"))+name) // relative, since a cache may have moved the folder
@@ -163,29 +155,6 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 			s.Refund(len(data) - counted.written) // or a HEAD would use up the upload at no cost
 		}
 	}
-}
-
-func proxied(r *http.Request) bool {
-	return r.Header.Get("X-Forwarded-For")+r.Header.Get("Forwarded")+r.Header.Get("Via") != ""
-}
-
-func resortOf(r *http.Request) resort {
-	switch header, query := r.Header.Get(lastHeader), r.URL.Query().Get(lastQuery); {
-	case !proxied(r), header == "2", query == "2":
-		return evenStale
-	case header != "", query != "":
-		return makeDo
-	}
-	return firstTry
-}
-
-// passOn sends a cache to the next server. If there is none, nginx obeys this header, and asks again, as far as the given resort.
-func (s *Server) passOn(w http.ResponseWriter, r *http.Request, last resort, why string, status int) {
-	if query, now := r.URL.Query(), resortOf(r); now < last {
-		query.Set(lastQuery, strconv.Itoa(int(now+1)))
-		w.Header().Set("X-Accel-Redirect", s.Prefix+r.URL.EscapedPath()+"?"+query.Encode())
-	}
-	fail(w, why, status)
 }
 
 func serve(w http.ResponseWriter, r *http.Request, kind, caching string, body []byte) {

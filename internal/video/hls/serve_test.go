@@ -23,7 +23,7 @@ func TestWhatIsMissingIsNeverPassedOffAsAnother(t *testing.T) {
 			t.Errorf("%s: %d, %v", name, w.Code, w.Header())
 		}
 	}
-	if w := s.ask(names[2], "Via", "1.1 cache", lastHeader, "1"); w.Code != 307 || w.Header().Get("Cache-Control") != "no-store" {
+	if w := s.ask(names[2], "Via", "1.1 cache", resortHeader, "1"); w.Code != 307 || w.Header().Get("Cache-Control") != "no-store" {
 		t.Error("a blank could be cached in place of the video:", w.Code, w.Header())
 	}
 }
@@ -98,7 +98,7 @@ func TestAClosedBroadcastsSegmentsCannotBeGuessed(t *testing.T) {
 func TestASegmentHasOneCacheableAddress(t *testing.T) {
 	s := newSite(steady(6), nil)
 	name := s.list("1.m3u8")[0]
-	for _, other := range []string{name + "?1", name + "?", name + "?" + lastQuery + "=3", name + "0", "%76" + name[1:], "v1/01" + name[4:], "v1/4" + name[4:]} {
+	for _, other := range []string{name + "?1", name + "?", name + "?last-resort=1", name + "0", "%76" + name[1:], "v1/01" + name[4:], "v1/4" + name[4:]} {
 		if resp, body := s.get(other); resp.StatusCode == 200 && resp.Request.URL.RequestURI() == folder+other {
 			t.Errorf("%s: %d bytes, %s", other, len(body), resp.Header.Get("Cache-Control"))
 		}

@@ -127,7 +127,9 @@ func (s site) ask(name string, headers ...string) *httptest.ResponseRecorder {
 	return w
 }
 
-func (s site) asCache(name string) *httptest.ResponseRecorder { return s.ask(name, "Via", "1.1 cache") }
+func (s site) asCache(name string) *httptest.ResponseRecorder {
+	return s.ask(name, "Via", "1.1 cache", resortHeader, "0")
+}
 
 func (s site) RoundTrip(r *http.Request) (*http.Response, error) {
 	w := httptest.NewRecorder()
@@ -161,25 +163,25 @@ func (s site) joined(t *testing.T, playlist string) (all []byte) {
 	return all
 }
 
-// behindCache returns a site that asks some servers as an nginx does that knows of no last resort.
+// behindCache returns a site that asks some servers as the guide says, and keeps nothing.
 func behindCache(servers ...site) site {
-	var ask func(w http.ResponseWriter, target string)
-	ask = func(w http.ResponseWriter, target string) {
-		var answer *httptest.ResponseRecorder
-		for _, s := range servers {
-			if answer = s.asCache(strings.TrimPrefix(target, folder)); answer.Code != 404 && answer.Code != 503 {
-				break
+	ask := func(name string) (answer *httptest.ResponseRecorder) {
+		for _, resort := range []string{"0", "1", "2"} {
+			for _, s := range servers {
+				answer = s.ask(name, "Via", "1.1 cache", resortHeader, resort)
+				if answer.Code != 404 && answer.Code != 503 {
+					return answer
+				}
 			}
 		}
-		if again := answer.Header().Get("X-Accel-Redirect"); again != "" {
-			ask(w, again)
-			return
-		}
+		return answer
+	}
+	return site{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := ask(strings.TrimPrefix(r.URL.RequestURI(), folder))
 		maps.Copy(w.Header(), answer.Header())
 		w.WriteHeader(answer.Code)
 		answer.Body.WriteTo(w)
-	}
-	return site{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ask(w, r.URL.RequestURI()) })}
+	})}
 }
 
 // decode returns the pictures and packets of sound that ffmpeg finds in a transport stream. It must have no complaint.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/video/media"
 )
 
@@ -19,9 +20,9 @@ import (
 const PlaylistPath = "/live.m3u8"
 
 const (
-	// listed is how many fragments the playlist names. As many again are kept,
-	// for a player that has an older copy of it (RFC 8216, 6.2.2).
-	listed       = 6
+	// The playlist names at least leastListed fragments, and three target durations. One
+	// more than as many again are kept, for a player that has an older copy of it (RFC 8216, 6.2.2).
+	leastListed  = 6
 	initPath     = "/init-%d.mp4"
 	fragmentPath = "/%d.m4s"
 )
@@ -32,6 +33,8 @@ type HLS struct {
 	started chan struct{} // closed by the first fragment
 
 	mu     sync.Mutex
+	target float64 // the target duration, in seconds, which may not change
+	listed int
 	first  int // the number of kept[0]
 	kept   []served
 	start  int    // the number of the first in the playlist
@@ -62,10 +65,14 @@ func (h *HLS) Add(f media.Fragment) {
 	} else {
 		next.Init, next.run = last.Init, last.run
 	}
-	if h.linger--; h.ended {
+	if h.kept == nil || h.ended {
 		h.start, h.ended = h.first+len(h.kept), false
+		h.target = max(1, math.Round(f.Length.Seconds()))
+		h.listed = max(leastListed, int(math.Ceil(3*h.target/f.Length.Seconds())))
 	}
-	if h.kept = append(h.kept, next); len(h.kept) > 2*listed {
+	h.linger--
+	h.kept = append(h.kept, next)
+	if len(h.kept) > 2*h.listed+1 {
 		h.kept, h.first = h.kept[1:], h.first+1
 	}
 }
@@ -83,7 +90,7 @@ func (h *HLS) EndNow() {
 	defer h.mu.Unlock()
 	if h.kept != nil && !h.ended {
 		h.ended, h.linger = true, 0
-		h.final, h.linger = h.playlist(), listed/2
+		h.final, h.linger = h.playlist(), h.listed/2
 	}
 }
 
@@ -92,6 +99,10 @@ func (h *HLS) EndNow() {
 func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !h.admits(r) {
 		http.Error(w, "use this computer's IP address, and name a web page's origin with --hls-page", http.StatusForbidden)
+		return
+	}
+	if r.Method == http.MethodOptions {
+		httpd.Preflight(w, r.Header.Get("Origin"))
 		return
 	}
 	select {
@@ -150,10 +161,10 @@ func (h *HLS) playlist() []byte {
 	if h.linger > 0 {
 		return h.final
 	}
-	from := max(0, len(h.kept)-listed, h.start-h.first)
+	from := max(0, len(h.kept)-h.listed, h.start-h.first)
 	b := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:7\n#EXT-X-INDEPENDENT-SEGMENTS\n"+
 		"#EXT-X-TARGETDURATION:%.0f\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		max(1, math.Round(h.kept[0].Length.Seconds())), h.first+from, h.kept[from].run)
+		h.target, h.first+from, h.kept[from].run)
 	for i := from; i < len(h.kept); i++ {
 		changes := i > from && h.kept[i].run != h.kept[i-1].run
 		if changes {

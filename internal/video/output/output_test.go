@@ -112,7 +112,7 @@ func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 			t.Errorf("with %v, four seconds came out as %d pictures", until, got)
 		}
 	}
-	for path, want := range map[string]int{"/1.m4s": http.StatusNotFound, "/2.m4s": http.StatusOK, "/14.m4s": http.StatusNotFound} {
+	for path, want := range map[string]int{"/0.m4s": http.StatusNotFound, "/1.m4s": http.StatusOK, "/14.m4s": http.StatusNotFound} {
 		w := httptest.NewRecorder()
 		if h.ServeHTTP(w, httptest.NewRequest("GET", server.URL+path, nil)); w.Code != want {
 			t.Errorf("%s: status %d, want %d", path, w.Code, want)
