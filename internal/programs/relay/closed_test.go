@@ -7,10 +7,15 @@ import (
 	"net/http"
 	"testing"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/programme"
 )
 
 func TestARelayThatLosesTheOriginDoesNotReopenTheMatchBefore(t *testing.T) {
+	memnet.Test(t, testARelayThatLosesTheOriginDoesNotReopenTheMatchBefore)
+}
+
+func testARelayThatLosesTheOriginDoesNotReopenTheMatchBefore(t *testing.T) {
 	o := newOutpost(t)
 	served := func(seq uint32) bool {
 		return o.ask(http.MethodGet, fmt.Sprint(o.relay.source.objects.PastFolder(), seq, ".manifest")).Code == http.StatusOK

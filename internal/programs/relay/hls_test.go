@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
@@ -35,7 +36,10 @@ func broadcastClip(t *testing.T) streamlink.Link {
 
 // Package hls has a test of each rule. This one shows that a relay gives it the manifests and the time.
 func TestRealRelaysServeTheSameHLSFromTheirFirstAnswer(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testRealRelaysServeTheSameHLSFromTheirFirstAnswer)
+}
+
+func testRealRelaysServeTheSameHLSFromTheirFirstAnswer(t *testing.T) {
 	link := broadcastClip(t)
 	get := func(r running, name string) (*http.Response, string) {
 		answer := must(http.Get(r.address + link.HLSPath() + name))

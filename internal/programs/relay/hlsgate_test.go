@@ -11,6 +11,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
@@ -140,6 +141,10 @@ func TestATelevisionIsNotRefusedWhenTheOriginsTimeStepsBack(t *testing.T) {
 }
 
 func TestARelayWithNoSecretOfItsOwnAdmitsTelevisionsByTheOrigins(t *testing.T) {
+	memnet.Test(t, testARelayWithNoSecretOfItsOwnAdmitsTelevisionsByTheOrigins)
+}
+
+func testARelayWithNoSecretOfItsOwnAdmitsTelevisionsByTheOrigins(t *testing.T) {
 	link := streamlink.Link{Stream: archiveID, Trackers: []string{"http://" + ports.Loopback()}, Issuer: archiveID.Key}
 	given := func(own, lent string) (key, segment string) {
 		noTicket := func(ticket.Request) (string, error) { return "", errEnded }

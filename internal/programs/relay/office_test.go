@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
@@ -38,6 +39,10 @@ func (c officeConn) Accept(answer transport.Description) {
 
 // docs/relays.md: a relay is a parent for a viewer on a network that blocks UDP, which "is owed the same five promises".
 func TestColleaguesBehindOneFirewallGetThePicture(t *testing.T) {
+	memnet.Test(t, testColleaguesBehindOneFirewallGetThePicture)
+}
+
+func testColleaguesBehindOneFirewallGetThePicture(t *testing.T) {
 	link := broadcast(t)
 	r := start(t, &link, 20)
 	var colleagues []*firewalled

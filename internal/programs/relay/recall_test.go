@@ -3,7 +3,6 @@ package relay
 import (
 	"crypto/ed25519"
 	"errors"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +10,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
@@ -20,8 +20,11 @@ import (
 )
 
 func TestAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) {
-	t.Parallel()
-	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	memnet.Test(t, testAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses)
+}
+
+func testAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) {
+	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	c := origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.DelayMs, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), 2000, []int{100}

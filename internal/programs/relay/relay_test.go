@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -19,6 +18,8 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/lab/memnet"
+	"layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -48,7 +49,6 @@ func await(t testing.TB, what string, done func() bool) {
 
 // broadcast starts an origin with a base of 100 kbps.
 func broadcast(t *testing.T) streamlink.Link {
-	t.Parallel()
 	c := origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100, 200}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
@@ -65,7 +65,7 @@ type running struct {
 // start starts a relay, adds it to the link, and waits until it has the stream.
 func start(t testing.TB, link *streamlink.Link, mbps float64) running {
 	r := must(Start(Config{Link: *link, Upload: mbps * mesh.Mbps, Network: rtc.Config{Listen: "127.0.0.1:0"}}, quiet))
-	gate := httpd.NewGate(must(net.Listen("tcp", "127.0.0.1:0")), r.Limits(), quiet)
+	gate := httpd.NewGate(must(host.Listen("127.0.0.1:0")), r.Limits(), quiet)
 	go httpd.Serve(context.Background(), gate, r, quiet)
 	run := running{r, "http://" + gate.Addr().String(), sync.OnceFunc(func() { gate.Close(); r.Close() })}
 	t.Cleanup(run.kill)
@@ -135,6 +135,10 @@ func (f *firewalled) watch(t *testing.T, segments int) {
 }
 
 func TestAViewerWithoutWebRTCOutlivesItsRelay(t *testing.T) {
+	memnet.Test(t, testAViewerWithoutWebRTCOutlivesItsRelay)
+}
+
+func testAViewerWithoutWebRTCOutlivesItsRelay(t *testing.T) {
 	link := broadcast(t)
 	a, b := start(t, &link, 20), start(t, &link, 20)
 	v := join(t, link)
@@ -150,7 +154,10 @@ func TestAViewerWithoutWebRTCOutlivesItsRelay(t *testing.T) {
 }
 
 func TestARelayIsWellInAPause(t *testing.T) {
-	t.Parallel()
+	memnet.Test(t, testARelayIsWellInAPause)
+}
+
+func testARelayIsWellInAPause(t *testing.T) {
 	c := origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", []int{100, 200}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
@@ -172,8 +179,12 @@ func (w *words) Write(line []byte) (int, error) {
 }
 
 func TestARelayLogsThatItsTrackerIsOfAnotherRelease(t *testing.T) {
+	memnet.Test(t, testARelayLogsThatItsTrackerIsOfAnotherRelease)
+}
+
+func testARelayLogsThatItsTrackerIsOfAnotherRelease(t *testing.T) {
 	link := broadcast(t)
-	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	old := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if ws, err := websocket.Accept(w, r, nil); err == nil {
 			defer ws.CloseNow()
 			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{0x82}, make([]byte, 16)...)) // the challenge of 0.1
@@ -189,7 +200,12 @@ func TestARelayLogsThatItsTrackerIsOfAnotherRelease(t *testing.T) {
 }
 
 func TestAViewerThatNeedsARelaySaysWhenItsCertificateIsBad(t *testing.T) {
-	link, relay := broadcast(t), httptest.NewTLSServer(nil)
+	memnet.Test(t, testAViewerThatNeedsARelaySaysWhenItsCertificateIsBad)
+}
+
+func testAViewerThatNeedsARelaySaysWhenItsCertificateIsBad(t *testing.T) {
+	link, relay := broadcast(t), &httptest.Server{Listener: memnet.Listen(t), Config: &http.Server{}}
+	relay.StartTLS()
 	t.Cleanup(relay.Close)
 	link.Relays = []string{relay.URL}
 	v := join(t, link)
@@ -197,6 +213,10 @@ func TestAViewerThatNeedsARelaySaysWhenItsCertificateIsBad(t *testing.T) {
 }
 
 func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
+	memnet.Test(t, testAViewerGoesBackToTheMeshWhenItCan)
+}
+
+func testAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
 	link := broadcast(t)
 	a, b := start(t, &link, 20), start(t, &link, 20)
 	v := join(t, link)
@@ -207,6 +227,10 @@ func TestAViewerGoesBackToTheMeshWhenItCan(t *testing.T) {
 }
 
 func TestAFullRelaySendsViewersOnOrQueuesThem(t *testing.T) {
+	memnet.Test(t, testAFullRelaySendsViewersOnOrQueuesThem)
+}
+
+func testAFullRelaySendsViewersOnOrQueuesThem(t *testing.T) {
 	link := broadcast(t)
 	a, b := start(t, &link, 0.25), start(t, &link, 0.25) // a place each
 	viewers := []*firewalled{join(t, link), join(t, link), join(t, link)}

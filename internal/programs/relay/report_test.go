@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
@@ -23,8 +23,11 @@ import (
 
 // The listed relay has one place, and no setting but the link. Of two that are not listed, the operator has named one's key.
 func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
-	t.Parallel()
-	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	memnet.Test(t, testTheOriginCountsEachViewerAtItsRelaysOnce)
+}
+
+func testTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
+	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	c := origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), true, []int{100, 200}
@@ -71,15 +74,18 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 }
 
 func TestARelayReportsToTheOriginAndNeverToALoneTracker(t *testing.T) {
-	t.Parallel()
-	lone := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	memnet.Test(t, testARelayReportsToTheOriginAndNeverToALoneTracker)
+}
+
+func testARelayReportsToTheOriginAndNeverToALoneTracker(t *testing.T) {
+	lone := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if http.NotFound(w, r); r.Method == http.MethodPost {
 			t.Error("the tracker was sent a report")
 		}
 	}))
 	defer lone.Close()
 	var reports atomic.Int32
-	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	member := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == dashboard.ReportPath {
 			reports.Add(1)
 		}
@@ -99,6 +105,10 @@ func TestARelayReportsToTheOriginAndNeverToALoneTracker(t *testing.T) {
 }
 
 func TestARelayRestartsAfterEveryServerInItsLinkHasBeenReplaced(t *testing.T) {
+	memnet.Test(t, testARelayRestartsAfterEveryServerInItsLinkHasBeenReplaced)
+}
+
+func testARelayRestartsAfterEveryServerInItsLinkHasBeenReplaced(t *testing.T) {
 	link, file := broadcast(t), filepath.Join(t.TempDir(), "trackers")
 	for _, tracker := range []string{link.Trackers[0], "http://" + ports.Loopback()} {
 		old := link

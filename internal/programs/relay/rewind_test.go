@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/video/hls"
@@ -27,7 +28,7 @@ var (
 
 // archived serves every segment within reach but the thirteenth, after a function has had the chance to change it.
 func archived(t *testing.T, change func(name string, body []byte)) *httptest.Server {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		name, body, seq := path.Base(r.URL.Path), make([]byte, 10_000), uint32(0)
 		if fmt.Sscanf(name, "%d", &seq); name == objects.ReachName {
 			body = reach.Encode()
@@ -58,6 +59,10 @@ func askPast(m *memory, name string) *httptest.ResponseRecorder {
 }
 
 func TestARelayThatHasNotHeardFromTheOriginDeniesNothing(t *testing.T) {
+	memnet.Test(t, testARelayThatHasNotHeardFromTheOriginDeniesNothing)
+}
+
+func testARelayThatHasNotHeardFromTheOriginDeniesNothing(t *testing.T) {
 	origin := archived(t, func(string, []byte) {})
 	cutOff := memoryOf(origin.URL)
 	if hole, ahead := askPast(cutOff, "13.manifest").Code, askPast(cutOff, "120.manifest").Code; hole != 404 || ahead != 404 {
@@ -76,6 +81,10 @@ func TestARelayThatHasNotHeardFromTheOriginDeniesNothing(t *testing.T) {
 }
 
 func TestARelayPassesOnNothingThatAMemberHasDamaged(t *testing.T) {
+	memnet.Test(t, testARelayPassesOnNothingThatAMemberHasDamaged)
+}
+
+func testARelayPassesOnNothingThatAMemberHasDamaged(t *testing.T) {
 	good := archived(t, func(string, []byte) {})
 	for _, name := range []string{"5.manifest", "1/5.layer"} {
 		bad := archived(t, func(asked string, body []byte) {
@@ -93,6 +102,10 @@ func TestARelayPassesOnNothingThatAMemberHasDamaged(t *testing.T) {
 }
 
 func TestARelayFetchesTheLastSegmentsThatItMissedBeforeAPause(t *testing.T) {
+	memnet.Test(t, testARelayFetchesTheLastSegmentsThatItMissedBeforeAPause)
+}
+
+func testARelayFetchesTheLastSegmentsThatItMissedBeforeAPause(t *testing.T) {
 	tv := hls.NewServer(objects.Names{})
 	tv.Hear(stream.Mark{Seq: 99, Due: 99 * time.Second})
 	if tv.SetTime(2*time.Minute, true); len(tv.Lacks()) == 0 {
@@ -103,8 +116,12 @@ func TestARelayFetchesTheLastSegmentsThatItMissedBeforeAPause(t *testing.T) {
 }
 
 func TestACrowdThatRewindsCostsTheOriginOneCopy(t *testing.T) {
+	memnet.Test(t, testACrowdThatRewindsCostsTheOriginOneCopy)
+}
+
+func testACrowdThatRewindsCostsTheOriginOneCopy(t *testing.T) {
 	var asked atomic.Int32
-	blank := httptest.NewServer(http.NotFoundHandler()) // a member that has yet to fill its archive
+	blank := memnet.NewServer(t, http.NotFoundHandler()) // a member that has yet to fill its archive
 	defer blank.Close()
 	origin := archived(t, func(string, []byte) { asked.Add(1) })
 	m := memoryOf(blank.URL, origin.URL)

@@ -2,9 +2,7 @@ package relay
 
 import (
 	"crypto/ed25519"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +11,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/rtc"
@@ -44,6 +43,10 @@ func (n oneName) Fetch(url string, limit int, done func(transport.Reply)) func()
 }
 
 func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
+	memnet.Test(t, testAViewerLosesNoTimeAtTheFullServersOfAName)
+}
+
+func testAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
 	link := broadcast(t)
 	for range 3 {
 		start(t, &link, 0.25) // a place each
@@ -78,6 +81,10 @@ func (u unreliable) Fetch(url string, limit int, done func(transport.Reply)) fun
 }
 
 func TestAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce(t *testing.T) {
+	memnet.Test(t, testAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce)
+}
+
+func testAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce(t *testing.T) {
 	link := broadcast(t)
 	a, b := start(t, &link, 20), start(t, &link, 20)
 	f, failing := &firewalled{Stack: must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))}, new(atomic.Value)
@@ -97,8 +104,11 @@ func TestAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce(t *testing.T) {
 
 // The relay may send a byte of UDP a second, so it never joins the mesh.
 func TestAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects(t *testing.T) {
-	t.Parallel()
-	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	memnet.Test(t, testAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects)
+}
+
+func testAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects(t *testing.T) {
+	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	c := origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100, 200}
@@ -112,7 +122,7 @@ func TestAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects(t *testi
 	go httpd.Serve(t.Context(), httpd.NewGate(port, r.Limits(), quiet), r, quiet)
 	await(t, "the relay to have every layer", func() bool { return r.Health().Layers == 2 })
 
-	thief := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+	thief := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		if strings.Contains(req.URL.Path, objects.PassesName) {
 			t.Error("a relay that only the link names was sent a proof")
 		}

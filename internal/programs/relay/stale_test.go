@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ports"
@@ -37,8 +38,7 @@ type outpost struct {
 }
 
 func newOutpost(t *testing.T) *outpost {
-	t.Parallel()
-	o := &outpost{T: t, settings: origin.DefaultConfig(), port: must(net.Listen("tcp", "127.0.0.1:0")), thaw: func() {}}
+	o := &outpost{T: t, settings: origin.DefaultConfig(), port: memnet.Listen(t), thaw: func() {}}
 	t.Cleanup(func() { o.port.Close() })
 	c := &o.settings
 	c.Data, c.Admin, c.LayersKbps, c.SegmentMs, c.DelayMs = t.TempDir(), ports.Loopback(), []int{100}, 500, 4000
@@ -178,53 +178,57 @@ func uncacheable(a *httptest.ResponseRecorder) bool {
 
 func TestEveryRouteOfAStaleRelayGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 	for fault, begin := range map[string]func(*outpost){
-		"frozen":    (*outpost).freeze,
 		"cut off":   (*outpost).cut,
 		"restarted": func(o *outpost) { o.away(o.cfg.TrackersFile) },
 		"blank":     func(o *outpost) { o.away(filepath.Join(o.TempDir(), "trackers")) },
 		"old disk":  func(o *outpost) { o.away(o.cfg.TrackersFile); o.cut() },
 		"full disk": func(o *outpost) { o.away(filepath.Join(o.TempDir(), "cannot", "be", "written")) },
 	} {
-		t.Run(fault, func(t *testing.T) {
-			o := newOutpost(t)
-			playlist := func() string { return o.resort(http.MethodGet, o.cfg.Link.HLSPath()+"1.m3u8", "1").Body.String() }
-			o.order(programme.Start)
-			await(t, "the first match to be listed", func() bool { return strings.Contains(playlist(), "EXTINF") })
-			ended := o.order(programme.End)
-			await(t, "the relay to have all of it", func() bool {
-				return strings.Contains(playlist(), "ENDLIST") && o.relay.memory.Reach(t.Context()).Has(ended.Last)
-			})
+		memnet.Run(t, fault, func(t *testing.T) { askWhenStale(t, begin) })
+	}
+	// A bubble's clock stands still while anything waits for the loop's mutex, so this one is in real time. It only waits for events.
+	t.Run("frozen", func(t *testing.T) { askWhenStale(t, (*outpost).freeze) })
+}
 
-			begin(o)
-			o.order(programme.Start)
-			// A relay may go by word of a pause for leastStale, and by a reach for three times reachEvery.
-			await(t, "the second match to be well under way", func() bool {
-				l, err := must(origin.NewClient(o.settings, "")).Programme(t.Context())
-				return err == nil && l.OnAir && l.Now.Sub(l.Matches[len(l.Matches)-1].Start) > 12*time.Second
-			})
-			o.thaw()
+// askWhenStale begins a fault between two matches, and asks every route during the second.
+func askWhenStale(t *testing.T, begin func(*outpost)) {
+	o := newOutpost(t)
+	playlist := func() string { return o.resort(http.MethodGet, o.cfg.Link.HLSPath()+"1.m3u8", "1").Body.String() }
+	o.order(programme.Start)
+	await(t, "the first match to be listed", func() bool { return strings.Contains(playlist(), "EXTINF") })
+	ended := o.order(programme.End)
+	await(t, "the relay to have all of it", func() bool {
+		return strings.Contains(playlist(), "ENDLIST") && o.relay.memory.Reach(t.Context()).Has(ended.Last)
+	})
 
-			var asking sync.WaitGroup
-			defer asking.Wait()
-			questions := o.questions(ended.Last + 2)
-			for path := range o.relay.routes(o.cfg.Link) {
-				if len(questions[path]) == 0 {
-					t.Errorf("nothing is asked of %s", path)
+	begin(o)
+	o.order(programme.Start)
+	// A relay may go by word of a pause for leastStale, and by a reach for three times reachEvery.
+	await(t, "the second match to be well under way", func() bool {
+		l, err := must(origin.NewClient(o.settings, "")).Programme(t.Context())
+		return err == nil && l.OnAir && l.Now.Sub(l.Matches[len(l.Matches)-1].Start) > 12*time.Second
+	})
+	o.thaw()
+
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	questions := o.questions(ended.Last + 2)
+	for path := range o.relay.routes(o.cfg.Link) {
+		if len(questions[path]) == 0 {
+			t.Errorf("nothing is asked of %s", path)
+		}
+		for _, q := range questions[path] {
+			asking.Go(func() {
+				for i, began := 0, time.Now(); i < 2 || time.Since(began) < 2*time.Second; i++ {
+					method := []string{http.MethodGet, http.MethodHead}[i%2]
+					a := o.ask(method, path+q.name)
+					if refused := (a.Code == http.StatusTooManyRequests || a.Code >= 500) && uncacheable(a); !refused && !q.current(a) {
+						t.Errorf("%s %s gave %d (%s): %.300q", method, path+q.name, a.Code, a.Header().Get("Cache-Control"), a.Body)
+						return
+					}
+					time.Sleep(time.Duration(i) * 2 * time.Millisecond)
 				}
-				for _, q := range questions[path] {
-					asking.Go(func() {
-						for i, began := 0, time.Now(); i < 2 || time.Since(began) < 2*time.Second; i++ {
-							method := []string{http.MethodGet, http.MethodHead}[i%2]
-							a := o.ask(method, path+q.name)
-							if refused := (a.Code == http.StatusTooManyRequests || a.Code >= 500) && uncacheable(a); !refused && !q.current(a) {
-								t.Errorf("%s %s gave %d (%s): %.300q", method, path+q.name, a.Code, a.Header().Get("Cache-Control"), a.Body)
-								return
-							}
-							time.Sleep(time.Duration(i) * 2 * time.Millisecond)
-						}
-					})
-				}
-			}
-		})
+			})
+		}
 	}
 }

@@ -1,18 +1,24 @@
 package relay
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"testing"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/replica"
 )
 
 func TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
-	tracker, c := httptest.NewUnstartedServer(nil), origin.DefaultConfig()
+	memnet.Test(t, testARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn)
+}
+
+func testARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
+	tracker, c := &httptest.Server{Listener: memnet.Listen(t), Config: &http.Server{}}, origin.DefaultConfig()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100}
 	c.OwnTracker, c.Trackers = false, []string{"http://" + tracker.Listener.Addr().String()}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
