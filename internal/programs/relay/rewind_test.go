@@ -146,8 +146,9 @@ func testACrowdThatRewindsCostsTheOriginOneCopy(t *testing.T) {
 		}
 	}
 	origin.Close()
-	reach.Doubtful = true
-	if m.reached = (time.Time{}); find(1) != nil || find(2) == nil || m.Reach(t.Context()) != reach {
+	doubted := reach
+	doubted.Doubtful = true
+	if m.reached = (time.Time{}); find(1) != nil || find(2) == nil || m.Reach(t.Context()) != doubted {
 		t.Error("with the origin away, it does not serve just what is in use")
 	}
 }
