@@ -109,13 +109,15 @@ func attributesOf(event timed.Event) (a timed.Attributes) {
 	return a.With(map[timed.Way]string{timed.Out: "SCTE35-OUT", timed.In: "SCTE35-IN", "": "SCTE35-CMD"}[splice.Way], fmt.Sprintf("0x%X", event.Data))
 }
 
-// tags returns those for a playlist of some segments, whose match comes after a number.
-func (all ranges) tags(listed []entry, after uint32) (b []byte) {
-	for _, r := range all {
-		if r.Seq > after && r.Seq <= listed[len(listed)-1].seq && r.end >= listed[0].date {
-			dated := timed.Attributes{{"ID", `"` + r.id + `"`}, {"START-DATE", `"` + formatDate(r.start) + `"`}}
-			b = fmt.Appendf(b, "#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...))
-		}
-	}
-	return b
+// within returns those for a playlist of some segments, whose match comes after a number.
+func (all ranges) within(listed []entry, after uint32) ranges {
+	return slices.DeleteFunc(slices.Clone(all), func(r dateRange) bool {
+		return r.Seq <= after || r.Seq > listed[len(listed)-1].seq || r.end < listed[0].date
+	})
+}
+
+// tag returns the range's line of a playlist.
+func (r dateRange) tag() string {
+	dated := timed.Attributes{{"ID", `"` + r.id + `"`}, {"START-DATE", `"` + formatDate(r.start) + `"`}}
+	return fmt.Sprintf("#EXT-X-DATERANGE:%s\n", append(dated, r.attributes...))
 }

@@ -29,6 +29,14 @@ func withEvents(all []stream.Segment, events map[int]timed.Event) []stream.Segme
 	return all
 }
 
+// tags returns the lines that a playlist of some segments has.
+func (all ranges) tags(listed []entry, after uint32) (lines []byte) {
+	for _, r := range all.within(listed, after) {
+		lines = append(lines, r.tag()...)
+	}
+	return lines
+}
+
 // wantRanges checks a playlist's tags, with the parts that are long and dull left out.
 func (s site) wantRanges(t *testing.T, want ...string) {
 	t.Helper()
@@ -83,5 +91,24 @@ func TestAnOpenBreakOutlastsAnyNumberOfShortRanges(t *testing.T) {
 	}
 	if tags := all.tags([]entry{last}, 0); !strings.Contains(string(tags), "SCTE35-OUT") || len(all) > mostRanges {
 		t.Errorf("it keeps %d, and lists\n%s", len(all), tags)
+	}
+}
+
+// RFC 8216, 6.2.1. It also puts each tag beside its segment, where a server that inserts advertisements looks for it.
+func TestANewTagIsAppendedAndAnOldOneKeepsItsPlace(t *testing.T) {
+	s, all := newSite(nil, nil), cued(40, map[int]timed.Event{8: spliceOut, 22: spliceIn})
+	body := func(n int) []string {
+		return strings.Fields(s.play(all[n:n+1], nil).ask("1.m3u8").Body.String())[5:]
+	}
+	s.play(all[:6], nil)
+	before := body(6)
+	for n := 7; n < len(all); n++ {
+		now := body(n)
+		kept := slices.DeleteFunc(before, func(line string) bool { return !slices.Contains(now, line) || strings.HasPrefix(line, "#EXTINF") })
+		rest := slices.DeleteFunc(slices.Clone(now), func(line string) bool { return strings.HasPrefix(line, "#EXTINF") })
+		if !slices.Equal(rest[:len(kept)], kept) {
+			t.Fatalf("%q became %q", kept, rest)
+		}
+		before = now
 	}
 }
