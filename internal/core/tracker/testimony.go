@@ -29,6 +29,8 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 	if s == nil {
 		return false
 	}
+	e.Age += e.Sent.HeldUp(now)
+	m.Previous.Age += m.Previous.Sent.HeldUp(now)
 	// The last may have gone to a tracker that could not pass it on, or that crashed before it was saved.
 	recovered := s.awaits(now-testifyEvery, m.Previous)
 	if recovered {

@@ -39,3 +39,22 @@ func TestAReportThatWasHeldUpDoesNotCutTheNextShort(t *testing.T) {
 		t.Errorf("it heard %v", spans)
 	}
 }
+
+func TestAReportThatWaitedInAFrozenTrackersSocketKeepsItsTime(t *testing.T) {
+	const s = time.Second
+	member := New(time.Hour, Config{Upload: mesh.Mbps}, unplugged{}, rand.New(rand.NewPCG(1, 1)))
+	var covered [][2]time.Duration
+	member.Listen(func(heard Testimony) {
+		covered = append(covered, [2]time.Duration{heard.Until - heard.Span - time.Hour, heard.Until - time.Hour})
+	})
+	var last time.Duration
+	for i, r := range []struct{ sent, read time.Duration }{{7 * s, 7 * s}, {14 * s, 26 * s}, {30 * s, 30 * s}} {
+		e := wire.Experience{Number: byte(i + 1), Span: r.sent - last, Sent: wire.PostmarkAt(time.Hour + r.sent)}
+		hello := wire.Hello{Stream: member.tag, State: mesh.Playing, Experience: e}
+		member.Receive(time.Hour+r.read, mesh.FirstViewer, mesh.Frame{Head: hello.Append(nil)})
+		last = r.sent
+	}
+	if want := [][2]time.Duration{{0, 7 * s}, {7 * s, 14 * s}, {14 * s, 30 * s}}; !slices.Equal(covered, want) {
+		t.Errorf("the reports cover %v, want %v", covered, want)
+	}
+}

@@ -102,6 +102,6 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 }
 
 var seen = wire.Experience{
-	Number: 1, Kind: 0x29, Span: 7 * time.Second, FirstPicture: time.Second,
+	Number: 1, Kind: 0x29, Sent: 0x1234, Span: 7 * time.Second, FirstPicture: time.Second,
 	Watched: [stream.MaxLayers]time.Duration{time.Second, 5 * time.Second}, Bytes: [wire.Carriers]int64{wire.ByViewers: 900_000, wire.ByCDN: 100_000},
 }

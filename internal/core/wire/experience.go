@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -15,6 +16,24 @@ const (
 	experienceTick = 10 * time.Millisecond
 	mostKilobytes  = 1<<21 - 1
 )
+
+// Postmark says when an [Experience] was sent, by the broadcast's clock, or is 0 if its viewer did not know the time.
+// It is in whole seconds, and comes round again every 18 hours.
+type Postmark uint16
+
+const postmarks = 1<<16 - 1
+
+// PostmarkAt returns that of a time.
+func PostmarkAt(t mesh.Time) Postmark { return Postmark(1 + t/time.Second%postmarks) }
+
+// HeldUp returns how long it has been on its way, as in the socket of a tracker that was frozen, or 0 if that is too little to tell.
+func (p Postmark) HeldUp(now mesh.Time) time.Duration {
+	took := time.Duration((int(PostmarkAt(now))-int(p)+postmarks)%postmarks) * time.Second
+	if p == 0 || took <= time.Second || took > LongestExperience {
+		return 0
+	}
+	return took
+}
 
 // Carrier is who has sent a viewer some video.
 type Carrier uint8
@@ -33,7 +52,8 @@ type Experience struct {
 	Number byte          // from 1, and another for each
 	Kind   byte          // of device and connection, which the mesh does not read
 	Span   time.Duration // that it covers
-	Age    time.Duration // since that ended
+	Age    time.Duration // since that ended, when it was sent
+	Sent   Postmark
 
 	FirstPicture time.Duration                   // the wait for that, if it came in this span
 	Dark         time.Duration                   // with no picture, though the broadcast was on air and the player not paused
@@ -54,7 +74,7 @@ func (e Experience) append(b []byte) []byte {
 	if b = append(b, e.Number); e.Number == 0 {
 		return b
 	}
-	b = append(b, e.Kind)
+	b = be.AppendUint16(append(b, e.Kind), uint16(e.Sent))
 	for _, d := range e.times() {
 		b = binary.AppendUvarint(b, uint64(min(max(*d, 0), LongestExperience).Round(experienceTick)/experienceTick))
 	}
@@ -69,7 +89,7 @@ func (r *reader) experience() Experience {
 	if number == 0 {
 		return Experience{}
 	}
-	e := Experience{Number: number, Kind: r.u8()}
+	e := Experience{Number: number, Kind: r.u8(), Sent: Postmark(r.u16())}
 	upto := func(most int64) int64 {
 		n := r.uvarint()
 		r.require(n <= uint64(most))

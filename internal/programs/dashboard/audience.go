@@ -22,7 +22,7 @@ type audience struct {
 
 	Layers     []int   `json:"layers"`  // viewers playing none, one, and so on
 	Reports    int     `json:"reports"` // without any, BaseOnTime is unknown
-	BaseOnTime float64 `json:"base_on_time"`
+	BaseOnTime float64 `json:"-"`
 
 	Children    int  `json:"children"`  // fed by the origin's members
 	AtRelays    int  `json:"at_relays"` // with a place there

@@ -98,12 +98,13 @@ type Action struct {
 type point struct {
 	AtMs int64 `json:"at_ms"`
 	audience
+	OnTime      *float64 `json:"base_on_time"`
 	Spare       *float64 `json:"spare"`
 	Watched     float64  `json:"watched"` // by televisions too
 	Upload      float64  `json:"upload"`  // of all members
 	RelayUpload float64  `json:"relay_upload"`
 	CDNUpload   float64  `json:"cdn_upload"`
-	Saved       *float64 `json:"saved"` // the share of Watched
+	Saved       *float64 `json:"saved"` // the share of Watched, which is negative if the servers sent more
 
 	own           float64       // this member's upload
 	drawn         float64       // bytes from the CDN, since the last point
@@ -133,6 +134,7 @@ type Dashboard struct {
 	offAir   time.Time // when the broadcast last was
 	recorded time.Time // when the latest snapshot was
 	away     time.Time // when this member last may have missed reports
+	down     time.Time // when this origin last could not have taken a segment
 	logged   map[topic]logged
 	encoders encoders
 	relays   relays
@@ -234,6 +236,7 @@ func (d *Dashboard) Record(s Snapshot) {
 		}
 	}
 	d.latest = s
+	d.noteAbsence(now)
 
 	running, relayViews := d.relays.review(now, d.Log)
 	d.relayAddrs.Store(new(d.relays.addrs))
@@ -264,7 +267,8 @@ func (d *Dashboard) Record(s Snapshot) {
 	if !d.facts.onAir() || s.Programme != nil && s.Programme.Between() {
 		d.offAir = now
 	}
-	d.facts.OnAirFor, d.facts.FeedBroke = now.Sub(d.offAir), d.breaks.recent(now, d.facts)
+	d.facts.OnAirFor, d.facts.UpFor = now.Sub(d.offAir), now.Sub(d.down)
+	d.facts.FeedBroke, p.OnTime = d.breaks.recent(now, d.facts), d.facts.baseOnTime()
 
 	d.save(&p, hls)
 	d.history = append(d.history[max(len(d.history)+1-points, 0):], p)
@@ -273,6 +277,15 @@ func (d *Dashboard) Record(s Snapshot) {
 		d.history[len(d.history)-1].Saved = savedShare(d.history)
 	}
 	d.log(now, judge(d.facts))
+}
+
+// noteAbsence follows a snapshot. The origin has been away if it is unwell, or if it has only now started or thawed.
+func (d *Dashboard) noteAbsence(now time.Time) {
+	started := d.recorded.IsZero() && d.latest.Status != OnAir
+	thawed := !d.recorded.IsZero() && now.Sub(d.recorded) > memberSilence
+	if d.latest.Seq > 0 && (started || thawed || d.latest.Status.unwell()) {
+		d.down = now
+	}
 }
 
 // current returns the latest snapshot with its status brought up to date, and the verdict on that.
@@ -294,7 +307,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64) // all of them, if it names none
 	d.mu.Lock()
 	s, verdict := d.current()
-	f, saved := d.facts, max(d.savings.Balance, 0)
+	f, saved, behind := d.facts, d.savings.Balance, d.encoders.behind()
 	fresh := slices.DeleteFunc(append([]point{}, d.history...), func(p point) bool { return p.AtMs <= after })
 	d.mu.Unlock()
 
@@ -308,7 +321,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
-		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "layers_kbps": s.Format.Ladder,
+		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder,
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
 		"actions": d.actions, "summary": d.relays.told != nil, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),

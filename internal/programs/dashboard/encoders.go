@@ -35,6 +35,7 @@ type sighting struct {
 	Feed, From     string
 	Began, Heard   time.Duration
 	Taken, Skipped time.Duration // when one of its segments last was
+	Behind         time.Duration // from when the last to be taken was made until it is shown, or 0 if the encoder does not say
 	flaws                        // its own totals
 }
 
@@ -74,6 +75,8 @@ type encoderView struct {
 	Lost  bool   `json:"lost"`
 	flaws        // in the last feedWindow
 	Late  bool   `json:"late"` // it has passed over segments in that time
+
+	skipped time.Duration // how long ago
 }
 
 // encoders follows those that call any member.
@@ -123,6 +126,9 @@ func (e *encoders) merge(now time.Time, s sighting) {
 	}
 	if s.Heard < run.Heard {
 		run.Heard, run.From = s.Heard, s.From
+	}
+	if s.Taken < run.Taken {
+		run.Behind = s.Behind
 	}
 	run.Taken, run.Skipped = min(run.Taken, s.Taken), min(run.Skipped, s.Skipped)
 	more := s.beyond(run.flaws)
@@ -182,16 +188,24 @@ func (e *encoders) review(now time.Time, segment time.Duration, log *slog.Logger
 		}
 		views = append(views, encoderView{
 			Feed: run.Feed, From: run.From, Lost: gone, Main: run.Feed == e.main || gone && run.Taken-run.Heard < 2*segment,
-			flaws: run.beyond(run.totals[0].flaws), Late: run.Skipped < feedWindow,
+			flaws: run.beyond(run.totals[0].flaws), Late: run.Skipped < feedWindow, skipped: run.Skipped,
 		})
 	}
 	return views
 }
 
+// behind returns how long after it was made the picture on air is shown, or 0 if that is not known.
+func (e *encoders) behind() time.Duration {
+	if run := e.runs[e.main]; run != nil {
+		return run.Behind
+	}
+	return 0
+}
+
 // WatchIngest returns the ingest's handler, wrapped so that the dashboard sees what encoders say and are told.
 func (d *Dashboard) WatchIngest(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a := &answer{ResponseWriter: w, status: http.StatusOK}
+		a, came := &answer{ResponseWriter: w, status: http.StatusOK}, time.Now()
 		next.ServeHTTP(a, r)
 		from, _, _ := net.SplitHostPort(r.RemoteAddr)
 		feed, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, ingest.Path), "/")
@@ -210,7 +224,7 @@ func (d *Dashboard) WatchIngest(next http.Handler) http.Handler {
 		}
 		s := sighting{Feed: shorten(feed), From: from, Taken: never, Skipped: never, flaws: parseHealth(r.Header.Get("Layermesh-Health"))}
 		if a.status == http.StatusOK && !a.precedes(d.facts.Seq) {
-			s.Taken = 0
+			s.Taken, s.Behind = 0, a.behind(r.Header, time.Since(came))
 			if skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped")); skipped > 0 && !d.encoders.between {
 				s.Skipped = 0
 			}
@@ -257,6 +271,17 @@ func (a *answer) Write(b []byte) (int, error) {
 
 // Unwrap is for [http.ResponseController].
 func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+// behind returns how long after its first picture was made a segment is due, or 0 if the request, which took so long to answer, does not say.
+func (a *answer) behind(request http.Header, took time.Duration) time.Duration {
+	var ack ingest.Ack
+	making, _ := strconv.ParseInt(request.Get("Layermesh-Making-Ms"), 10, 32)
+	age, _ := strconv.ParseInt(request.Get("Layermesh-Age-Ms"), 10, 32)
+	if making <= 0 || json.Unmarshal(a.text, &ack) != nil {
+		return 0
+	}
+	return took + time.Duration(making+age+ack.DueMs-ack.NowMs)*time.Millisecond
+}
 
 // precedes reports whether it acknowledges a segment before that one, and so answers a repeat.
 func (a *answer) precedes(seq uint32) bool {

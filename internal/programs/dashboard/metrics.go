@@ -64,8 +64,8 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	one(gauge, "viewers_unreached", "Viewers who have no picture because they cannot connect to anyone who has the stream.", float64(p.Unreached))
 	one(gauge, "viewers_margin", "The margin of error of the sum of viewers, at 95%.", float64(p.Margin))
 	one(gauge, "census_reports", "Fresh reports behind the two ratios. With none they are unknown, and absent.", float64(p.Reports))
-	if p.Reports > 0 {
-		one(gauge, "base_on_time_ratio", "The share of viewers, but for those joining, who played the last base segment.", p.BaseOnTime)
+	if p.OnTime != nil {
+		one(gauge, "base_on_time_ratio", "The share of viewers, but for those joining, who played the last base segment.", *p.OnTime)
 	}
 	if p.Spare != nil {
 		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", *p.Spare)

@@ -117,7 +117,7 @@ func (s savings) store(dir store.FS, name string) error {
 	return cmp.Or(err, dir.Sync())
 }
 
-// savedShare returns the share of what was lately watched that the operator's servers did not send, or nil if that is unknown.
+// savedShare returns the share of what was lately watched that the operator's servers did not send, or nil if that is unknown. A loss is negative.
 // A segment is sent as it is made and watched a delay later, so it is counted as it is made. Otherwise, as a feed
 // dies, the last seconds would be watched with nothing sent.
 func savedShare(history []point) *float64 {
@@ -132,5 +132,5 @@ func savedShare(history []point) *float64 {
 	if made < leastShare || history[len(history)-1].Watched == 0 {
 		return nil
 	}
-	return new(max(1-sent/worth, 0))
+	return new(1 - sent/worth)
 }

@@ -24,6 +24,8 @@ const (
 	gravestFlaw = feedWindow / 10
 	// reportLag is how long viewers take to report a change.
 	reportLag = 12 * time.Second
+	// callAgain is how long an encoder takes to find that the origin is back, and to hand over its backlog.
+	callAgain = 10 * time.Second
 )
 
 // Level is how well a broadcast is going. Only Good is green.
@@ -110,6 +112,7 @@ type facts struct {
 	Delay     time.Duration
 	Counting  bool          // the audience, after this member has been away
 	OnAirFor  time.Duration // since the broadcast last was not
+	UpFor     time.Duration // since this origin was last stopped, frozen or unwell
 	FeedBroke bool          // within feedWindow, in a match that was on air
 	Overdue   programme.Match
 
@@ -132,6 +135,20 @@ func (f facts) onAir() bool {
 	return f.Status == OnAir || f.Status.unwell() && slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
 }
 
+// baseOnTime returns nil if that is not known: between matches, and while viewers' reports are still from before the feed.
+func (f facts) baseOnTime() *float64 {
+	a := f.Audience
+	if a.Reports == 0 || f.Status == OffAir || f.onAir() && a.OffAir > 0 && f.OnAirFor < f.Delay+reportLag {
+		return nil
+	}
+	return &a.BaseOnTime
+}
+
+// wasAway reports whether the origin had only just come back, so long ago. A fault in the feed was then of its own making.
+func (f facts) wasAway(ago time.Duration) bool {
+	return f.UpFor-ago < callAgain && ago < f.UpFor+Interval
+}
+
 // breaks remembers when a match last lacked its feed.
 type breaks struct {
 	inMatch bool
@@ -140,7 +157,7 @@ type breaks struct {
 
 // recent takes the latest facts, and reports whether that was within feedWindow.
 func (b *breaks) recent(now time.Time, f facts) bool {
-	if b.inMatch = f.onAir() || b.inMatch && f.Status != OffAir; b.inMatch && !f.onAir() && !f.Status.unwell() {
+	if b.inMatch = f.onAir() || b.inMatch && f.Status != OffAir; b.inMatch && !f.onAir() && !f.Status.unwell() && !f.wasAway(0) {
 		b.last = now
 	}
 	return b.inMatch && now.Sub(b.last) < feedWindow
@@ -237,10 +254,29 @@ func judgeOrigin(f facts) (found []Finding) {
 		return append(found, quoting(OriginRecovering, graveIf(f.Seq > 0), "Recovering", "", f.Problem))
 	case f.Status == OffAir:
 		return append(found, judgeProgramme(f))
-	case f.Seq == 0:
-		return append(found, finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it."))
 	}
-	return append(found, finding(FeedMissing, Bad, "No feed", "No segments are arriving, so viewers lose their picture.").so("Start the encoder, or whatever sends to it. The encoder's log says which has stopped."))
+	return append(found, judgeSilence(f))
+}
+
+// judgeSilence says why a well origin has no feed.
+func judgeSilence(f facts) Finding {
+	switch {
+	case f.Seq == 0:
+		return finding(FeedMissing, Idle, "No feed", "The origin is waiting for the feed.").so("Start the encoder, and whatever sends to it.")
+	case f.wasAway(0):
+		return finding(FeedMissing, Bad, "No feed", "This origin has only just come back, and no segment has arrived since.").so("Wait a few seconds. An encoder that is running calls again by itself.")
+	}
+	return finding(FeedMissing, Bad, "No feed", "No segments are arriving, so viewers lose their picture.").so("Start the encoder, or whatever sends to it. The encoder's log says which has stopped.")
+}
+
+// judgeLateness says why an encoder's segments were overdue.
+func judgeLateness(f facts, e encoderView) Finding {
+	if f.wasAway(e.skipped) {
+		return finding(FeedLate, Warn, "Origin was away", "Segments fell due while this origin was stopped, frozen or unable to take them, so viewers skipped them.").
+			so("Nothing more is needed. If you did not restart it, see the origin's log.")
+	}
+	return finding(FeedLate, Warn, "Segments lost", "Segments from the encoder at %s were overdue before the origin could take them, so viewers skipped them.", e.From).
+		so("If this lasts, check the encoder's line to the origin, and the origin's disk.")
 }
 
 func judgeGroup(f facts) (found []Finding) {
@@ -328,8 +364,7 @@ func judgeEncoders(f facts) (found []Finding) {
 				so("Check the sender's sound. The encoder's log lists the tracks that it found."))
 		}
 		if e.Late {
-			add(finding(FeedLate, Warn, "Segments lost", "Segments from the encoder at %s were overdue before the origin could take them, so viewers skipped them.", e.From).
-				so("If this lasts, check the encoder's line to the origin, and the origin's disk."))
+			add(judgeLateness(f, e))
 		}
 	}
 	return found

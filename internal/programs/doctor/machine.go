@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,7 +92,20 @@ func checkArchive(cfg origin.Config, saved origin.Saved, free func(dir string) (
 	case lacking > 0:
 		return warn("%s has room for only %.0f more minutes of video", root, (space-spare)/rate/60).so(remedy, lacking)
 	}
-	return ok("%s has room for %.0f more hours of video", root, (space-spare)/rate/3600)
+	return judgeArchiveLimit(root, cfg.ArchiveGB, space-spare, rate)
+}
+
+// judgeArchiveLimit says how much video is kept, on a disk with so many bytes of room.
+func judgeArchiveLimit(root string, limitGB, room, rate float64) Finding {
+	kept := 1e9 * limitGB / rate
+	switch {
+	case kept < longMatch.Seconds():
+		return warn("archive_gb keeps only the last %.1f hours of video, so the start of a long match would be deleted", kept/3600).
+			so("Raise archive_gb to %.0f or more.", math.Ceil(rate*longMatch.Seconds()/1e9))
+	case 1e9*limitGB <= room:
+		return ok("%s keeps the last %.1f hours of video, by archive_gb", root, kept/3600)
+	}
+	return ok("%s has room for %.1f more hours of video", root, room/rate/3600)
 }
 
 // checkDisk saves what the origin would, in its data folder or where that will be.

@@ -138,3 +138,16 @@ func TestTheArchivesDiskMustHaveRoomForAMatch(t *testing.T) {
 		want(t, checkArchive(cfg, origin.Saved{}, func(string) (float64, error) { return space, nil }), verdict, "video")
 	}
 }
+
+func TestTheArchiveIsPromisedNoMoreThanItsLimitKeeps(t *testing.T) {
+	cfg := origin.DefaultConfig()
+	cfg.Data = t.TempDir()
+	for _, c := range []struct {
+		gb      float64
+		verdict Verdict
+		words   string
+	}{{0.9, Warn, "last 0.5 hours"}, {18, OK, "last 10.0 hours"}, {1000, OK, "55.0 more hours"}} {
+		cfg.ArchiveGB = c.gb
+		want(t, checkArchive(cfg, origin.Saved{}, func(string) (float64, error) { return 100e9, nil }), c.verdict, c.words)
+	}
+}

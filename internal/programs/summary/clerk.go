@@ -71,10 +71,24 @@ type entry struct {
 	guessed  bool   // likewise
 	repeated bool   // likewise
 	kind     byte
+	many     bool    // it is a relay's, of all its televisions
 	viewers  float64 // for whom each of its own stands
-	most     float64 // of its own, at once
 	relayed  float64
 	stint    stint // of a relay
+}
+
+// audience returns how many of its own viewers were there, on average, in so many seconds of matches.
+// A viewer counts whole segments. So unless it has just joined, one who is short by less than a segment was there throughout.
+func (e entry) audience(seconds float64, segment time.Duration) float64 {
+	const jitter = 250 * time.Millisecond
+	switch present := e.present(); {
+	case e.many:
+		return present / seconds
+	case present > 0 && e.Starts == nil && present+(segment+jitter).Seconds() >= seconds:
+		return 1
+	default:
+		return min(present/seconds, 1)
+	}
 }
 
 // Clerk keeps one member's count. It is safe for concurrent use.
@@ -121,13 +135,14 @@ func (c *Clerk) Hear(t tracker.Testimony) {
 }
 
 func (r report) entry(a Air) entry {
-	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, repeated: r.Repeated, kind: r.Kind, viewers: r.Viewers, most: 1}
+	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, repeated: r.Repeated, kind: r.Kind, viewers: r.Viewers}
 	sent := r.Relay
 	if sent == nil {
 		e.figures = believed(r.Experience, a.Format)
 		return e
 	}
-	e.kind, e.most, e.relayed, e.stint = diary.Kind("television", "", "hls"), 1e9, float64(sent.Mesh), stintOf(sent)
+	e.kind, e.relayed, e.stint = diary.Kind("television", "", "hls"), float64(sent.Mesh), stintOf(sent)
+	e.many = true
 	e.Dark, e.Bytes[wire.ByRelays] = float64(sent.Segments[0])*a.Format.Segment.Seconds(), float64(sent.HLS)
 	for j := range e.Watched {
 		e.Watched[j] = float64(sent.Segments[j+1]) * a.Format.Segment.Seconds()
@@ -238,6 +253,7 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 	for _, m := range matches {
 		onScreen += e.within(a.onScreen(m)).seconds()
 	}
+	audience := e.audience(onScreen, a.Format.Segment)
 	for _, m := range slices.Backward(matches) {
 		if onScreen == 0 && m.Start <= e.to {
 			if e.Dark = 0; e.present()+sum(e.Bytes[:])+e.relayed > 0 {
@@ -249,7 +265,7 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 		for at := part.from.Truncate(slotLength); at < part.to && part.from < part.to; at += slotLength {
 			slot := part.within(span{at, at + slotLength})
 			seconds := slot.seconds()
-			c.write(a, m, at, e, slot, seconds/onScreen, min(e.present()/onScreen, e.most)*seconds/slotLength.Seconds())
+			c.write(a, m, at, e, slot, seconds/onScreen, audience*seconds/slotLength.Seconds())
 		}
 	}
 }

@@ -60,6 +60,19 @@ func grow(sum *float64, by float64) { *sum = max(*sum+by, 0) }
 // present returns the time for which the viewers had a picture, or wanted one.
 func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark }
 
+// worth returns the bytes of the renditions that the viewers showed. A replay is taken to be as good as live viewing, or else to be the base.
+func (f figures) worth(ladder []int) float64 {
+	const bytesPerKbit = 125
+	if len(ladder) == 0 {
+		return 0
+	}
+	kbits, live := 0.0, sum(f.Watched[:])
+	for j, kbps := range ladder {
+		kbits += f.Watched[j] * float64(kbps)
+	}
+	return bytesPerKbit * (kbits + f.Replayed*max(kbits/max(live, 1), float64(ladder[0])))
+}
+
 func sum(values []float64) (total float64) {
 	for _, v := range values {
 		total += v

@@ -31,7 +31,7 @@ func (s Summary) WritePage(w io.Writer, matches []programme.Match) error {
 	all := s.row(s.Viewers)
 	view := map[string]any{
 		"S": s, "Carriers": s.carriers(), "Matches": matches,
-		"Tiles":  []tile{{"Time with a picture", all[4]}, {"Time at the best quality", all[6]}, {"Carried by viewers", all[7]}, {"Peak audience", all[2]}, {"Minutes watched", all[3]}, {"Usual wait for a picture", all[5]}},
+		"Tiles":  []tile{{"Time with a picture", all[4]}, {"Time at the best quality", all[6]}, {"Bandwidth saved", s.savedShare()}, {"Peak audience", all[2]}, {"Minutes watched", all[3]}, {"Usual wait for a picture", all[5]}},
 		"Tables": []table{s.table("Device", s.Devices), s.table("Connection", s.Networks), s.table("Route", s.Routes)},
 	}
 	var quality []part

@@ -52,6 +52,8 @@ type Viewers struct {
 	MinutesDark     float64   `json:"minutes_without_picture"`
 	FirstPicture    Waits     `json:"first_picture"`
 	Bytes           Carried   `json:"bytes"`
+	// BytesSaved is what servers would have sent to give each viewer only the picture that it showed, less what they did send. A loss is negative.
+	BytesSaved float64 `json:"bytes_saved"`
 }
 
 // Waits is how long viewers waited for a first picture.
@@ -212,6 +214,7 @@ func (t totals) viewers(kind string, groups ...string) Viewers {
 		Kind: kind, Minutes: (sum(f.Watched[:]) + f.Replayed) / 60, MinutesReplayed: f.Replayed / 60, MinutesDark: f.Dark / 60, FirstPicture: waits(f.Starts),
 		Bytes: Carried{f.Bytes[wire.ByViewers] - relayed, f.Bytes[wire.ByOrigin], f.Bytes[wire.ByRelays] + relayed, f.Bytes[wire.ByCDN]},
 	}
+	v.BytesSaved = f.worth(t.ladder) - v.Bytes.served()
 	for j := range t.ladder {
 		v.MinutesByLayers = append(v.MinutesByLayers, f.Watched[j]/60)
 	}

@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -62,9 +63,29 @@ func (s Summary) findings() []string {
 				parts = append(parts, fmt.Sprintf("%s from %s", Percent(c.Share), strings.ToLower(c.Name[:1])+c.Name[1:]))
 			}
 		}
-		said = append(said, fmt.Sprintf("They received %s of video: %s.", size(s.Bytes.all()), listed(parts)))
+		said = append(said, fmt.Sprintf("They received %s of video: %s.", size(s.Bytes.all()), listed(parts)), s.saving())
 	}
 	return said
+}
+
+// saving returns a sentence on what the servers were spared, or on what more they sent.
+func (v Viewers) saving() string {
+	if v.BytesSaved < 0 {
+		return fmt.Sprintf("No bandwidth was saved: the servers sent %s more than the pictures that were watched.", size(-v.BytesSaved))
+	}
+	return fmt.Sprintf("That saved the servers %s, which is %s of the pictures that were watched.", size(v.BytesSaved), v.savedShare())
+}
+
+// savedShare writes the share of what was watched that the servers did not send, which is negative for a loss.
+func (v Viewers) savedShare() string {
+	switch watched := v.BytesSaved + v.Bytes.served(); {
+	case watched < 1 || v.Bytes.all() == 0:
+		return "–"
+	case v.BytesSaved < 0:
+		return fmt.Sprintf("−%.0f%%", math.Ceil(-100*v.BytesSaved/watched))
+	default:
+		return Percent(v.BytesSaved / watched)
+	}
 }
 
 // trouble returns sentences on what went wrong, if anything did.
@@ -104,7 +125,8 @@ func (v Viewers) quality() (shares []float64) {
 	return shares
 }
 
-func (c Carried) all() float64 { return c.Viewers + c.Origin + c.Relays + c.CDN }
+func (c Carried) served() float64 { return c.Origin + c.Relays + c.CDN }
+func (c Carried) all() float64    { return c.Viewers + c.served() }
 
 // part is a share of a whole.
 type part struct {

@@ -55,6 +55,14 @@ func TestANewcomerAsksOnceAndThenAgainIfNoManifestComes(t *testing.T) {
 	}
 }
 
+func TestAViewerThatHasTheTimeFromARelayIsStillANewcomer(t *testing.T) {
+	n := arrive()
+	n.clock.Observe(n.now, n.now, n.now)
+	if sent := n.run(9*s, visit.Viewer{Lonely: true}); len(sent) < 2 || !sent[0].First || sent[1].First {
+		t.Errorf("it sent %+v", sent)
+	}
+}
+
 func TestALonelyViewerSaysWhetherItIsStrandedAndVouchesOnlyForAViewerThatServesIt(t *testing.T) {
 	n := arrive()
 	n.run(2*s, visit.Viewer{})

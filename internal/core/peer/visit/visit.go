@@ -216,6 +216,9 @@ func (s *Schedule) SetFloor(floor int) { s.floor = floor }
 // Floor returns the one that a tracker last named.
 func (s *Schedule) Floor() int { return s.floor }
 
+// Introduced reports whether any Hello has been answered.
+func (s *Schedule) Introduced() bool { return s.answeredAt != mesh.Never }
+
 // First returns when the first Hello to be answered was sent.
 func (s *Schedule) First() mesh.Time { return s.first }
 

@@ -27,7 +27,7 @@ const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
 const compact = (/** @type {number} */ n) => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
 const rate = (/** @type {number} */ bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
 const size = (/** @type {number} */ bytes) => scaled(bytes / 1e6, ["MB", "GB", "TB", "PB"]);
-const dark = (/** @type {Point} */ p) => p.waiting + p.queued_at_relays + p.unreached + p.off_air;
+const dark = (/** @type {Point} */ p) => p.layers[0];
 /** Joins those parts of a note that apply. */
 const list = (/** @type {unknown[]} */ ...parts) => parts.filter(Boolean).join(" · ");
 
@@ -37,7 +37,7 @@ const list = (/** @type {unknown[]} */ ...parts) => parts.filter(Boolean).join("
  * @param {number} digits
  */
 function percent(share, digits) {
-  return [(Math.floor(share * 10 ** (digits + 2) + 1e-6) / 10 ** digits).toFixed(digits), "%"];
+  return [(Math.floor(share * 10 ** (digits + 2) + 1e-6) / 10 ** digits).toFixed(digits).replace("-", "−"), "%"];
 }
 
 /**
@@ -98,7 +98,8 @@ function showFailure(status) {
 /** @param {State} state */
 function showHeader(state) {
   $("#name").textContent = state.name;
-  $("#facts").textContent = list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${state.delay_ms / 1000} s behind live`);
+  const behind = state.behind_ms ? Math.round(state.behind_ms / 1000) : `at least ${state.delay_ms / 1000}`;
+  $("#facts").textContent = list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${behind} s behind live`);
   $("#watch").setAttribute("href", state.link);
   $("#summary").hidden = !state.summary;
   $("main").className = "";
@@ -126,11 +127,22 @@ function tile(id, { figure: [number, unit = ""], note, tone = "", value, top = 1
 }
 
 /**
+ * Accounts for everyone who has no picture.
+ * @param {Point} p
+ */
+function whyDark(p) {
+  const reasons = { joining: p.joining, "waiting for room": p.waiting, "waiting at relays": p.queued_at_relays, "cannot connect": p.unreached, "off air": p.off_air };
+  const skipping = dark(p) - Object.values(reasons).reduce((a, b) => a + b);
+  return list(...Object.entries({ ...reasons, "missed the last segment": skipping }).map(([why, n]) => n > 0 && `${count(n)} ${why}`));
+}
+
+/**
  * @param {State} state
  * @param {Point} now
  */
 function showTiles(state, now) {
-  const known = now.reports > 0 && state.on_air; // reports are seconds old
+  const onTime = state.on_air ? now.base_on_time : null; // reports are seconds old
+  const unknown = !state.on_air ? "off air" : now.reports ? "viewers are starting" : "no fresh reports";
   const dropping = state.verdict.findings.some((f) => f.cause === "feed_dropping");
   const basis = dropping ? "of what was not dropped" : "the promise is 99%";
   tile("#audience", {
@@ -138,16 +150,12 @@ function showTiles(state, now) {
     note: list(now.margin && `±${count(now.margin)}`, `${count(now.children)} fed by the origin`, now.at_relays && `${count(now.at_relays)} at relays`),
   });
   tile("#base", {
-    figure: known ? percent(now.base_on_time, 2) : UNKNOWN, note: known ? basis : state.on_air ? "no fresh reports" : "off air",
-    value: (p) => (p.reports ? p.base_on_time : null),
-    tone: known && now.base_on_time < PROMISE ? "bad" : state.verdict.level === "good" ? "good" : "",
+    figure: onTime === null ? UNKNOWN : percent(onTime, 2), note: onTime === null ? unknown : basis, value: (p) => p.base_on_time,
+    tone: onTime !== null && onTime < PROMISE ? "bad" : state.verdict.level === "good" ? "good" : "",
   });
   tile("#dark", {
-    figure: [count(dark(now))], value: dark, tone: state.status !== "off_air" && dark(now) > (1 - PROMISE) * now.audience ? "warn" : "",
-    note: list(
-      now.waiting && `${count(now.waiting)} waiting for room`, now.queued_at_relays && `${count(now.queued_at_relays)} waiting at relays`,
-      now.unreached && `${count(now.unreached)} cannot connect`, now.off_air && `${count(now.off_air)} off air`,
-    ) || "nobody is waiting",
+    figure: [count(dark(now))], value: dark, note: whyDark(now) || "nobody is waiting",
+    tone: onTime !== null && dark(now) - now.joining > (1 - PROMISE) * now.audience ? "warn" : "",
   });
   tile("#spare", {
     figure: now.spare === null ? UNKNOWN : percent(now.spare, 0), note: "of upload, after the base", value: (p) => p.spare,
@@ -158,7 +166,9 @@ function showTiles(state, now) {
     note: list(`of ${rate(state.upload_limit).join(" ")} allowed`, now.relay_upload && `relays send ${rate(now.relay_upload).join(" ")}`),
   });
   tile("#saved", {
-    figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved, note: `${size(state.saved_bytes).join(" ")} so far`,
+    figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved && Math.max(p.saved, 0),
+    note: list(Number(now.saved) < 0 && "servers send more than is watched", `${size(Math.abs(state.saved_bytes)).join(" ")}${state.saved_bytes < 0 ? " lost" : ""} so far`),
+    tone: Number(now.saved) < 0 ? "warn" : "",
   });
 }
 

@@ -21,7 +21,7 @@
  * @property {number} off_air
  * @property {number[]} layers
  * @property {number} reports
- * @property {number} base_on_time
+ * @property {number | null} base_on_time
  * @property {number} children
  * @property {number} at_relays
  * @property {number | null} spare
@@ -43,6 +43,7 @@
  * @property {{address: string, cap: number, problem: string}} cdn
  * @property {number} seq
  * @property {number} delay_ms
+ * @property {number} behind_ms from when the picture is made until it is shown, or 0 if the encoder does not say
  * @property {number[] | null} layers_kbps
  * @property {number} upload_limit
  * @property {number} saved_bytes

@@ -42,9 +42,9 @@ export class Panel {
     write(this.#ui.layers, layers && ladder ? `${layers} of ${ladder}` : layers || "skipped");
   }
 
-  /** @param {number} seconds since the origin had the picture on the screen, or 0 */
+  /** @param {number} seconds since the origin had the picture on the screen, or 0. How old it was by then is not known here. */
   age(seconds) {
-    write(this.#ui.delay, seconds ? `${seconds.toFixed(1)} s` : "–");
+    write(this.#ui.delay, seconds ? `${seconds.toFixed(1)} s or more` : "–");
   }
 
   /** @param {PlayerStats} s */
