@@ -88,29 +88,29 @@ func leadsTo(address, listen string) bool {
 
 // open returns a listener behind a gate, with TLS if the flags ask for it. A certificate
 // by ACME is kept fresh until the context ends.
-func (f *portFlags) open(ctx context.Context, plain string, limits httpd.Limits, log *slog.Logger) (l net.Listener, err error) {
+func (f *portFlags) open(ctx context.Context, plain string, limits httpd.Limits, log *slog.Logger) (l net.Listener, gate *httpd.Gate, err error) {
 	var secure *tls.Config
 	var manager *httpd.Manager
 	if f.Host != "" {
 		if manager, err = httpd.NewManager(httpd.ACME{Host: f.Host, Directory: f.ACMEDirectory, Email: f.ACMEEmail, Data: f.Data}, log); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		secure = manager.TLS()
 	} else if f.TLSCert != "" {
 		if secure, err = httpd.TLS(f.TLSCert, f.TLSKey, log); err != nil {
-			return nil, fmt.Errorf("%w; give --tls-cert and --tls-key a matching pair of PEM files", err)
+			return nil, nil, fmt.Errorf("%w; give --tls-cert and --tls-key a matching pair of PEM files", err)
 		}
 	}
 	if l, err = net.Listen("tcp", f.address(plain)); err != nil {
-		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+		return nil, nil, fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	limits.Proxies, limits.Fronted = f.Proxies, secure == nil && strings.HasPrefix(f.Address, "https:")
-	gate := httpd.NewGate(l, limits, log)
+	gate = httpd.NewGate(l, limits, log)
 	if manager != nil {
 		go manager.Run(ctx)
 	}
 	if secure != nil {
-		return gate.Secure(secure), nil
+		return gate.Secure(secure), gate, nil
 	}
-	return gate, nil
+	return gate, gate, nil
 }

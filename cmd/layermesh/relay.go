@@ -54,7 +54,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer r.Close()
-	listener, err := c.Port.open(ctx, relayPort, r.Limits(), log)
+	listener, _, err := c.Port.open(ctx, relayPort, r.Limits(), log)
 	if err != nil {
 		return err
 	}

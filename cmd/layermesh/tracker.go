@@ -3,11 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/knock"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/udp"
 	"layermesh/internal/programs/replica"
 )
 
@@ -37,13 +41,23 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := c.Port.open(ctx, trackerPort, httpd.Limits{Upload: upload, Brisk: len(link.Trackers) > 1}, log)
+	limits := httpd.Limits{Upload: upload, Patience: door.UsualPatience}
+	if len(link.Trackers) > 1 {
+		limits.Patience = door.BriskPatience
+	}
+	listener, gate, err := c.Port.open(ctx, trackerPort, limits, log)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	knocks, err := udp.Listen(listener.Addr().String())
+	if err != nil {
+		return fmt.Errorf("%w; a tracker needs UDP at its port too, so choose another address with --listen", err)
+	}
+	defer knocks.Close()
+	go knock.Door(gate.Ask).Serve(knocks)
 
-	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate}, log)
+	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded}, log)
 	defer r.Close()
 	log.Info("waiting for the origin", "stream", link.Stream.Name, "listen", listener.Addr())
 	return httpd.Serve(ctx, listener, r, log)

@@ -124,7 +124,8 @@ type Play struct {
 type Stats struct {
 	State             mesh.State
 	Reason            status.Reason
-	Aim, Layers       int // layers aimed for, and last played
+	Wait              time.Duration // until its turn, if the reason is [status.InLine]
+	Aim, Layers       int           // layers aimed for, and last played
 	Parents, Children int
 	Upload, Download  float64 // as estimated; Download is 0 if no limit has been met
 	Tide, Supply      float64 // what the mesh can play, and send, for each viewer

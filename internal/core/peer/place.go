@@ -15,6 +15,8 @@ import (
 const (
 	// joinTrips is about how many round trips a newcomer needs before it can ask for anything: to a tracker, and then to a parent.
 	joinTrips = 11
+	// A newcomer is not told of a turn that comes within briefTurn, which is less than joining takes anyway.
+	briefTurn = 2 * time.Second
 	// surelyRoomy is more cover than most votes in a tight mesh show, even in a rush.
 	surelyRoomy = 2.5
 	// In a mesh that is on time, a viewer's parents offer all of a base between them spreadWithin after it was made.
@@ -99,6 +101,7 @@ func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
 		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
 		Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
+		InLine: p.trackers.Schedule().Turn(now) > p.joined+briefTurn && p.parents.Alive(now) == 0,
 		CutOff: p.tide.CutOffAt(), Backed: p.Sources.parent.Backs(), Stocking: p.Sources.parent.Stocking(now), HeldOut: p.Sources.parent.Stats().AllFull && p.parents.Alive(now) == 0,
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/peer/sharing"
+	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/wire"
 )
 
@@ -114,6 +115,9 @@ func (p *Peer) forChildren(now mesh.Time) wire.Report {
 func (p *Peer) Stats() Stats {
 	s, fetched := p.counts, p.fetcher.Totals()
 	s.State, s.Reason = p.playout.Reason().State(), p.playout.Reason()
+	if s.Reason == status.InLine {
+		s.Wait = max(p.trackers.Schedule().Turn(p.called)-p.called, 0)
+	}
 	s.Aim, s.Layers, s.Played, s.Skipped = p.aim(), p.playout.Layers(), p.playout.Played(), p.playout.Skipped()
 	s.Parents, s.Children = p.parents.Len(), len(p.server.Children())
 	s.Upload, s.Goodput, s.Download = p.budget.Upload(), p.budget.Goodput(), p.downlink.Rate()

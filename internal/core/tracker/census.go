@@ -21,9 +21,9 @@ const (
 	// predecessor knew. They are enough that liars will not be half of them.
 	recallFor    = time.Minute
 	recallSample = 101
-	// Nobody is sent away until the panel is nearly full, so it asks only once a quorum
-	// is back. In a small audience, which is counted exactly, a hundred liars would be believed.
-	quorum = panelSize / 4
+	// Nobody is sent away until the panel is nearly full, so it asks only once a quarter
+	// of that is back. In a small audience, which is counted exactly, a hundred liars would be believed.
+	quorumDivisor = 4
 	// With fewer than leastSources, one viewer's trouble would pass for much of the audience's.
 	leastSources = 5
 )
@@ -56,6 +56,8 @@ type census struct {
 	// A panel can shrink at once, but a rank that rejoins it counts only when they are all back.
 	away            [wire.Ranks]mesh.Time
 	cutoff          int
+	size            int     // the most seats
+	returns         float64 // how many a second are asked back
 	began, reviewed mesh.Time
 	elsewhere       func(mesh.Addr) bool // may be nil
 	format          stream.Format
@@ -79,7 +81,7 @@ type seat struct {
 }
 
 func newCensus(now mesh.Time, elsewhere func(mesh.Addr) bool) *census {
-	return &census{began: now, reviewed: now, elsewhere: elsewhere}
+	return &census{size: panelSize, returns: returnRate, began: now, reviewed: now, elsewhere: elsewhere}
 }
 
 // count takes in a Hello, and says whether it was a report. Only the first in each period is: viewers in
@@ -127,7 +129,7 @@ func (c *census) review(now mesh.Time) {
 // recall finds out whom the tracker sent away before it restarted. It would otherwise
 // take the old panel, who are back within seconds, for the whole audience.
 func (c *census) recall(now mesh.Time) {
-	if c.seats.len() < quorum {
+	if c.seats.len() < max(c.size/quorumDivisor, recallSample) {
 		return
 	}
 	top := slices.SortedFunc(slices.Values(c.seats.values), func(a, b seat) int { return b.rank - a.rank })[:recallSample]
@@ -141,7 +143,7 @@ func (c *census) resize(now mesh.Time) {
 	floor := c.floor(now)
 	audience := float64(c.headsFrom(floor)) / share(floor)
 	c.cutoff = 0
-	for c.cutoff < wire.Ranks-1 && (audience*share(c.cutoff) > panelSize || c.headsFrom(c.cutoff) > panelSize) {
+	for c.cutoff < wire.Ranks-1 && (audience*share(c.cutoff) > float64(c.size) || c.headsFrom(c.cutoff) > c.size) {
 		c.cutoff++
 	}
 	c.sendAway(now, c.cutoff)
@@ -150,7 +152,7 @@ func (c *census) resize(now mesh.Time) {
 // sendAway notes that viewers under a cutoff are given distant appointments, by any tracker.
 func (c *census) sendAway(now mesh.Time, cutoff int) {
 	if cutoff > 0 {
-		c.away[cutoff-1] = now + longestRound(cutoff) + leastAway + freshFor
+		c.away[cutoff-1] = now + longestRound(cutoff, c.returns) + leastAway + freshFor
 	}
 }
 

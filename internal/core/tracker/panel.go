@@ -14,6 +14,8 @@ const (
 	// panelSize is the most viewers that report regularly. It puts the audience within
 	// 5% nineteen times in twenty, and makes it unlikely that 1% of liars hold 2% of the seats.
 	panelSize = 2000
+	// A small host keeps fewer, down to leastPanel, which puts it within 15%.
+	leastPanel = 200
 	// reportEvery leaves time to hear from them all, a little late, in ten seconds.
 	reportEvery = 7 * time.Second
 	// ranksPerHalving is how finely the panel can be sized: to within a sixth.

@@ -10,7 +10,7 @@ import (
 
 // Version is the protocol's version. It is named in the first message of every
 // exchange.
-const Version = 7
+const Version = 8
 
 // MaxFrame is the length of the longest valid frame.
 const MaxFrame = piggybackHeader + MaxPiggyback + PieceHeader + stream.MaxBlockLen
@@ -39,6 +39,8 @@ const (
 	KindBulletin                     // down, or from a tracker: a signed document, such as the list of servers
 	KindTally                        // from a tracker to a member: what viewers have told the census
 	KindCredential                   // up, to the origin, riding with a Subscribe: I hold this relay's key
+	KindKnock                        // to a tracker's door: when may I call?
+	KindTurn                         // from that door
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.

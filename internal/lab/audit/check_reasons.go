@@ -12,7 +12,7 @@ const (
 // stateOf is the table of docs/transport.md.
 var stateOf = map[string]string{
 	"starting": "joining", "resuming": "joining", "playing": "playing", "base_only": "base_only", "paused": "off_air",
-	"no_room": "queued", "not_receiving": "queued", "slow_uplink": "queued", "clock_unsure": "queued", "no_signal": "queued",
+	"no_room": "queued", "not_receiving": "queued", "slow_uplink": "queued", "clock_unsure": "queued", "no_signal": "queued", "in_line": "queued",
 }
 
 // checkReasons checks that each state comes with one of its reasons, and that the reason can be true.

@@ -217,7 +217,7 @@ func (p *process) startCore() {
 	s := p.env
 	cfg := member.Config{
 		Seeder:  seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
-		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Clock: p.clockName},
+		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Crowded: p.link.Crowded, Clock: p.clockName},
 	}
 	if len(p.members) > 1 {
 		cfg.Tracker.Share = p.share

@@ -53,6 +53,8 @@ type Config struct {
 	// Spare is the part of Upload that a tracker's visitors may take on the WebRTC wire
 	// before new ones must wait, or 0 for no limit.
 	Spare float64
+	// NoUDP says that the node cannot knock at a tracker's door.
+	NoUDP bool
 	// Signalled says that the node's offers have been relayed already, by other means.
 	Signalled bool
 	// Tickets are charged for on the WebRTC wire.
@@ -68,6 +70,7 @@ type Link struct {
 	clock     mesh.Time
 	self      mesh.Addr
 	paused    bool
+	noUDP     bool
 	withdrawn bool // it is an origin that is not serving
 	groupSize uint8
 	machine   mesh.Machine
@@ -107,7 +110,7 @@ type wireModel interface {
 
 // New returns a link with nothing attached.
 func New(now mesh.Time, cfg Config) *Link {
-	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self, groupSize: uint8(cfg.Members)}
+	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self, noUDP: cfg.NoUDP, groupSize: uint8(cfg.Members)}
 	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}
@@ -201,6 +204,12 @@ func (l *Link) SetSpare(spare float64) {
 	if w, ok := l.wire.(*webrtc); ok {
 		w.sctp.gate.perByte = float64(time.Second) / spare
 	}
+}
+
+// Crowded reports whether newcomers are waiting at the door of the link's tracker.
+func (l *Link) Crowded() bool {
+	w, ok := l.wire.(*webrtc)
+	return ok && w.server.door != nil && w.server.door.Crowded(l.now)
 }
 
 // Sent is a [mesh.Meter].

@@ -99,6 +99,7 @@ type sctp struct {
 	waiting []*association // those with a backlog
 	acks    ring[delayedAck]
 	gate    bucket // the part of the upload that a tracker's visitors may take
+	gated   int    // bytes of that since the door was last told
 }
 
 // reset forgets every association, as a crash does.
@@ -262,6 +263,7 @@ func (s *sctp) chargeGate(now mesh.Time, use Use, payload, headers int32) {
 	if use == Blocks {
 		bytes -= int(videoCost * float64(payload))
 	}
+	s.gated += bytes
 	s.gate.spend(now, bytes)
 	s.gate.free = min(s.gate.free, now+mostDebt)
 }

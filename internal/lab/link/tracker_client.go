@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/transport"
 )
 
@@ -17,6 +18,8 @@ const (
 	socketTrips  = 3
 	socketBytes  = 3190
 	resumedBytes = 930
+	// A call that is refused costs it refusalBytes. A knock and its answer are each charged as the shortest message.
+	refusalBytes = 112
 	// A message on a socket travels under socketHeaders. An offer or answer that the
 	// tracker passes on costs it relayedBytes, with its acknowledgements.
 	socketHeaders = 76
@@ -30,7 +33,6 @@ const (
 	viewerPing      = 25 * time.Second
 	visitorSilence  = 2*viewerPing + lineTimeout
 	backlogTimeout  = 3 * time.Second
-	briskWait       = 200 * time.Millisecond
 	handshakeCost   = 3500
 	entryTime       = 100 * time.Millisecond
 	maxEntries      = 32
@@ -110,6 +112,13 @@ func (c *trackerClient) knock(s Signal) {
 	c.retryAt = o.At + 2*delay + socketRetry
 }
 
+// askTurn knocks at the tracker's door, which takes UDP.
+func (c *trackerClient) askTurn() {
+	if !c.link.noUDP {
+		c.sctp.signal(new(association), c.link.self, c.addr, knock, 0)
+	}
+}
+
 func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
 	if c.state == socketOpen && c.link.now >= c.asked+quiet {
 		c.state, c.asked = socketPinged, c.link.now
@@ -154,6 +163,9 @@ func (c *trackerClient) receive(p *Packet) {
 		}
 	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
 		c.close()
+	case s == yourTurn:
+		turn := wire.Turn{Wait: time.Duration(p.named())}
+		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, mesh.Frame{Head: turn.Append(nil)})
 	case !c.open():
 	case s == pong:
 		c.state = socketOpen

@@ -3,7 +3,9 @@ package link
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/transport"
 )
@@ -15,6 +17,7 @@ type trackerServer struct {
 	origin  handshaker
 	sockets map[mesh.Addr]*socket
 	pool    *transport.Pool[*socket] // those that have been let in
+	door    *door.Door               // nil if visitors have no limit
 	ticket  mesh.Addr                // a restart loses the key to earlier ones
 	inbox   quota                    // the origin's own
 
@@ -26,6 +29,7 @@ type trackerServer struct {
 type socket struct {
 	association
 	addr, ticket    mesh.Addr
+	told            bool // it is let in only to be given its turn
 	admitted        bool // it is no longer among the arrivals
 	unsent          []outgoing
 	heard           mesh.Time
@@ -55,12 +59,9 @@ func (t *trackerServer) receive(p *Packet) {
 		}
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
-		if t.sockets == nil {
-			t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.Pool[*socket]), mesh.Addr(l.now)+1
-		}
-		s = &socket{addr: p.From, ticket: p.named(), heard: l.now}
-		t.sockets[p.From], *t.arrivals.push() = s, s
-		t.dispatch()
+		t.call(p.From, p.named())
+	case p.Signal == knock:
+		t.answerKnock(p.From)
 	case p.Signal == eviction:
 		t.drop(s)
 	case s == nil:
@@ -77,6 +78,52 @@ func (t *trackerServer) receive(p *Packet) {
 		t.send(s, signalling(p.To, p.From, pong, 0))
 	default:
 		t.relay(p.From, p.named(), p.Signal)
+	}
+}
+
+// call has a new socket wait at the gate, unless the door refuses it.
+func (t *trackerServer) call(from, ticket mesh.Addr) {
+	now, verdict := t.link.now, door.Enter
+	if t.sockets == nil {
+		t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.Pool[*socket]), mesh.Addr(now)+1
+	}
+	if t.tendDoor(); t.door != nil {
+		verdict = t.door.Call(now, mesh.Source(from))
+	}
+	if verdict == door.Refuse {
+		t.sctp.signal(new(association), t.link.trackerAddr(), from, turnedAway, 0)
+		return
+	}
+	s := &socket{addr: from, ticket: ticket, heard: now, told: verdict == door.Tell}
+	t.sockets[from], *t.arrivals.push() = s, s
+	t.dispatch()
+}
+
+// tendDoor tells the door what the gate may send, and has sent.
+func (t *trackerServer) tendDoor() {
+	if t.sctp.gate.perByte == 0 {
+		return
+	}
+	now, upload := t.link.now, float64(time.Second)/t.sctp.gate.perByte
+	if t.door == nil {
+		cfg := door.Config{Upload: upload, Patience: door.UsualPatience}
+		if t.link.members != nil {
+			cfg.Patience = door.BriskPatience
+		}
+		t.door, t.sctp.gated = door.New(now, cfg), 0
+	}
+	t.door.Spent(t.sctp.gated)
+	t.door.SetUpload(now, upload)
+	t.sctp.gated = 0
+}
+
+// answerKnock tells a viewer its turn, if the door has one for it.
+func (t *trackerServer) answerKnock(from mesh.Addr) {
+	if t.door == nil {
+		return
+	}
+	if wait, ok := t.door.Ask(t.link.now, mesh.Source(from)); ok {
+		t.sctp.signal(new(association), t.link.trackerAddr(), from, yourTurn, mesh.Addr(wait))
 	}
 }
 
@@ -126,27 +173,38 @@ func (t *trackerServer) admitNext() {
 	now, s := t.link.now, *t.arrivals.front()
 	switch t.arrivals.pop(); {
 	case t.sockets[s.addr] != s:
-	case now-s.heard > backlogTimeout, now-s.heard > briskWait && t.link.members != nil:
+	case now-s.heard > backlogTimeout:
 		t.drop(s)
 		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, turnedAway, 0)
 	default:
 		t.entriesLeft--
-		t.enter(s)
-		greeting := welcome
-		if s.admitted, s.heard = true, now; s.ticket == t.ticket {
-			greeting = welcomeBack
-		}
-		t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, greeting, t.ticket)
+		t.admit(s)
+	}
+}
+
+func (t *trackerServer) admit(s *socket) {
+	now, greeting := t.link.now, welcome
+	if t.door != nil && !s.told {
+		t.door.Began(now, now-s.heard)
+	}
+	if s.ticket == t.ticket {
+		greeting = welcomeBack
+	}
+	t.enter(s)
+	s.admitted, s.heard = true, now
+	t.sctp.signal(&s.association, t.link.trackerAddr(), s.addr, greeting, t.ticket)
+	if s.told {
+		t.answerKnock(s.addr)
+		t.evict(s)
 	}
 }
 
 func (t *trackerServer) enter(s *socket) {
-	t.pool.Enter(t.link.now, mesh.Source(s.addr), s, pool, t.delist, t.evict)
+	t.pool.Enter(t.link.now, mesh.Source(s.addr), s, pool, t.evict)
 }
 
-func (t *trackerServer) delist(s *socket) { t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr) }
-
 func (t *trackerServer) sweep(now mesh.Time) {
+	t.tendDoor()
 	var silent []*socket
 	for _, s := range t.sockets {
 		if s.admitted && now >= s.heard+visitorSilence {
@@ -173,7 +231,7 @@ func (t *trackerServer) drop(s *socket) {
 	s.backlog, s.unsent = nil, nil
 	if delete(t.sockets, s.addr); s.admitted {
 		t.pool.Remove(s)
-		t.delist(s)
+		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // What a packet carries, if not a frame. A signal to a relay names whom it is for,
@@ -27,7 +28,9 @@ const (
 	knockAgain  // in case that was lost
 	welcome     // it is open, and here is a ticket
 	welcomeBack // the same, if the old ticket was good
-	turnedAway  // it waited too long
+	turnedAway  // the door has refused it, or it waited too long
+	knock       // asks the door for a turn
+	yourTurn    // and names the wait
 	eviction    // it is closed
 	ping
 	pong
@@ -253,7 +256,9 @@ func (w *webrtc) trackerLost(tracker mesh.Addr) {
 func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
 	o := outgoingFrame(w.link.self, to, f)
 	o.left = int32(f.Len())
-	if to.IsTracker() {
+	if to.IsTracker() && wire.KindOf(f) == wire.KindKnock {
+		w.client(to).askTurn()
+	} else if to.IsTracker() {
 		w.client(to).send(&o)
 	} else if c := w.conns[to]; c != nil && c.phase == established {
 		c.expiry = mesh.Never
@@ -297,6 +302,8 @@ func (p *Packet) payload() int {
 		return signalBytes
 	case s == visit, s == welcome:
 		return costing(socketBytes) + p.ticketBytes()
+	case s == turnedAway:
+		return costing(refusalBytes)
 	case s == renewal:
 		return 1 + p.ticketBytes()
 	case s == welcomeBack:

@@ -490,17 +490,25 @@ func TestAViewerThatWasCutOffIsLetBackInThoughItsOldSocketRemains(t *testing.T) 
 	}
 }
 
-func TestACrowdWaitsItsTurnForAWhile(t *testing.T) {
-	const perSecond = 20
-	w := newTestMesh(Config{Upload: fast, Spare: perSecond * (3190 + 176)}, Config{Upload: fast})
-	for i := range mesh.Addr(100) {
-		w.add(crowd+i, "crowd", Config{Upload: fast})
+func TestACrowdIsRefusedForLittleAndToldWhenToCome(t *testing.T) {
+	const perSecond, size = 20, 100
+	w := newTestMesh(Config{Upload: fast, Spare: perSecond * 5300}, Config{Upload: fast})
+	for i := range mesh.Addr(size) {
+		w.add(crowd+i, "crowd", Config{Upload: fast, NoUDP: i == size-1})
 		w.hello(crowd + i)
 	}
-	w.run(1140 * ms)
-	soon := w.count("crowd 100")
-	if w.run(10 * time.Second); soon < perSecond || soon > perSecond+2 || w.count("crowd 100") < 3*perSecond || w.count("crowd 100") > 3*perSecond+3 {
-		t.Errorf("%d were introduced in a second, and %d in all", soon, w.count("crowd 100"))
+	w.run(2 * time.Second)
+	in := w.count("crowd 100")
+	if sent := w.links[mesh.Origin].Sent(); in < perSecond-2 || in > perSecond || int(sent) > in*(socketBytes+300)+(size-in)*refusalBytes {
+		t.Fatalf("%d were introduced, for %d bytes", in, sent)
+	}
+	for i := range mesh.Addr(size) {
+		l := w.links[crowd+i]
+		l.Do(w.now, func(mesh.Time) { l.Send(tracker, mesh.Frame{Head: wire.KindKnock.Append(nil)}) })
+	}
+	w.run(time.Second)
+	if booked := w.links[mesh.Origin].wire.(*webrtc).server.door.Counts().Booked; int(booked) != size-in-1 || !w.links[mesh.Origin].Crowded() {
+		t.Errorf("%d of the rest were given turns", booked)
 	}
 }
 

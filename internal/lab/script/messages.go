@@ -18,7 +18,7 @@ func Decode(f mesh.Frame) (Message, error) {
 		Decode(mesh.Frame) error
 	}
 	switch kind := wire.KindOf(f); kind {
-	case wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts:
+	case wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts, wire.KindKnock:
 		return kind, nil
 	case wire.KindPiece:
 		m = &wire.Piece{}

@@ -27,6 +27,7 @@ var core = map[string]int{
 	"bounds":  1,
 	"wire":    2,
 	"servers": 2,
+	"door":    2,
 	"pacer":   3,
 	"serving": 4,
 	"seeder":  5,

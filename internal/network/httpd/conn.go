@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/fair"
 	"layermesh/internal/network/node"
@@ -72,6 +73,7 @@ type conn struct {
 
 	// Guarded by gate.mu.
 	state                 connState
+	verdict               door.Verdict
 	client                netip.Addr // invalid while a proxy has named nobody
 	source                mesh.Source
 	paid                  int // taken from the upload's bucket
@@ -233,11 +235,8 @@ func (c *conn) attribute(client netip.Addr) {
 }
 
 func (c *conn) worthAdmitting() bool {
-	u, longest := c.usage(), backlogTimeout
-	if c.gate.limits.Brisk {
-		longest = briskWait
-	}
-	return !u.ended && max(u.silent, node.Now()-c.moved) < longest
+	u := c.usage()
+	return !u.ended && max(u.silent, node.Now()-c.moved) < backlogTimeout
 }
 
 // prepay takes bytes from the upload's bucket, until the account is next settled.

@@ -44,20 +44,3 @@ func TestAnOutboxKeepsToTheUploadWithoutMakingItsWriterWait(t *testing.T) {
 		})
 	}
 }
-
-func TestOnlyABriskGateRefusesThoseWhoWouldWaitASecond(t *testing.T) {
-	for _, brisk := range []bool{false, true} {
-		t.Run(fmt.Sprint(brisk), func(t *testing.T) {
-			p := newPort(t, Limits{Upload: 1e6, Brisk: brisk})
-			busy := &Outbox{conn: &conn{gate: p.Gate}}
-			busy.Busy(2 * mostUnfinished)
-			signal(p.work) // so that the dispatcher sees it
-			time.Sleep(200 * time.Millisecond)
-			c := p.dial(1, "")
-			time.AfterFunc(time.Second, func() { busy.Busy(-2 * mostUnfinished) })
-			if served := c.get(10) != nil; served == brisk {
-				t.Errorf("it was served: %v", served)
-			}
-		})
-	}
-}

@@ -25,6 +25,7 @@ import (
 	"github.com/pion/stun/v4"
 	"github.com/pion/transport/v5/stdnet"
 
+	"layermesh/internal/network/knock"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -58,6 +59,8 @@ type Config struct {
 	Upload float64
 	// Capacity is the upload of a node that keeps to it by other means. It sizes how many neighbours it may have, and what they may draw.
 	Capacity float64
+	// Door, if set, is that of a tracker whose TCP port has the same number.
+	Door knock.Door
 }
 
 // Stack implements [transport.Stack]. A pair of ports carries one connection,
@@ -84,7 +87,7 @@ func Listen(cfg Config) (*Stack, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := listenMux(cfg.Listen, cfg.Upload, cfg.Capacity)
+	m, err := listenMux(cfg.Listen, cfg.Upload, cfg.Capacity, cfg.Door)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for WebRTC: %w; choose another UDP address, such as :0", err)
 	}

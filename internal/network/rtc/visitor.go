@@ -51,7 +51,7 @@ func Handler(sb *transport.SignalServer) http.Handler {
 		} else {
 			v.readFrom(conn)
 		}
-		v.events = sb.Accept(v.pipe, httpd.Client(r))
+		v.events = sb.Postpone(v.pipe, httpd.Client(r), httpd.Postponed(r))
 		outbox.Release() // the challenge leaves with the reply
 		// Checking the proof takes a deep stack, as TLS did. The rest is left to a new goroutine, which frees that stack and the request.
 		if v.read() {

@@ -21,7 +21,7 @@ const (
 // Pool is the sockets of a tracker's visitors. It says who must make room when there are too many. The lab's trackers have one too.
 //
 // A visitor on the census's panel will be back in seconds, and a new socket would cost far more than its report.
-// So when it makes room it is only parked: it keeps its socket, but is introduced to nobody until its next Hello.
+// So when it makes room it is only parked: it keeps its socket, and is still introduced, since a crowd needs contacts who have the stream.
 type Pool[Socket comparable] struct {
 	active, parked fair.Table[Socket]
 	stays          map[Socket]stay
@@ -37,7 +37,7 @@ func (p *Pool[Socket]) Len() int { return len(p.stays) }
 
 // Enter takes a socket that is new, or has said Hello. If over size are then active, it has one of them parked or
 // closed. Half as many may be parked, which at the usual size is the whole panel. Closing one must Remove it.
-func (p *Pool[Socket]) Enter(now mesh.Time, source mesh.Source, s Socket, size int, park, close func(Socket)) {
+func (p *Pool[Socket]) Enter(now mesh.Time, source mesh.Source, s Socket, size int, close func(Socket)) {
 	if p.stays == nil {
 		p.stays, p.active.Grace, p.active.Sample = map[Socket]stay{}, visitGrace, visitorSample
 	}
@@ -51,7 +51,6 @@ func (p *Pool[Socket]) Enter(now mesh.Time, source mesh.Source, s Socket, size i
 			p.active.Remove(victim)
 			p.parked.Add(now, v.source, victim)
 			p.stays[victim] = stay{v.source, true, true}
-			park(victim)
 		} else {
 			close(victim)
 		}

@@ -19,10 +19,15 @@ func TestThePanelKeepsItsSocketsInARushButNoSourceCanParkMany(t *testing.T) {
 		parked, closed := map[int]int{}, map[int]bool{}
 		hello := func(i int, onPanel bool) {
 			now += 100 * time.Millisecond
-			pool.Enter(now, sourceOf(i), i, size, func(i int) { parked[i]++ }, func(i int) {
+			pool.Enter(now, sourceOf(i), i, size, func(i int) {
 				closed[i] = true
 				pool.Remove(i)
 			})
+			for k := range panel {
+				if pool.stays[k].parked {
+					parked[k]++
+				}
+			}
 			pool.Overhear(i, mesh.Frame{Head: (&wire.Introduction{OnPanel: onPanel}).Append(nil)})
 			if pool.Len() > size*3/2 {
 				t.Fatalf("%s, it holds %d", name, pool.Len())

@@ -5,6 +5,7 @@
 package explain
 
 import (
+	"strconv"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -76,9 +77,22 @@ func needTicket(advice string) Message {
 	return Message{Label: "No ticket", Heading: "You need a ticket to watch", Advice: advice, Obstacle: "no_ticket", proved: true}
 }
 
+// inLine words a wait so that the words change no more than every five seconds.
+func inLine(wait time.Duration) Message {
+	const step = 5 * time.Second
+	when := "in a moment"
+	if wait > 90*time.Second {
+		when = "in about " + strconv.Itoa(int(wait.Round(time.Minute)/time.Minute)) + " minutes"
+	} else if wait >= step/2 {
+		when = "in about " + strconv.Itoa(int(wait.Round(step)/time.Second)) + " seconds"
+	}
+	return Message{Label: "Queued", Heading: "Many people are joining at once", Advice: "Your turn comes " + when + ". Keep this open, and it will play by itself.", proved: true}
+}
+
 // Facts is all that a message can depend on.
 type Facts struct {
 	Reason    status.Reason
+	Wait      time.Duration // until its turn, if it is in line
 	Diagnosis transport.Diagnosis
 	Ticket    ticket.Status
 	Showing   programme.Showing
@@ -157,6 +171,9 @@ type Teller struct {
 // Tell returns the message for now. Call it whenever the facts change, and about once a second.
 func (t *Teller) Tell(now mesh.Time, f Facts) Message {
 	m := f.message()
+	if f.Reason == status.InLine && m.Obstacle == "" {
+		m = inLine(f.Wait)
+	}
 	if t.shown == (Message{}) {
 		t.shown, t.supported = Joining, now
 	}

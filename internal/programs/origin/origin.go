@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/group"
@@ -191,7 +192,7 @@ func (s *Server) start(o Options) error {
 // openPorts opens those of viewers, encoders and the operator.
 func (s *Server) openPorts(secure *tls.Config) (err error) {
 	cfg := s.cfg
-	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP}
+	limits := &httpd.Limits{Upload: cfg.spare(s.opened), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP, Patience: door.UsualPatience}
 	limits.Fronted = secure == nil && strings.HasPrefix(cfg.URL, "https:")
 	if s.public, err = s.listen("listen", cfg.Listen, limits, secure); err != nil {
 		return err
@@ -199,7 +200,7 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 	if s.admin, err = s.listen("admin", cfg.Admin, nil, secure); err != nil {
 		return err
 	}
-	if s.stack, err = rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true, Capacity: cfg.upload()}); err != nil {
+	if s.stack, err = rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true, Capacity: cfg.upload(), Door: s.public.gate.Ask}); err != nil {
 		return fmt.Errorf("--udp: %w", err)
 	}
 	s.onClose(func() { s.stack.Close() })

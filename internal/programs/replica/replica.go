@@ -50,6 +50,8 @@ type Config struct {
 	// Addresses and Locate are as in [transport.SignalServer].
 	Addresses []string
 	Locate    transport.Locator
+	// Crowded is as in [tracker.Config].
+	Crowded func() bool
 }
 
 // Start is [New] for a tracker that must tell itself from the others.
@@ -63,7 +65,7 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board = r.site.SignalServer(0) // its own place in the link is never used
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		r.board.HelloRate = tracker.HelloRate(upload)
-		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf}, r.board, node.Rand())
+		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Crowded: c.Crowded}, r.board, node.Rand())
 		r.machine.Posted = func(now mesh.Time, b stream.Bulletin) {
 			r.site.Follow(now, b)
 			if b.Topic == stream.Servers { // for an origin that has lost its disk

@@ -53,6 +53,7 @@ type StatusLine struct {
 	State        string `json:"state"`
 	Reason       string `json:"reason"`
 	Message      string `json:"message"`             // what a person is told
+	WaitMs       int64  `json:"wait_ms,omitempty"`   // until its turn, if the reason is in_line
 	Unwritten    bool   `json:"unwritten,omitempty"` // the video comes, and it is the player that is not receiving it
 	Diagnosis    string `json:"diagnosis,omitempty"`
 	Relay        string `json:"relay,omitempty"`
@@ -112,6 +113,7 @@ func (j *jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
 		Message:   s.message(at, &j.teller).String(),
+		WaitMs:    s.Wait.Milliseconds(),
 		Programme: programmeLine(s.Showing),
 		Unwritten: s.Unwritten, Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		UploadKbps: int(s.Upload / mesh.Kbps), OverheadKbps: int((s.Upload - s.Goodput) / mesh.Kbps),

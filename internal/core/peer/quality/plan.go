@@ -182,3 +182,6 @@ func (v Viewer) catchUp() float64 {
 	}
 	return max(modestCatchUp, v.Room.Towards(catchUpCover))
 }
+
+// Arrive has the viewer count as new from now.
+func (p *Plan) Arrive(now mesh.Time) { p.joined = now }

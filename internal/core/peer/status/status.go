@@ -21,6 +21,7 @@ const (
 	ClockUnsure                // it cannot bound the time closely enough to play
 	NoSignal                   // it cannot find out whether the broadcast goes on
 	Paused                     // it holds the origin's promise that nothing is due
+	InLine                     // more are arriving than can be let in, and it has been told when to come
 
 	// Reasons is how many there are.
 	Reasons
@@ -40,6 +41,7 @@ var reasons = [...]struct {
 	ClockUnsure:  {mesh.Queued, "clock_unsure"},
 	NoSignal:     {mesh.Queued, "no_signal"},
 	Paused:       {mesh.OffAir, "paused"},
+	InLine:       {mesh.Queued, "in_line"},
 }
 
 // State returns what the viewer is told.
@@ -59,6 +61,14 @@ func (r Reason) Interrupted() bool { return r == ClockUnsure || r == NoSignal ||
 func (r Reason) Faltering() Reason {
 	if r == Playing || r == BaseOnly || r == Resuming {
 		return NotReceiving
+	}
+	return r
+}
+
+// Lined returns what a viewer that stands at r is told while it waits for its turn at a tracker.
+func (r Reason) Lined() Reason {
+	if r == Starting || r == NoSignal || r == NotReceiving {
+		return InLine
 	}
 	return r
 }

@@ -2,6 +2,7 @@
 package visit
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -54,6 +55,7 @@ type hello struct {
 // Schedule is the state of a viewer's dealings with the trackers.
 type Schedule struct {
 	trackers rota
+	turn     turn
 	rng      *rand.Rand
 
 	tries       int           // since the viewer last had no need of a tracker
@@ -87,6 +89,13 @@ func (s *Schedule) Begin(first mesh.Addr) {
 
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
+	if s.takeTurn(now) {
+		return 0, 0, false
+	}
+	return s.poll(now, need)
+}
+
+func (s *Schedule) poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
 	trackers := s.trackers.len(now)
 	if need.Calm && !need.Urgent && s.away > calmRetry && now > need.Overdue && now-need.Overdue < need.Delay/2-askAhead {
 		need.Wanted = false
@@ -95,7 +104,7 @@ func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 	if overdue && s.sent <= need.Overdue || s.sent < need.Renamed {
 		s.tries, s.earliest = 0, now // it must know before the segment falls due
 	}
-	longest := s.longestWait(need, overdue)
+	longest := max(s.longestWait(need, overdue), s.untold())
 	s.earliest = min(s.earliest, s.sent+longest) // its need may have grown since
 	if overdue && s.unanswered != mesh.Never && s.inVain() <= trackers {
 		s.earliest = min(s.earliest, s.sent+FirstRetry/time.Duration(trackers)) // neither a lost Hello nor dead trackers may leave it without word
@@ -144,6 +153,7 @@ func (s *Schedule) Lost(now mesh.Time, tracker mesh.Addr) {
 	for i, h := range s.awaited {
 		if h.to == tracker && h.sent >= s.unanswered {
 			s.awaited[i].lost = true
+			s.turn = turn{refuser: cmp.Or(s.turn.refuser, tracker), knocked: s.turn.knocked}
 			s.trackers.suspect(now, tracker)
 		}
 	}
@@ -205,9 +215,14 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 	}
 	s.answeredAt, s.away, s.appointment = now, comeBack, now+comeBack
 	s.earliest = min(s.earliest, s.appointment) // the census expects it then, however far it has backed off
-	s.took = now - sent
+	s.took, s.turn = now-sent, turn{}
 	s.trackers.trust(s.answerer)
 	return sent, true
+}
+
+// Hold takes in that the tracker which has answered is busy. Its contacts are then given their time before it is asked for more.
+func (s *Schedule) Hold(now mesh.Time) {
+	s.earliest = min(max(s.earliest, now+busyHold), s.appointment)
 }
 
 // SetFloor keeps the one that a tracker has just named.

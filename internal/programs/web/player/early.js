@@ -74,6 +74,8 @@ export class Handshakes {
   /** @type {Bytes | undefined} Of the key by which the tracker knows the page, once it does. */
   #seed;
   #over = false;
+  /** @type {Set<string>} The sockets that closed with nothing said, as a crowded tracker's do. */
+  #refused = new Set();
 
   // It opens the socket and makes the offers, which troubles no other viewer.
   /** @param {import("./link.js").Link} link */
@@ -95,7 +97,10 @@ export class Handshakes {
   #call(url) {
     return new Promise((resolve, reject) => {
       if (this.#over) return;
+      let heard = false;
       const held = new Held((listener) => new Socket(url, listener), (kind, message) => {
+        if (kind === CLOSED && !heard && !this.#over) this.#refused.add(url);
+        heard ||= message instanceof Uint8Array;
         const answer = readAnswer(message);
         if (answer) this.#dials[answer.index]?.held.pipe.accept(answer.sdp);
         else if (message instanceof Uint8Array) resolve({ socket: held.pipe, challenge: message });
@@ -103,6 +108,11 @@ export class Handshakes {
       });
       this.#sockets.set(url, held);
     });
+  }
+
+  // A tracker takes a second call for that of a viewer with no UDP, which costs it far more to answer.
+  get refused() {
+    return this.#refused.size === this.#sockets.size;
   }
 
   // lasts reports whether it will be of use to a peer that starts in so many ms.
@@ -153,14 +163,14 @@ export class Handshakes {
   }
 
   /**
-   * socket gives the peer the one that is open, if that will do.
+   * socket gives the peer the one that is open, if that will do, or the news that it was refused.
    * @param {string} url
    * @param {PipeListener} listener
    * @param {(token: string) => void} adopt has the peer ask for a connection that has been answered
    */
   socket(url, listener, adopt) {
     const held = this.#sockets.get(url);
-    if (!held?.available) return;
+    if (!held || !(this.#refused.delete(url) || held.available)) return;
     held.take((...event) => {
       const answer = readAnswer(event[1]);
       if (!answer) return listener(...event);

@@ -6,7 +6,7 @@ import { Forbidden } from "./errors.js";
 import { Experience } from "./experience.js";
 import { fetchObject } from "./fetch.js";
 import { skim } from "./link.js";
-import { Connection, hasNoWebRTC, Socket } from "./pipes.js";
+import { Connection, hasNoWebRTC, knock, Socket } from "./pipes.js";
 import { isForbidden } from "./policy.js";
 import { Prelude } from "./prelude.js";
 import { canPlay } from "./source.js";
@@ -172,7 +172,7 @@ export async function join(link, player, signal) {
   let early = skimmed && !prelude?.underWay ? new Handshakes(skimmed) : undefined;
   signal.addEventListener("abort", () => early?.close());
   const module = await download((rest) => {
-    if (!skimmed || signal.aborted) return;
+    if (!skimmed || signal.aborted || early?.refused) return;
     if (!early?.lasts(rest)) early = (early?.close(), new Handshakes(skimmed));
     early.offer();
   }, player, signal);
@@ -205,6 +205,7 @@ export async function join(link, player, signal) {
       fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply)),
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => early?.connect(...args) ?? new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), early?.socket(url, listener, adopt) ?? new Socket(url, listener)),
+      knock: (/** @type {string} */ url, /** @type {(ms: number) => void} */ told) => void knock(url).then(later(told)),
       changed: later(player.changed),
       play: (/** @type {Handed} */ segment) => prelude?.hasReported(segment.seq) || later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),

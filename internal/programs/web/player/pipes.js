@@ -29,6 +29,35 @@ async function newConnection(iceServers) {
   return connection;
 }
 
+// A door's answer is one of these addresses, with a port of FIRST_PORT and one more for each TURN_UNIT ms: see network/knock.
+const TURN = / (?:240\.0\.0\.1|100::1) (\d+) typ srflx/, FIRST_PORT = 1024, TURN_UNIT = 50;
+// It has so many ms to come.
+const KNOCKING = 2000;
+
+// knock asks a tracker's door for a turn, as if it were a STUN server. It resolves to the wait in ms, or to -1.
+/** @param {string} url of the tracker's socket */
+export async function knock(url) {
+  /** @type {RTCPeerConnection | undefined} */
+  let pc;
+  try {
+    const { hostname, port, protocol } = new URL(url);
+    const asking = (pc = await newConnection([{ urls: `stun:${hostname}:${port || (protocol === "wss:" ? 443 : 80)}` }]));
+    asking.createDataChannel("");
+    return await new Promise((resolve, reject) => {
+      setTimeout(() => resolve(-1), KNOCKING);
+      asking.onicecandidate = ({ candidate }) => {
+        const found = candidate?.candidate.match(TURN);
+        if (found) resolve((Number(found[1]) - FIRST_PORT) * TURN_UNIT);
+      };
+      asking.setLocalDescription().catch(reject);
+    });
+  } catch {
+    return -1; // the peer calls again, and is told on the socket
+  } finally {
+    pc?.close();
+  }
+}
+
 // newSocket returns a WebSocket, which the page may have opened already, and the messages that it has had.
 /** @param {string} url */
 function newSocket(url) {

@@ -109,10 +109,11 @@ func showing(on programme.Showing, bill []programme.Match) any {
 
 // tell adds what the page knows to what the peer does, and returns what the viewer is to be told.
 func tell(teller *explain.Teller, v *viewer.Viewer, page js.Value) map[string]any {
-	reason, held := v.Stats().Reason, v.Ticket()
+	stats, held := v.Stats(), v.Ticket()
+	reason := stats.Reason
 	relay, _ := v.Relay()
 	m := teller.Tell(node.Now(), explain.Facts{
-		Reason: reason, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "", Showing: v.Showing(),
+		Reason: reason, Wait: stats.Wait, Diagnosis: v.Diagnosis(), Ticket: held, Relayed: relay != "", Showing: v.Showing(),
 		Dark: page.Get("dark").Truthy(), NoWebRTC: page.Get("noWebRTC").Truthy(), Forbidden: page.Get("forbidden").Truthy(),
 		Offline: page.Get("offline").Truthy(),
 	})

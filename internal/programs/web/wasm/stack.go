@@ -4,6 +4,7 @@ package main
 
 import (
 	"syscall/js"
+	"time"
 
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
@@ -54,6 +55,19 @@ func (s stack) Socket(url string, ev transport.Events) transport.Pipe {
 		ev.Message(lane, msg)
 	}
 	return &pipe{host.Call("socket", url, listener(metered)), s.meter}
+}
+
+// Knock implements [transport.Knocker].
+func (stack) Knock(url string, told func(time.Duration)) {
+	var f js.Func
+	f = js.FuncOf(func(_ js.Value, args []js.Value) any {
+		f.Release()
+		if ms := args[0].Int(); ms >= 0 {
+			told(time.Duration(ms) * time.Millisecond)
+		}
+		return nil
+	})
+	host.Call("knock", url, f)
 }
 
 // The events of a pipe, as pipes.js numbers them. A message's is its lane.

@@ -1,0 +1,119 @@
+package door
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// A turn may be kept so early, and so late.
+	earliest = 250 * time.Millisecond
+	latest   = 5 * time.Second
+	// LongestWait is the furthest that a turn is booked. Whoever is left over is told that, and must then ask again.
+	LongestWait = 30 * time.Minute
+	// A source that holds fewTurns is heavy. Heavy sources together have every second turn while others
+	// want them, and one holds no more than would fill heavyHold of their turns.
+	fewTurns  = 4
+	heavyHold = 20 * time.Second
+	// Turns are overbooked by as many as were not kept, of the last showMemory, but no more than mostOverbooked times.
+	showMemory     = 200
+	mostOverbooked = 8
+)
+
+// entry is a source's call or turn.
+type entry struct {
+	source mesh.Source
+	at     mesh.Time
+}
+
+// queue is entries in order of time.
+type queue []entry
+
+func (q queue) due(by mesh.Time) bool { return len(q) > 0 && q[0].at <= by }
+
+func (q *queue) pop() entry {
+	e := (*q)[0]
+	*q = (*q)[1:]
+	return e
+}
+
+// lane is the turns of one class of source.
+type lane struct {
+	turns queue
+	next  mesh.Time // the first that is free
+}
+
+// book holds the turns that have been given out.
+type book struct {
+	light, heavy lane
+	late         lane    // turns that were put off
+	missed       float64 // the part of recent turns that nobody kept
+}
+
+// add gives a source the first free turn from some time on, where a visit takes each.
+func (b *book) add(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {
+	step := time.Duration(float64(each) * max(1-b.missed, 1.0/mostOverbooked))
+	l := &b.light
+	at := max(l.next, from)
+	if len(s.turns) >= fewTurns {
+		l, at = &b.heavy, max(at, b.heavy.next)
+	}
+	if l == &b.heavy || at < b.heavy.next {
+		step *= 2
+	}
+	if at > now+LongestWait || len(s.turns) > max(int(heavyHold/(2*each)), fewTurns) || b.len() >= mostKept {
+		return min(at, now+LongestWait)
+	}
+	return l.give(at, step, key, s)
+}
+
+// delay makes the queue run later. Those whose turns come meanwhile are given new ones, in the late lane, until it has caught up.
+func (b *book) delay(now mesh.Time, by time.Duration) {
+	b.late.next = max(b.late.next, now) + by
+	b.light.next += by
+}
+
+func (b *book) len() int { return len(b.light.turns) + len(b.heavy.turns) + len(b.late.turns) }
+
+// give books a turn, after which the lane is taken for a while.
+func (l *lane) give(at mesh.Time, step time.Duration, key mesh.Source, s *source) mesh.Time {
+	l.turns, l.next = append(l.turns, entry{key, at}), at+step
+	i, _ := slices.BinarySearch(s.turns, at)
+	s.turns = slices.Insert(s.turns, i, at)
+	return at
+}
+
+// keep uses up a source's turn, if one has come.
+func (b *book) keep(now mesh.Time, s *source) bool {
+	if len(s.turns) == 0 || s.turns[0] > now+earliest {
+		return false
+	}
+	s.turns = s.turns[1:]
+	return true
+}
+
+// past removes the turns that it is too late to keep, and yields each, kept or not.
+func (b *book) past(now mesh.Time) iter.Seq[entry] {
+	return func(yield func(entry) bool) {
+		for _, q := range [...]*queue{&b.light.turns, &b.heavy.turns, &b.late.turns} {
+			for q.due(now-latest) && yield(q.pop()) {
+			}
+		}
+	}
+}
+
+// settle notes whether a turn that is past was kept. Its source may have been forgotten, if it was.
+func (b *book) settle(s *source, at mesh.Time) {
+	missed := 0.0
+	if s != nil && len(s.turns) > 0 && s.turns[0] <= at {
+		s.turns, missed = s.turns[1:], 1
+		s.late = min(s.late, len(s.turns))
+	}
+	b.missed += (missed - b.missed) / showMemory
+	if b.len() == 0 {
+		b.missed = 0 // the next crowd is not this one
+	}
+}

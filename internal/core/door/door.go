@@ -1,0 +1,250 @@
+// Package door decides who may visit a tracker now, and tells the rest when to come.
+//
+// A visit costs its host thousands of bytes, so a crowd that kept trying would use up the upload that could have let it in.
+// While there is room, whoever calls walks in. Otherwise the call is refused before it has cost anything, and its caller
+// asks for a turn, in one small packet each way. It sends nothing more until then.
+//
+// Only a source whose call was refused may ask. A call proves its address, so a forged one books nothing and draws no answer.
+// The door does not know how a call is made, or what the visit is.
+package door
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// UsualPatience is how long a caller may have to wait inside for the visits before its own. With other trackers to go to, it has
+	// BriskPatience, which leaves time for a visit before it would try the next as well.
+	UsualPatience = time.Second
+	BriskPatience = 200 * time.Millisecond
+	// While others hold turns, a caller with none walks in only if it would wait under gap. It takes the place of one who did not come.
+	gap = 50 * time.Millisecond
+	// If callers are kept waiting inside for over mostBehind, too many turns were booked. The queue then runs late, in its order.
+	mostBehind = 1250 * time.Millisecond
+
+	// A source that has made over household calls within callMemory is many viewers, or a flood. It has half the patience.
+	household  = 8
+	callMemory = 10 * time.Second
+	// One who is refused, and calls again between these times without having asked, has no UDP to ask by.
+	soonestAgain = 700 * time.Millisecond
+	latestAgain  = 3 * time.Second
+	// Telling those their turns takes a handshake of tellBytes. That may have tellShare of the upload, saved up for tellBurst.
+	tellBytes = 3200
+	tellShare = 0.25
+	tellBurst = time.Second
+
+	// An answer may be lost, so it is given up to mostRepeats more times. No more, or a forger could aim them at whoever waits.
+	mostRepeats = 3
+	// mostKept bounds the calls that are remembered, and the turns that are held.
+	mostKept = 1 << 19
+)
+
+// Verdict is what becomes of a call.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Enter  Verdict = iota // its visit may begin
+	Refuse                // hang up at once
+	Tell                  // it may go only as far as it must to be told the answer to [Door.Ask]
+)
+
+// Config is what a door's host can afford.
+type Config struct {
+	Upload   float64       // bytes a second, for all that is not video
+	Cores    int           // that visits may use, or 0 for no limit
+	Patience time.Duration // [UsualPatience] or [BriskPatience]
+}
+
+// Door is the state of one. Times must never decrease.
+type Door struct {
+	patience time.Duration
+	pace     pace
+	book     book
+	sources  map[mesh.Source]*source
+	calls    queue // within callMemory
+
+	busy    mesh.Time // until when the visits that have begun will take
+	delayed mesh.Time // until when the queue's last delay has yet to tell
+	telling mesh.Time // until when the share for telling is spoken for
+	counts  Counts
+}
+
+// source is what is remembered of one, for as long as it has calls or turns.
+type source struct {
+	calls   int
+	unasked int       // refusals among those, for which it may ask
+	returns int       // 1 if it has kept a turn among those, and may call again
+	putOff  int       // of those, the calls that had a turn
+	late    int       // turns that it holds in place of others
+	repeats int       // answers that it may yet be given again
+	refused mesh.Time // when the first of a run of those that it has not asked for was
+	turns   []mesh.Time
+}
+
+// Counts is what a door has done.
+type Counts struct {
+	Entered, Refused, Told int64 // calls, by verdict
+	Booked, Kept           int64 // turns
+}
+
+// New returns a door with nobody waiting.
+func New(now mesh.Time, cfg Config) *Door {
+	return &Door{patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, delayed: now, telling: now - tellBurst}
+}
+
+// Call judges one from a source that has proved its address.
+func (d *Door) Call(now mesh.Time, from mesh.Source) Verdict {
+	d.forget(now)
+	s := d.note(now, from)
+	if !d.honours(now, s) && (now < d.book.late.next || d.busy-now >= d.patienceFor(now, s)) {
+		return d.refuse(now, s)
+	}
+	d.busy = min(max(d.busy, now), now+mostBehind) + d.pace.each()
+	d.counts.Entered++
+	return Enter
+}
+
+// honours uses up a source's turn, if that has come, and reports whether the turn stands. While the queue is running late, each is put off once.
+// With a turn goes one more call soon after, in case the visit is cut short.
+func (d *Door) honours(now mesh.Time, s *source) bool {
+	if !d.book.keep(now, s) {
+		again := s.returns > 0 && len(s.turns) == 0 && s.calls <= household
+		s.returns = 0
+		return again
+	}
+	d.counts.Kept++
+	if s.late == 0 && d.book.late.next > now+earliest {
+		s.putOff++
+		return false
+	}
+	s.late = max(s.late-1, 0)
+	s.returns = 1
+	return true
+}
+
+func (d *Door) patienceFor(now mesh.Time, s *source) time.Duration {
+	heavy := s.calls > household
+	switch {
+	case d.Crowded(now), heavy && d.book.heavy.next > now+d.patience:
+		return gap
+	case heavy:
+		return d.patience / 2
+	}
+	return d.patience
+}
+
+func (d *Door) refuse(now mesh.Time, s *source) Verdict {
+	since, heavy := now-s.refused, s.calls > household
+	if s.unasked == 0 || since >= latestAgain {
+		s.refused, since = now, 0
+	}
+	s.repeats = mostRepeats
+	if since < soonestAgain || d.telling > now || heavy && d.telling > now-tellBurst/2 {
+		s.unasked++
+		d.counts.Refused++
+		return Refuse
+	}
+	d.telling = max(d.telling, now-tellBurst) + d.pace.span(tellBytes/tellShare)
+	d.counts.Told++
+	return Tell
+}
+
+// Ask returns how long a source is to wait before it calls again. If it is not ok, it must not be answered.
+// Each refusal earns one turn. A question that is repeated gets the last one again.
+func (d *Door) Ask(now mesh.Time, from mesh.Source) (wait time.Duration, ok bool) {
+	d.forget(now)
+	s := d.sources[from]
+	switch {
+	case s == nil:
+		return 0, false
+	case s.unasked > 0:
+		s.unasked--
+		d.counts.Booked++
+		return d.turnFor(now, from, s) - now, true
+	case s.repeats > 0 && len(s.turns) > 0:
+		s.repeats--
+		return max(s.turns[len(s.turns)-1]-now, 0), true
+	}
+	return 0, false
+}
+
+func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
+	if s.putOff > 0 {
+		s.putOff--
+		s.late++
+		return d.book.late.give(max(now, d.book.late.next), d.pace.each(), from, s)
+	}
+	return d.book.add(now, max(now, d.busy-d.patience/2, d.book.late.next), from, s, d.pace.each())
+}
+
+// note remembers a call.
+func (d *Door) note(now mesh.Time, from mesh.Source) *source {
+	s := d.sources[from]
+	if s == nil {
+		s = new(source)
+		d.sources[from] = s
+	}
+	s.calls++
+	d.calls = append(d.calls, entry{from, now})
+	return s
+}
+
+// forget lets go of the calls and turns that are past, and of sources that then have neither.
+func (d *Door) forget(now mesh.Time) {
+	d.pace.advance(now)
+	for d.calls.due(now-callMemory) || len(d.calls) >= mostKept {
+		from := d.calls.pop().source
+		s := d.sources[from]
+		s.calls--
+		s.unasked, s.returns = min(s.unasked, s.calls), min(s.returns, s.calls)
+		s.putOff = min(s.putOff, s.unasked)
+		d.release(from, s)
+	}
+	for e := range d.book.past(now) {
+		s := d.sources[e.source]
+		d.book.settle(s, e.at)
+		d.release(e.source, s)
+	}
+}
+
+func (d *Door) release(from mesh.Source, s *source) {
+	if s != nil && s.calls == 0 && len(s.turns) == 0 {
+		delete(d.sources, from)
+	}
+}
+
+// SetUpload replaces [Config.Upload].
+func (d *Door) SetUpload(now mesh.Time, upload float64) {
+	d.pace.advance(now)
+	d.pace.offered = upload
+}
+
+// Spent takes bytes of that upload which have left, for visits or for anything else.
+func (d *Door) Spent(bytes int) { d.pace.spent += float64(bytes) }
+
+// Began takes a visit as it begins, and how long it was kept waiting inside. If that is longer
+// than the door meant, its host is short of something, such as CPU, and the queue is made to run late.
+func (d *Door) Began(now mesh.Time, waited time.Duration) {
+	d.pace.visits++
+	if waited > max(d.busy-now, 0)+UsualPatience/2 {
+		d.busy = now + min(waited, mostBehind)
+	}
+	if waited > mostBehind && now-waited >= d.delayed { // those who came before the last delay cannot show what it did
+		d.delayed, d.pace.lagged = now+waited, true
+		d.book.delay(now, waited-UsualPatience/2)
+	}
+}
+
+// Crowded reports whether there is a queue, so that what is spent on one visitor keeps another waiting. No one source can make it so.
+func (d *Door) Crowded(now mesh.Time) bool { return d.Wait(now) > d.patience }
+
+// Wait returns how long a newcomer would be told to wait.
+func (d *Door) Wait(now mesh.Time) time.Duration {
+	return max(d.book.light.next-now, d.book.late.next-now, 0)
+}
+
+// Counts returns what the door has done so far.
+func (d *Door) Counts() Counts { return d.counts }

@@ -1,0 +1,77 @@
+package door
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// A visit in a crowd takes visitBytes of its host's upload, and visitCPU of a core, with some to spare.
+	visitBytes = 5300
+	visitCPU   = 3 * time.Millisecond
+	// The door aims to use fill of the upload. A port with a standing queue would slow every visit, and slow visits ask again.
+	fill = 0.94
+	// What else the port sends is taken to be between these parts of the upload. It is negative if visits are cheaper than was thought.
+	leastOther, mostOther = -0.1, 0.7
+	// The estimates are renewed every reviewEvery, and remember about memory.
+	reviewEvery = 250 * time.Millisecond
+	memory      = 2 * time.Second
+	// Visits that lag while there is upload to spare are short of CPU. The rate is then cut by slowDown, but not below leastSpeed. It regains speedUp a second.
+	slowDown   = 0.8
+	speedUp    = 0.02
+	leastSpeed = 0.1
+)
+
+// pace is how many visits a second the host can finish.
+type pace struct {
+	cores   int
+	offered float64 // the upload, as it stands
+	upload  float64 // and on average
+	used    float64 // bytes a second that the port sends
+	other   float64 // and of those, beyond visitBytes for each visit
+	speed   float64 // the part of its rate that the host has kept up with
+
+	// Since the last review:
+	reviewed mesh.Time
+	spent    float64
+	visits   float64
+	lagged   bool
+}
+
+func newPace(now mesh.Time, cfg Config) pace {
+	return pace{cores: cfg.Cores, offered: cfg.Upload, upload: cfg.Upload, speed: 1, reviewed: now}
+}
+
+// advance renews the estimates, if it is time to.
+func (p *pace) advance(now mesh.Time) {
+	span := now - p.reviewed
+	if span < reviewEvery {
+		return
+	}
+	weight := 1 - math.Exp(-float64(span)/float64(memory))
+	p.upload += weight * (p.offered - p.upload)
+	p.other += weight * ((p.spent-p.visits*visitBytes)/span.Seconds() - p.other)
+	p.used += weight * (p.spent/span.Seconds() - p.used)
+	p.speed = min(p.speed+speedUp*span.Seconds(), 1)
+	if p.lagged && max(p.used, p.spent/span.Seconds()) < slowDown*p.offered {
+		p.speed = max(p.speed*slowDown, leastSpeed)
+	}
+	p.reviewed, p.spent, p.visits, p.lagged = now, 0, 0, false
+}
+
+// each returns the time from one visit to the next.
+func (p *pace) each() time.Duration {
+	other := min(max(p.other/p.upload, leastOther), mostOther)
+	each := p.span(visitBytes / (fill - other))
+	if p.cores > 0 {
+		each = max(each, visitCPU/time.Duration(p.cores))
+	}
+	return time.Duration(float64(each) / p.speed)
+}
+
+// span returns how long the upload needs for some bytes.
+func (p *pace) span(bytes float64) time.Duration {
+	return time.Duration(bytes/p.upload*float64(time.Second)) + 1
+}

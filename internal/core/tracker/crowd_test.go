@@ -1,0 +1,47 @@
+package tracker
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+)
+
+func TestWhileOthersWaitAtTheDoorANewcomerIsGivenTheFewestContacts(t *testing.T) {
+	d, crowded := newFixture(t, 60*mesh.Mbps), false
+	d.crowded = func() bool { return crowded }
+	arrive := func(addr mesh.Addr) *wire.Introduction {
+		d.Run(time.Second)
+		return d.hello(addr, wire.Hello{Upload: 1e5, First: true, Seeded: true})
+	}
+	for i := range mesh.Addr(100) {
+		arrive(1000 + i)
+	}
+	calm := len(arrive(ann).Contacts)
+	crowded = true
+	if m := arrive(bob); calm != wire.MaxContacts || len(m.Contacts) != surgeContacts || !m.Busy {
+		t.Errorf("a newcomer was given %d contacts, and with a queue %+v", calm, m)
+	}
+}
+
+func TestASmallHostAsksFewerBack(t *testing.T) {
+	const upload, audience = 3 * mesh.Mbps, 5000
+	d := newFixture(t, upload)
+	var bytes float64
+	for round := range 2 {
+		for i := range mesh.Addr(audience) {
+			d.Run(3 * time.Millisecond)
+			switch m := d.hello(1000+i, wire.Hello{Upload: 1e5, Seeded: true}); {
+			case round == 0:
+			case m.OnPanel:
+				bytes += reportBytes / reportEvery.Seconds()
+			default:
+				bytes += returnBytes / m.ComeBack.Seconds()
+			}
+		}
+	}
+	if bytes > 2*upkeepShare*upload {
+		t.Errorf("its audience would take %.0f%% of its upload", 100*bytes/upload)
+	}
+}

@@ -1,0 +1,82 @@
+package httpd
+
+// A tracker's gate has a door in front of it: see package door. A call that the door refuses is reset before any TLS.
+
+import (
+	"net/http"
+	"net/netip"
+	"time"
+
+	"layermesh/internal/core/door"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+// judge reports whether a new connection may go on. One that has lately had a preferred reply always may. It needs gate.mu.
+func (g *Gate) judge(c *conn) bool {
+	now := node.Now()
+	if g.door == nil || g.lanes.welcome.Debt(now, c.source) > 0 {
+		return true
+	}
+	c.verdict = g.door.Call(now, fair.SourceOf(c.client))
+	return c.verdict != door.Refuse
+}
+
+// begin tells the door of a connection that has had its wait. A heavy source's says nothing of the rest. It needs gate.mu.
+func (g *Gate) begin(c *conn) {
+	if g.door == nil || c.verdict != door.Enter {
+		return
+	}
+	now, waited := node.Now(), time.Duration(0)
+	if !c.proxied && g.lanes.of(now, c.source) == &g.lanes.light {
+		waited = now - c.moved
+	}
+	g.door.Began(now, waited)
+}
+
+// Ask is the gate's [knock.Door].
+func (g *Gate) Ask(ip netip.Addr) (wait time.Duration, ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.door.Ask(node.Now(), fair.SourceOf(ip))
+}
+
+// Queue returns how long a newcomer would be told to wait, and whether that makes a crowd.
+func (g *Gate) Queue() (wait time.Duration, crowded bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := node.Now()
+	return g.door.Wait(now), g.door.Crowded(now)
+}
+
+// Crowded is the second half of [Gate.Queue].
+func (g *Gate) Crowded() bool {
+	_, crowded := g.Queue()
+	return crowded
+}
+
+// Postponed returns nil if a request for a visit may have one. Otherwise it returns a function that books a turn for it, and gives the wait.
+// A proxy's connection is judged only now, since only its request says whom it is for.
+func Postponed(r *http.Request) func() time.Duration {
+	c := connOf(r)
+	if c == nil || c.gate.door == nil {
+		return nil
+	}
+	g := c.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if c.proxied {
+		g.judge(c)
+		g.begin(c)
+	}
+	if c.verdict == door.Enter {
+		return nil
+	}
+	source := fair.SourceOf(c.client)
+	return func() time.Duration {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		wait, _ := g.door.Ask(node.Now(), source) // if it has been forgotten, it had better call again
+		return wait
+	}
+}
