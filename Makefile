@@ -26,7 +26,9 @@ player:
 NPM_OUT ?= bin/npm
 npm-package: player npm-tools ## Pack the <layermesh-player> element for npm, into NPM_OUT
 	rm -rf bin/npm-package && mkdir -p bin/npm-package $(NPM_OUT) && rm -f $(NPM_OUT)/layermesh-player-*.tgz
-	cp internal/programs/web/static/built/* internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
+	go run ./cmd/layermesh player bin/npm-package/page && rm bin/npm-package/page/built/layermesh-player-*.js
+	mv bin/npm-package/page/built/* bin/npm-package && rm -r bin/npm-package/page
+	cp internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
 	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md >bin/npm-package/README.md # its links lead nowhere from there
 	cd bin/npm-package && npm pkg set version=$$(go run ../../cmd/layermesh version | cut -d' ' -f2) && npm pack --silent --pack-destination $(abspath $(NPM_OUT))
 	rm -r bin/npm-package

@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/web"
 )
 
 const (
@@ -204,7 +205,8 @@ func (s *siege) arrive(t *testing.T, from ownIP) {
 	began, client := time.Now(), &http.Client{Transport: &http.Transport{DialContext: from.dial}}
 	client.Timeout = firstPicture
 	defer client.CloseIdleConnections()
-	for _, path := range []string{"/", "/built/mesh.bin"} {
+	core, _ := web.Core()
+	for _, path := range []string{"/", "/" + core} {
 		reply, err := client.Get(s.link.Trackers[0] + path)
 		if err == nil {
 			_, err = io.Copy(io.Discard, reply.Body)

@@ -1,7 +1,6 @@
 package doctor
 
 import (
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -54,15 +53,30 @@ func TestAnotherReleasesPageIsFound(t *testing.T) {
 	}
 }
 
-func TestAnExportThatLacksAFileIsFound(t *testing.T) {
-	html := must(os.ReadFile("../web/static/index.html"))
-	core, ours := web.Core()
-	whole := fstest.MapFS{"index.html": {Data: html}, "page.js": {}, "built/layermesh-player.js": {}, core: {Data: ours}}
-	want(t, checkPage(t.Context(), serve(t, http.FileServerFS(whole))), OK, "is there")
-	for _, name := range []string{"page.js", "built/layermesh-player.js", core} {
-		site := maps.Clone(whole)
-		delete(site, name)
-		want(t, checkPage(t.Context(), serve(t, http.FileServerFS(site))), Fail, "lacks "+name)
+func TestAnExportThatLacksAFileOrIsOfAnotherReleaseIsFound(t *testing.T) {
+	dir := t.TempDir()
+	if err := web.Export(dir); err != nil {
+		want(t, checkPage(t.Context(), serve(t, http.FileServerFS(os.DirFS("../web/static")))), OK, "is there") // with no page of its own, it cannot tell
+		return
+	}
+	address, index := serve(t, http.FileServer(http.Dir(dir))), filepath.Join(dir, "index.html")
+	want(t, checkPage(t.Context(), address), OK, "is there")
+	html := must(os.ReadFile(index))
+	needs, _ := web.Needs(html)
+	if len(needs) != 3 {
+		t.Errorf("it needs %v", needs)
+	}
+	for _, name := range needs {
+		path := filepath.Join(dir, name)
+		must(0, os.Rename(path, path+".gone"))
+		want(t, checkPage(t.Context(), address), Fail, "lacks "+name)
+		must(0, os.Rename(path+".gone", path))
+	}
+	for path, older := range map[string][]byte{index: must(os.ReadFile("../web/static/index.html")), filepath.Join(dir, web.Script): []byte("older")} {
+		was := must(os.ReadFile(path))
+		must(0, os.WriteFile(path, older, 0o644))
+		want(t, checkPage(t.Context(), address), Fail, "another release")
+		must(0, os.WriteFile(path, was, 0o644))
 	}
 }
 

@@ -2,6 +2,7 @@ package web
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ import (
 // that an upgrade can tell them from a site's own, and from any that were edited.
 const exported = ".layermesh-files"
 
-// Export writes the page's files into a folder. It replaces only those of an earlier export.
+// Export writes the page's files into a folder. It replaces only those of an earlier export, and deletes none, since a cached page may need them.
 func Export(dir string) error {
 	files, err := load()
 	if err != nil {
@@ -34,7 +35,9 @@ func Export(dir string) error {
 
 func export(dir string, contents map[string][]byte) error {
 	list, _ := os.ReadFile(filepath.Join(dir, exported)) // without which nothing is replaced
-	names := slices.Sorted(maps.Keys(contents))
+	// The files with fixed names go last, so that neither refers to one that is not there yet.
+	fixed := []string{Script, index}
+	names := slices.SortedFunc(maps.Keys(contents), func(a, b string) int { return cmp.Or(slices.Index(fixed, a)-slices.Index(fixed, b), cmp.Compare(a, b)) })
 	for _, name := range names {
 		line := func(data []byte) []byte { return fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(data), name) }
 		if fresh := line(contents[name]); !bytes.Contains(list, fresh) {

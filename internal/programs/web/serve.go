@@ -24,19 +24,21 @@ Many people are arriving at once. This page will try again by itself.
 
 // inlined returns the page with its style and scripts in it, which saves two or three round trips.
 // An export keeps them apart, since its host may have a policy that allows nothing inline.
-func inlined(files map[string]file) file {
+func inlined(files site) file {
+	text := func(plain string) string { return string(files[files.nameOf(plain)].plain) }
 	page := strings.NewReplacer(
-		`<script src="hint.js">`, "<script>"+string(files["hint.js"].plain),
-		`<script type="module" src="page.js"></script>`, "",
-		`<link rel="modulepreload" href="`+script+`">`, `<base href="built/">`, // where the script looks for its files
-		"</body>", `<script type="module" async>`+string(files["page.js"].plain)+`</script><script type="module">`+string(files[script].plain)+"</script></body>",
-		`<link rel="stylesheet" href="page.css">`, "<style>"+string(files["page.css"].plain)+"</style>",
-	).Replace(string(files[index].plain))
-	return newFile(files[index].kind, []byte(page))
+		`<script src="`+files.nameOf("hint.js")+`">`, "<script>"+text("hint.js"),
+		`<script type="module" src="`+files.nameOf("page.js")+`"></script>`, "",
+		`<link rel="modulepreload" href="`+files.nameOf(Script)+`">`, `<base href="built/">`, // where the script looks for its files
+		"</body>", `<script type="module" async>`+text("page.js")+`</script><script type="module">`+text(Script)+"</script></body>",
+		`<link rel="stylesheet" href="`+files.nameOf("page.css")+`">`, "<style>"+text("page.css")+"</style>",
+	).Replace(text(index))
+	return file{kind: files[index].kind, plain: []byte(page)}
 }
 
 type server struct {
-	files    map[string]file
+	files    site
+	peer     string // its name
 	forecast func(r *http.Request, bytes int) time.Duration
 }
 
@@ -45,11 +47,14 @@ func Handler() http.Handler {
 	files, err := load()
 	if err != nil {
 		apology := fmt.Appendf(nil, "Sorry: %v.\nYou can still watch with: layermesh watch 'THE WHOLE LINK' -o - | ffplay -threads 2 -\n", err)
-		files = map[string]file{index: newFile("text/plain; charset=utf-8", apology)}
+		files = site{index: {kind: "text/plain; charset=utf-8", plain: apology}}
 	} else {
 		files[index] = inlined(files)
 	}
-	return &server{files, httpd.Forecast}
+	for name, f := range files {
+		files[name] = f.ready()
+	}
+	return &server{files, files.nameOf(peer), httpd.Forecast}
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -59,34 +64,45 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusFound)
 		return
 	}
-	name, header := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), index), w.Header()
+	// To a sandboxed frame, the page's own files are another site's.
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	name := cmp.Or(strings.TrimPrefix(r.URL.Path, "/"), index)
 	f, ok := s.files[name]
-	cached := ok && strings.Contains(r.Header.Get("If-None-Match"), f.etag)
-	if name == peer && r.Method == http.MethodGet && !cached {
+	if name == s.peer && r.Method == http.MethodGet && !f.isHeldBy(r) {
 		httpd.NoteDownload(r)
 	}
-	load := s.forecast(r, len(s.files[peer].plain))
-	switch {
+	switch load := s.forecast(r, len(s.files[s.peer].plain)); {
 	case !ok:
 		http.NotFound(w, r)
-		return
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		http.Error(w, "use GET", http.StatusMethodNotAllowed)
-		return
-	case name == index && load > longestLoad, name == peer && load > 2*longestLoad: // the second, for those who skip the page
-		wait := int((longestLoad/3 + rand.N(longestLoad)).Seconds())
-		header.Set("Refresh", fmt.Sprint(wait))
-		header.Set("Content-Type", kinds[".html"])
-		w.WriteHeader(http.StatusServiceUnavailable)
-		fmt.Fprintf(w, busyPage, wait)
-		return
+	case name == index && load > longestLoad, name == s.peer && load > 2*longestLoad: // the second, for those who skip the page
+		askToWait(w)
+	case contentName.MatchString(name):
+		f.serve(w, r, "max-age=31536000, immutable")
+	default: // a returning viewer asks each time, but downloads it only if it has changed
+		f.serve(w, r, "no-cache")
 	}
+}
 
-	// A returning viewer asks each time, but downloads only what has changed.
-	header.Set("Cache-Control", "no-cache")
+func askToWait(w http.ResponseWriter) {
+	wait := int((longestLoad/3 + rand.N(longestLoad)).Seconds())
+	w.Header().Set("Refresh", fmt.Sprint(wait))
+	w.Header().Set("Content-Type", kinds[".html"])
+	w.WriteHeader(http.StatusServiceUnavailable)
+	fmt.Fprintf(w, busyPage, wait)
+}
+
+func (f file) isHeldBy(r *http.Request) bool {
+	return strings.Contains(r.Header.Get("If-None-Match"), f.etag)
+}
+
+func (f file) serve(w http.ResponseWriter, r *http.Request, caching string) {
+	header := w.Header()
+	header.Set("Cache-Control", caching)
 	header.Set("ETag", f.etag)
 	header.Set("Vary", "Accept-Encoding")
-	if cached {
+	if f.isHeldBy(r) {
 		w.WriteHeader(http.StatusNotModified)
 		return
 	}

@@ -19,10 +19,12 @@ import (
 //go:embed all:static
 var embedded embed.FS
 
+// Script is the path of the player's script, for a site that embeds it.
+const Script = "built/layermesh-player.js"
+
 const (
-	index  = "index.html"
-	script = "built/layermesh-player.js"
-	peer   = "built/mesh.bin"
+	index = "index.html"
+	peer  = "built/mesh.bin"
 )
 
 // ErrNotBuilt says that the program was built without running go generate.
@@ -42,34 +44,36 @@ type file struct {
 	brotli        []byte // from a file of the same name with .br added, as web servers have it
 }
 
-func newFile(kind string, data []byte) file {
-	f := file{kind: kind, plain: data, etag: fmt.Sprintf(`W/"%.8x"`, sha256.Sum256(data))}
-	if strings.HasPrefix(kind, "text/") {
+// ready returns the file with all that is needed to serve it.
+func (f file) ready() file {
+	f.etag = fmt.Sprintf(`W/"%.8x"`, sha256.Sum256(f.plain))
+	if strings.HasPrefix(f.kind, "text/") {
 		var b bytes.Buffer
 		z := gzip.NewWriter(&b)
-		z.Write(data) // to memory, which cannot fail
+		z.Write(f.plain) // to memory, which cannot fail
 		z.Close()
 		f.zipped = b.Bytes()
 	}
 	return f
 }
 
-func load() (map[string]file, error) {
-	files := map[string]file{}
+func load() (site, error) {
+	if !Built() {
+		return nil, ErrNotBuilt
+	}
+	files := site{}
 	err := fs.WalkDir(embedded, "static", func(name string, _ fs.DirEntry, err error) error {
 		kind := kinds[path.Ext(name)]
 		if err != nil || kind == "" {
 			return err
 		}
 		data, err := embedded.ReadFile(name)
-		f := newFile(kind, data)
+		f := file{kind: kind, plain: data}
 		f.brotli, _ = embedded.ReadFile(name + ".br") // most have none
 		files[strings.TrimPrefix(name, "static/")] = f
 		return err
 	})
-	if err == nil && !Built() {
-		err = ErrNotBuilt
-	}
+	files.nameByContent()
 	return files, err
 }
 

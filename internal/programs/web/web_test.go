@@ -30,6 +30,7 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 	// A browser accepts brotli only over https.
 	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_060_000, "gzip, deflate": 1_362_000} {
 		h, total := Handler(), 0
+		delete(files, Script) // which a page fetches under one of its two names
 		for name := range files {
 			total += get(h, "/"+name, "Accept-Encoding", encodings).Body.Len()
 		}
@@ -55,7 +56,7 @@ func TestAReturningViewerDownloadsNothing(t *testing.T) {
 func TestACrowdIsAskedToWaitButThoseWhoHaveBegunFinish(t *testing.T) {
 	load := longestLoad + time.Second
 	s := &server{
-		map[string]file{index: newFile("", []byte("page")), peer: newFile("", []byte("peer"))},
+		site{index: file{plain: []byte("page")}.ready(), peer: file{plain: []byte("peer")}.ready()}, peer,
 		func(*http.Request, int) time.Duration { return load },
 	}
 	if w := get(s, "/"); w.Code != http.StatusServiceUnavailable || w.Header().Get("Refresh") == "" || get(s, "/"+peer).Code != http.StatusOK {
@@ -63,5 +64,14 @@ func TestACrowdIsAskedToWaitButThoseWhoHaveBegunFinish(t *testing.T) {
 	}
 	if load = 0; get(s, "/").Code != http.StatusOK {
 		t.Error("the page is refused after the rush")
+	}
+}
+
+func TestACodingThatIsRefusedIsNotUsed(t *testing.T) {
+	s := &server{site{"a.js": file{kind: kinds[".js"], plain: []byte("a"), brotli: []byte("b")}.ready()}, peer, func(*http.Request, int) time.Duration { return 0 }}
+	for accepted, want := range map[string]string{"gzip, br": "br", "gzip, br;q=0": "gzip", "gzip;q=0, br;q=0": "", "": ""} {
+		if got := get(s, "/a.js", "Accept-Encoding", accepted).Header().Get("Content-Encoding"); got != want {
+			t.Errorf("%q gets %q", accepted, got)
+		}
 	}
 }

@@ -58,7 +58,7 @@ func (r *run) readNothing() string {
 	})
 	r.many(400*int(r.length.Seconds()), 400, func(i int, from source) {
 		r.connect(from, func(c net.Conn) {
-			io.WriteString(c, "GET /built/mesh.bin HTTP/1.1\r\nHost: a\r\n\r\n")
+			io.WriteString(c, "GET /"+heaviest()+" HTTP/1.1\r\nHost: a\r\n\r\n")
 			if resets.Add(1); i/r.sources%2 == 0 { // half of them wait for the reply to begin
 				c.Read(make([]byte, 1))
 			}

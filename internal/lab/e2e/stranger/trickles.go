@@ -70,7 +70,7 @@ func (r *run) dribble() string {
 func (r *run) download() string {
 	ranges := "Range: bytes=0-0" + strings.Repeat(",1-1", 1000) + "\r\n"
 	r.again(200, func(i int, c net.Conn) {
-		io.WriteString(c, "GET /built/mesh.bin HTTP/1.1\r\nHost: a\r\nConnection: close\r\n"+strings.Repeat(ranges, i/r.sources%2)+"\r\n")
+		io.WriteString(c, "GET /"+heaviest()+" HTTP/1.1\r\nHost: a\r\nConnection: close\r\n"+strings.Repeat(ranges, i/r.sources%2)+"\r\n")
 		n, _ := io.Copy(io.Discard, c)
 		r.drawn.Add(n)
 	})

@@ -25,7 +25,7 @@ func TestAPageWhoseDownloadFailsSaysSoAndTriesAgain(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	for name, fail := range map[string]func(http.ResponseWriter){
 		"busy":       func(w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) },
 		"unanswered": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
@@ -37,7 +37,7 @@ func TestAPageWhoseDownloadFailsSaysSoAndTriesAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var well atomic.Bool
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if strings.HasSuffix(r.URL.Path, "mesh.bin") && !well.Load() {
+				if strings.HasSuffix(r.URL.Path, corePath) && !well.Load() {
 					fail(w)
 					return
 				}
@@ -63,7 +63,7 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 	for _, c := range []struct {
 		file    string
 		freezes bool
-	}{{"/", false}, {"/", true}, {"layermesh-player.js", false}, {"layermesh-player.js", true}} {
+	}{{"/", false}, {"/", true}, {scriptPath(), false}, {scriptPath(), true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			var asked atomic.Int32
 			begun := make(chan struct{})
@@ -107,7 +107,7 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 func openFrom(t *testing.T, o *origin, module http.HandlerFunc) tab {
 	files := http.NewServeMux()
 	files.Handle("/", http.FileServer(http.Dir(siteFolder)))
-	files.Handle("/built/mesh.bin", module)
+	files.Handle("/"+corePath, module)
 	server := httptest.NewServer(files)
 	t.Cleanup(server.Close) // once the tab has gone
 	page, fields, _ := strings.Cut(o.link.String(), "#")
@@ -124,7 +124,7 @@ func TestAPageWhoseDownloadFreezesSaysSoAndTriesAgain(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	for name, sent := range map[string]int{"at once": 0, "half way": len(module) / 2} {
 		t.Run(name, func(t *testing.T) {
 			var asked atomic.Int32
@@ -149,7 +149,7 @@ func TestASlowDownloadIsExplainedAndLeftToFinish(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	var asked atomic.Int32
 	b := openFrom(t, o, func(w http.ResponseWriter, _ *http.Request) {
 		asked.Add(1)
@@ -169,7 +169,7 @@ func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	for name, at := range map[string]int{"its first byte": 0, "its middle": len(module) / 2, "its checksum": len(module) - 6} {
 		t.Run(name, func(t *testing.T) {
 			var asked atomic.Int32
@@ -188,7 +188,7 @@ func TestADamagedDownloadIsNotTakenFromTheCacheAgain(t *testing.T) {
 
 func TestAPageWhoseHostHasADamagedPlayerStopsAndSaysSo(t *testing.T) {
 	t.Parallel()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	short := module[:len(module)/4]
 	for _, hasLength := range []bool{true, false} {
 		t.Run(fmt.Sprint("length=", hasLength), func(t *testing.T) {
@@ -208,7 +208,7 @@ func TestADownloadThatOnceFrozeStillGoesOnWhereItStopped(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4)
 	o.playClip()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	var asked atomic.Int32
 	b := openFrom(t, o, func(w http.ResponseWriter, r *http.Request) {
 		if asked.Add(1) == 1 {
@@ -231,7 +231,7 @@ func TestADownloadThatOnceFrozeStillGoesOnWhereItStopped(t *testing.T) {
 
 func TestADownloadThatIsCutShortOrIsAPortalsPageIsAskedForAgain(t *testing.T) {
 	t.Parallel()
-	module := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin")))
+	module := must(os.ReadFile(filepath.Join(siteFolder, corePath)))
 	var asked atomic.Int32
 	openFrom(t, startOrigin(t, small, 4), func(w http.ResponseWriter, _ *http.Request) {
 		w.Write([][]byte{module[:len(module)/4], module[:len(module)/4], []byte("<html>Sign in</html>"), module}[min(asked.Add(1), 4)-1])

@@ -17,9 +17,9 @@ import (
 
 // openSlowly films a page whose peer's last bytes come only once they are released.
 func (b tab) openSlowly(o *origin) (release func()) {
-	module, released, files := must(os.ReadFile(filepath.Join(siteFolder, "built", "mesh.bin"))), make(chan struct{}), http.NewServeMux()
+	module, released, files := must(os.ReadFile(filepath.Join(siteFolder, corePath))), make(chan struct{}), http.NewServeMux()
 	files.Handle("/", http.FileServer(http.Dir(siteFolder)))
-	files.HandleFunc("/built/mesh.bin", func(w http.ResponseWriter, r *http.Request) {
+	files.HandleFunc("/"+corePath, func(w http.ResponseWriter, r *http.Request) {
 		w.Write(module[:len(module)-1000])
 		select {
 		case <-released:

@@ -18,6 +18,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"layermesh/internal/programs/web"
 )
 
 const (
@@ -38,6 +40,7 @@ var (
 	chromium context.Context
 	// site is a plain web server with the exported page, as a CDN would be.
 	site, siteFolder string
+	corePath, _      = web.Core()
 )
 
 func TestMain(m *testing.M) {

@@ -69,7 +69,7 @@ func newStage(t *testing.T) *stage {
 	s.notes.Store(new(notes))
 	mux.Handle("/", http.FileServer(http.Dir("..")))
 	mux.Handle("/built/", http.FileServer(http.Dir(siteFolder)))
-	mux.HandleFunc("/built/mesh.bin", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+	mux.HandleFunc("/"+corePath, func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
 	mux.HandleFunc("/objects/", s.serveObject)
 	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(w, `<!doctype html><layermesh-player autoplay muted></layermesh-player>

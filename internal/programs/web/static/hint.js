@@ -17,3 +17,10 @@ if (location.hash.includes("key")) {
     globalThis.layermeshHint = { socket, heard };
   }
 }
+
+// A sandboxed frame is of no site, so it runs no module unless the host lets every site read it. This script is the only one that can say so.
+if (origin === "null") {
+  addEventListener("error", ({ target }) => target instanceof HTMLScriptElement && addEventListener("load", () => {
+    document.querySelector("layermesh-player > p")?.replaceChildren("This site does not let the player run. Its owner must add allow-same-origin to the frame's sandbox.");
+  }), true);
+}
