@@ -18,6 +18,10 @@ const (
 	// want them, and one holds no more than would fill heavyHold of their turns.
 	fewTurns  = 4
 	heavyHold = 20 * time.Second
+	// The first looseFor of a queue is booked before the cost of its refusals has been measured. So its turns are further apart,
+	// by one part in looseDivisor. Newcomers walk in by any gaps.
+	looseFor     = 12 * time.Second
+	looseDivisor = 5
 	// Turns are overbooked by as many as were not kept, of the last showMemory, but no more than mostOverbooked times.
 	showMemory     = 200
 	mostOverbooked = 8
@@ -60,6 +64,9 @@ func (b *book) add(now, from mesh.Time, key mesh.Source, s *source, each time.Du
 	at := max(l.next, from)
 	if len(s.turns) >= fewTurns {
 		l, at = &b.heavy, max(at, b.heavy.next)
+	}
+	if at < now+looseFor {
+		step += step / looseDivisor
 	}
 	if l == &b.heavy || at < b.heavy.next {
 		step *= 2

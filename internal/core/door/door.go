@@ -177,7 +177,7 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 		s.late++
 		return d.book.late.give(max(now, d.book.late.next), d.pace.each(), from, s)
 	}
-	return d.book.add(now, max(now, d.busy-d.patience/2, d.book.late.next), from, s, d.pace.each())
+	return d.book.add(now, max(now, d.busy, d.book.late.next), from, s, d.pace.each())
 }
 
 // note remembers a call.
