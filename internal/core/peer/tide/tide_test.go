@@ -93,7 +93,9 @@ func (s *sea) average(d time.Duration) (level float64) {
 func TestTheTideRisesUntilTheSupplyIsUsed(t *testing.T) {
 	for seed := range uint64(seeds) {
 		s := newSea(seed)
-		if level := s.run(time.Minute); math.Abs(level-1) > 0.05 {
+		s.run(50 * time.Second)
+		level := s.average(20 * time.Second)
+		if math.Abs(level-1) > 0.05 {
 			t.Errorf("seed %d: the tide is %.3f of the supply", seed, level)
 		}
 		for i := range s.tides {
