@@ -116,6 +116,13 @@ func TestTheGuardNamesWhatGotWorse(t *testing.T) {
 	}
 }
 
+func TestTheGuardStopsOnceItIsSure(t *testing.T) {
+	v := guard(t, mesh{version: 1}, mesh{version: 2, failing: map[string]float64{"calm/0": 1, "calm/1": 1, "rush/0": 1}})
+	if len(v.Worse) == 0 || v.Runs > madeUp(t).Runs()/2 {
+		t.Errorf("it made %d runs, and found %v", v.Runs, v.Worse)
+	}
+}
+
 func TestTheGuardLetsATrifleBy(t *testing.T) {
 	if v := guard(t, mesh{version: 1}, mesh{version: 1, lessOf: "calm", lessBy: 0.001}); len(v.Worse) > 0 {
 		t.Error(v.Worse)

@@ -39,28 +39,45 @@ func Guard(ctx context.Context, set Set, baseline Results, run Runner) (Verdict,
 	for _, g := range first.Groups() {
 		differences = append(differences, g.Compare(baseline, results)...)
 	}
-	v := set.verdict(differences, results)
-	if len(v.Faults)+len(v.Worse) > 0 {
-		return v, nil
-	}
-
-	var again Set
 	suspects := slices.DeleteFunc(set.Groups(), func(g Group) bool {
 		return !slices.ContainsFunc(differences, func(d Difference) bool { return d.Group.Name == g.Name && d.suspect() })
 	})
-	for _, s := range set {
-		if slices.ContainsFunc(suspects, func(g Group) bool { return g.has(s) }) {
-			again = append(again, s)
+	v := set.verdict(differences, results)
+	for _, batch := range cheapestFirst(suspects) {
+		if len(v.Faults)+len(v.Worse) > 0 {
+			break
 		}
+		if err := results.Fill(ctx, set.within(batch), run, nil); err != nil {
+			return Verdict{}, err
+		}
+		for _, g := range batch {
+			differences = slices.DeleteFunc(differences, func(d Difference) bool { return d.Group.Name == g.Name })
+			differences = append(differences, g.Compare(baseline, results)...)
+		}
+		v = set.verdict(differences, results)
 	}
-	if err := results.Fill(ctx, again, run, nil); err != nil {
-		return Verdict{}, err
+	return v, nil
+}
+
+// cheapestFirst divides groups into scenarios, causes and the whole set, so that a clear loss is found without running everything.
+func cheapestFirst(groups []Group) (batches [3][]Group) {
+	for _, g := range groups {
+		batch := 1
+		if g.isScenario() {
+			batch = 0
+		} else if g.Name == everything {
+			batch = 2
+		}
+		batches[batch] = append(batches[batch], g)
 	}
-	for _, g := range suspects {
-		differences = slices.DeleteFunc(differences, func(d Difference) bool { return d.Group.Name == g.Name })
-		differences = append(differences, g.Compare(baseline, results)...)
-	}
-	return set.verdict(differences, results), nil
+	return batches
+}
+
+// within returns the scenarios that are in any of some groups.
+func (set Set) within(groups []Group) Set {
+	return slices.DeleteFunc(slices.Clone(set), func(s Scenario) bool {
+		return !slices.ContainsFunc(groups, func(g Group) bool { return g.has(s) })
+	})
 }
 
 func (g Group) has(s Scenario) bool {
