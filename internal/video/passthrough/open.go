@@ -106,14 +106,17 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	if err := l.begin(ctx, offered, numbers); err != nil {
 		return err
 	}
+	if err := l.keepPlayable(offered, len(c.Renditions) > 0); err != nil {
+		return err
+	}
 	if err := l.fitKeys(); err != nil {
 		return err
 	}
 	if err := l.findSound(ctx, c.Sound, offered[0]); err != nil {
 		return err
 	}
-	for i, n := range numbers {
-		l.Kbps = append(l.Kbps, l.rate(i, offered[n-1]))
+	for j, r := range l.renditions {
+		l.Kbps = append(l.Kbps, l.rate(j, r.variant))
 	}
 	if len(c.Ladder) == 0 {
 		_ = l.fitRates(c.LastLadder, offered) // or it keeps its own rates
@@ -187,7 +190,7 @@ func (l *Ladder) usable(variants []playlist.Variant) (offered []playlist.Variant
 	return offered, nil
 }
 
-// begin follows some renditions, and sees that each can be played.
+// begin follows some renditions, and reads a sample of each.
 func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers []int) error {
 	for _, n := range numbers {
 		if err := l.check(ctx, offered[n-1].Track()); err != nil {
@@ -196,7 +199,9 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
-		l.renditions = append(l.renditions, l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n)))
+		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n))
+		r.variant = offered[n-1]
+		l.renditions = append(l.renditions, r)
 		base := l.renditions[0]
 		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
 	}
@@ -204,6 +209,23 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 		if err := l.sample(ctx, r); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
 		}
+	}
+	return nil
+}
+
+// keepPlayable sees that each rendition can be played. One that has turned out to be only sound is left out, unless the operator chose it.
+func (l *Ladder) keepPlayable(offered []playlist.Variant, chosen bool) error {
+	onlySound := func(r *source) bool { return len(r.pictures)+len(r.others) == 0 && len(r.packets) > 0 }
+	if kept := slices.DeleteFunc(slices.Clone(l.renditions), onlySound); !chosen && len(kept) > 0 {
+		for _, r := range l.renditions {
+			if onlySound(r) {
+				l.log.Info("a variant is left out, since it has no pictures", "in", r.name)
+				r.stop()
+			}
+		}
+		l.renditions = kept
+	}
+	for _, r := range l.renditions {
 		if err := playable(r); err != nil {
 			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
 		}
@@ -265,7 +287,7 @@ func (l *Ladder) sample(ctx context.Context, s *source) error {
 	case s.failure != nil || ctx.Err() != nil:
 		return cmp.Or(s.failure, ctx.Err())
 	case s.pieces == 0 && s.fault != nil:
-		return s.fault
+		return fmt.Errorf("%w; mend its packager, or leave it out with --renditions", s.fault)
 	case s.pieces == 0:
 		return errors.New("its playlist has no segments; start its packager first")
 	}

@@ -26,7 +26,8 @@ type fetched struct {
 
 // source is one playlist, and what has been read from it but not yet used.
 type source struct {
-	name    string // for messages
+	name    string           // for messages
+	variant playlist.Variant // unless it is only sound
 	in      <-chan fetched
 	stop    context.CancelFunc
 	near    *int64 // a time that all of the ladder's are unwrapped by

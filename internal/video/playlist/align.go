@@ -4,6 +4,7 @@ package playlist
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"time"
 )
@@ -13,52 +14,70 @@ const (
 	countSlack = 2
 	// A segment of another list is looked for among the last recentRecords that have been had.
 	recentRecords = 64
+	// A list whose earlier segments cannot be fetched is taken without their proof only after proofWait.
+	proofWait = 5 * time.Second
+	// After one is taken without proof, up to mostRepeats segments that have been had are passed over. A slate may be the same one for ever.
+	mostRepeats = 8
 )
 
-// align gives a candidate's list the follower's numbers, and reports whether it could. Bytes are proof. Failing those, it goes by
-// a film's times, by dates, or by numbers, and last of all by how far the list's end must be from the follower's place by now.
-func (f *Follower) align(ctx context.Context, c *candidate) bool {
+// grounds are those on which the follower's place in another list is known.
+type grounds int
+
+const (
+	noGrounds grounds = iota
+	byGuess           // from numbers or the clock, which may be out by a segment or two
+	byTime            // a date, or the time into a film
+	byProof           // it has the very bytes that the follower has had
+)
+
+// align gives a candidate's list the follower's numbers, if there are any grounds for that. An error says that some proof was out of reach.
+func (f *Follower) align(ctx context.Context, c *candidate) error {
 	l := c.list
-	next, sure := f.estimate(*c)
-	if proved, found := f.byBytes(ctx, l, next); found {
-		c.list, c.exact = l.shifted(f.next-proved), true
-		return true
+	next, known := f.estimate(*c)
+	proved, found, err := f.byBytes(ctx, l, next)
+	switch {
+	case found:
+		next, known = proved, byProof
+	case err != nil && known < byTime && time.Since(f.search.since) < proofWait:
+		known = noGrounds
+	case l.ended && f.isOver(): // it is another film if it has taken this one's place, unless it is only the end of the same match
+		next, known = l.first-1, noGrounds
+		if err == nil && c.moved && (!f.wasLive || l.end() != f.list.shifted(0).end()) {
+			known = byTime
+		}
 	}
-	if l.ended && f.isOver() { // it is another film if it has taken this one's place, unless it is only the end of the same match
-		next, sure = l.first-1, c.moved && (!f.wasLive || l.end() != f.list.shifted(0).end())
-	}
-	c.list = l.shifted(f.next - next)
-	return sure
+	c.list, c.grounds = l.shifted(f.next-next), known
+	return err
 }
 
-// estimate returns a list's own number for the follower's next segment, and whether that is more than a guess.
-func (f *Follower) estimate(c candidate) (next int64, sure bool) {
+// estimate returns a list's own number for the follower's next segment. It goes by a film's times, by dates, or by numbers,
+// and last of all by how far the list's end must be from the follower's place by now.
+func (f *Follower) estimate(c candidate) (int64, grounds) {
 	l := c.list
 	if !f.wasLive && l.ended {
-		return l.after(f.list.length() - f.list.from(f.next)), true
+		return l.after(f.list.length() - f.list.from(f.next)), byTime
 	}
-	behind := f.list.from(f.next)
-	if !l.ended {
-		behind += time.Since(f.grew)
+	count := func(d time.Duration) int64 { return int64(d / l.mean()) }
+	earliest := l.end() - count(f.list.from(f.next)+time.Since(f.grew))
+	last := earliest
+	if l.ended { // at any time since
+		last = l.end() - count(f.list.from(f.next))
 	}
-	byClock := l.end() - int64(behind/l.mean())
-	isNear := func(n int64, within time.Duration) bool { return max(n-byClock, byClock-n) <= int64(within/l.mean()) }
-	if began := l.entries[0].date; !began.IsZero() && !f.last.date.IsZero() {
-		byDate := l.dated(f.last.date.Add(f.last.length))
-		if isNear(byDate, mostLag) {
-			return byDate, true
+	isNear := func(n, slack int64) bool { return n >= earliest-slack && n <= last+slack }
+	if !l.entries[0].date.IsZero() && !f.last.date.IsZero() {
+		if n := l.dated(f.last.date.Add(f.last.length)); isNear(n, count(mostLag)) {
+			return n, byTime
 		}
 	}
-	slack := countSlack * l.mean()
-	if c.grown {
-		slack = max(slack, mostLag)
-	}
-	for _, byNumber := range []int64{f.next - f.list.shift, f.next} {
-		if isNear(byNumber, slack) {
-			return byNumber, true
+	for _, n := range []int64{f.next - f.list.shift, f.next} {
+		if isNear(n, countSlack) && (!l.ended || c.moved || n >= last-countSlack) {
+			return n, byGuess
 		}
 	}
-	return byClock, c.grown
+	if c.grown || l.ended && c.moved {
+		return earliest, byGuess
+	}
+	return earliest, noGrounds
 }
 
 // after returns the number of the segment that begins nearest to some time into a list.
@@ -82,23 +101,36 @@ func (l list) dated(date time.Time) int64 {
 }
 
 // byBytes looks near an estimate for a segment that has been had, and returns the list's own number for the next.
-func (f *Follower) byBytes(ctx context.Context, l list, near int64) (next int64, found bool) {
+// If it finds none, an error says that it could not see them all.
+func (f *Follower) byBytes(ctx context.Context, l list, near int64) (next int64, found bool, unseen error) {
 	near = min(near, l.end())
 	var tried []int64
-	for _, number := range []int64{near - 1, f.next - f.list.shift - 1, near - 2, near, near - 3} {
-		if !l.has(number) || slices.Contains(tried, number) {
+	for _, number := range []int64{near - 1, f.next - f.list.shift - 1, near - 2, near, l.first} {
+		if !l.has(number) || l.at(number).gap || slices.Contains(tried, number) {
 			continue
 		}
 		tried = append(tried, number)
 		sum, err := f.digestOf(ctx, l.at(number))
 		if err != nil {
+			unseen = err
 			continue
 		}
-		for _, r := range slices.Backward(latest(f.had.records, recentRecords)) {
-			if r.sum == sum && r.number < f.next && r.number >= f.joined {
-				return number + f.next - r.number, true
-			}
+		if r, had := f.had.recent(sum); had && r.number < f.next {
+			return number + f.next - r.number, true, nil
 		}
 	}
-	return 0, false
+	return 0, false, unseen
+}
+
+// repeats reports whether a segment that follows a change of route is one that has been had.
+func (f *Follower) repeats(data []byte) bool {
+	if f.unproved == 0 {
+		return false
+	}
+	_, had := f.had.recent(sha256.Sum256(data))
+	f.unproved--
+	if !had {
+		f.unproved = 0
+	}
+	return had
 }

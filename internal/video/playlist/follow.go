@@ -32,35 +32,38 @@ const (
 type Follower struct {
 	Warn func(error) // if set, is told of what is left out, and of the first of a run of failures
 
-	ladder *Ladder
-	track  Track
-	route  route
-	search search
+	ladder  *Ladder
+	track   Track
+	route   route
+	index   int // of that, among the track's
+	topRate int // of the routes that it has taken
+	search  search
 	fetcher
 
-	list    list
-	next    int64
-	last    entry // the one before the next, unless none has been had
-	broken  bool
-	failure error // of the last reading
-	faults  int   // readings in a row that have failed
-	warned  string
-	miss    miss
-	ragged  int
-	told    map[dateRange]bool
-	starts  map[string]rangeStart // by their IDs
-	had     history
-	joined  int64         // the number at which this list was taken up
-	wasLive bool          // then, or since
-	read    time.Time     // when it was last read
-	grew    time.Time     // when it last had something new,
-	burst   time.Duration // and how much
-	gave    time.Time     // when a segment was last returned
-	clock   []string
-	vigil   vigil
-	away    time.Duration // the longest between two readings, since the last [Follower.Resume]
-	skipped bool          // by that
-	doubt   doubt
+	list     list
+	next     int64
+	last     entry // the one before the next, unless none has been had
+	broken   bool
+	failure  error // of the last reading
+	faults   int   // readings in a row that have failed
+	warned   string
+	miss     miss
+	ragged   int // segments in a row that were given though cut short
+	unproved int // see [mostRepeats]
+	told     map[dateRange]bool
+	starts   map[string]rangeStart // by their IDs
+	had      history
+	joined   int64         // the number at which this list was taken up
+	wasLive  bool          // then, or since
+	read     time.Time     // when it was last read
+	grew     time.Time     // when it last had something new,
+	burst    time.Duration // and how much
+	gave     time.Time     // when a segment was last returned
+	clock    []string
+	vigil    vigil
+	away     time.Duration // the longest between two readings, since the last [Follower.Resume]
+	skipped  bool          // by that
+	doubt    doubt
 }
 
 // miss is a run of failures to get the next segment.
@@ -146,7 +149,7 @@ type outcome int
 const (
 	failed outcome = iota
 	given
-	passed // it has been left out
+	passed // it has been left out, or had been given before
 )
 
 func (f *Follower) try(ctx context.Context) (Segment, outcome) {
@@ -156,6 +159,11 @@ func (f *Follower) try(ctx context.Context) (Segment, outcome) {
 		f.small = nil
 	}
 	header, data, err := f.obtain(ctx, e)
+	if err == nil && f.repeats(data) {
+		f.pass(e)
+		f.broken = isBreak
+		return Segment{}, passed
+	}
 	if err == nil {
 		f.ragged = 0
 	}
@@ -187,13 +195,15 @@ func (f *Follower) givesUp(ctx context.Context, err error) bool {
 		return !f.divert(ctx, failing)
 	case f.isOnDisk():
 		return m.all >= tries
-	case f.failure != nil && !f.list.ended, errors.Is(err, errHeld): // the whole server is away, and is waited for
+	case errors.Is(err, errHeld):
+		return false
+	case f.failure != nil: // the whole server is away, and is waited for
 		m.count, m.hasOne = 0, false
 		return false
 	}
 	m.count++
 	if f.list.ended {
-		return f.failure == nil && m.count >= finishedTriesFor(err)
+		return m.count >= finishedTriesFor(err)
 	}
 	if !f.hasLater() && m.count >= switchAfter {
 		f.findLater(ctx)
@@ -227,7 +237,7 @@ func (f *Follower) patience() time.Duration {
 
 // hasLater reports whether a segment after the next is known to be there. Until one is, nothing is gained by leaving the next out:
 // its packager may be late, or its server or that of its key away.
-func (f *Follower) hasLater() bool { return f.list.ended || f.miss.hasOne && f.miss.later > f.next }
+func (f *Follower) hasLater() bool { return f.miss.hasOne && f.miss.later > f.next }
 
 func (f *Follower) findLater(ctx context.Context) {
 	for back := int64(1); f.list.end()-back > f.next; back *= 2 {
@@ -255,7 +265,9 @@ func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
 		Header: header, Data: data, Break: isBreak, Live: !f.list.ended, Events: f.events(e),
 	}
 	sum := sha256.Sum256(data)
-	f.had.add(e.label(f.next), sum)
+	if f.ragged == 0 || f.ragged >= mostRagged { // or else the whole of it would seem to be another
+		f.had.add(e.label(f.next), sum)
+	}
 	f.wasMedia, _ = inspect(data)
 	f.ladder.began(f.vigil.start)
 	f.pass(e)

@@ -180,6 +180,7 @@ func (l *Ladder) announce(message string) {
 // Follow returns a follower of a track. One that is made after another has begun is not kept waiting for a sign of life too, and begins as far back.
 func (l *Ladder) Follow(t Track) *Follower {
 	f := &Follower{ladder: l, track: t, route: t.routes(l.offered())[0], fetcher: fetcher{client: l.client}, gave: time.Now()}
+	f.topRate = f.route.rate
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.start != nil {

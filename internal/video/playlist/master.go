@@ -84,6 +84,7 @@ func variantOf(a attributes) Variant {
 func (p *masterParser) variant(name string) {
 	if p.next != nil && len(p.variants) < mostListed {
 		p.next.routes = p.routeTo(p.expand(name, true))
+		p.next.routes[0].rate = p.next.Bandwidth
 		p.variants = append(p.variants, *p.next)
 	}
 	p.next = nil

@@ -17,6 +17,9 @@ import (
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist/primitives"
 )
 
+// mostCueLen bounds the names of one segment's cues.
+const mostCueLen = 100
+
 // mostNumber bounds a list's first number, which may have 64 bits, so that there is room to count on.
 const mostNumber = 1 << 62
 
@@ -76,7 +79,7 @@ type entry struct {
 	date         time.Time     // if the list has any
 	at           time.Duration // in DASH
 	gap          bool
-	cue          string // the name of a tag before it that is not carried
+	cue          string // the names of any tags before it that are not carried
 }
 
 // sealed is a piece that is encrypted with AES-128, if it has a key.
@@ -166,8 +169,8 @@ func (p *listParser) segmentTag(t tag) {
 	case "":
 		p.segment(t.value)
 	default:
-		if slices.Contains(cueTags, t.name) {
-			p.next.cue = t.name
+		if slices.Contains(cueTags, t.name) && !strings.Contains(t.value, "=CONT") && len(p.next.cue) < mostCueLen {
+			p.next.cue = strings.TrimPrefix(p.next.cue+", "+t.name, ", ")
 		}
 	}
 }

@@ -45,6 +45,24 @@ func (h *history) add(l label, sum digest) {
 	h.alike = label{}
 }
 
+// recent returns the last record of some bytes, if they have been had lately.
+func (h *history) recent(sum digest) (record, bool) {
+	for _, r := range slices.Backward(latest(h.records, recentRecords)) {
+		if r.sum == sum {
+			return r, true
+		}
+	}
+	return record{}, false
+}
+
+// unname is for when the names in it may be given to other bytes, by another packager.
+func (h *history) unname() {
+	h.records = slices.Clone(h.records)
+	for i := range h.records {
+		h.records[i].name = ""
+	}
+}
+
 // load reads a list, with its own numbers.
 func (f *Follower) load(ctx context.Context, r route) (list, error) {
 	address := undirected(r.address)
@@ -151,7 +169,7 @@ func (f *Follower) recognise(ctx context.Context, l list) (known label, alike bo
 
 func (f *Follower) digestOf(ctx context.Context, e entry) (digest, error) {
 	data, err := f.media(ctx, e.data)
-	if err == errCut {
+	if err == errCut && f.ragged >= mostRagged {
 		err = nil
 	}
 	return sha256.Sum256(data), err

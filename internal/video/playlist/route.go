@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	switchAfter = 2
 	// It looks every lookEvery at first, and at least every lookSeldom: each look may open a session.
 	lookEvery, lookSeldom = time.Second, 5 * time.Second
+	// briefly is about three round trips to another continent, which a new connection takes.
+	briefly = 750 * time.Millisecond
 	// A lesser variant stands in only after standInAfter, and the better one is then looked for every returnEvery.
 	standInAfter, returnEvery = 2 * time.Second, 10 * time.Second
 )
@@ -24,6 +27,7 @@ type route struct {
 	address *url.URL
 	imports variables // the master playlist's
 	part    string    // which of a DASH manifest's tracks it is
+	rate    int       // its variant's
 	standIn bool      // it is a lesser variant's
 }
 
@@ -45,6 +49,7 @@ const (
 type search struct {
 	trouble       trouble
 	since, looked time.Time
+	doubted       bool             // some route could not be judged, so one that is unchanged is still worth a look
 	seen          map[int]sighting // by their places among the routes, since their addresses may be new each time
 }
 
@@ -68,17 +73,22 @@ func (f *Follower) trouble() trouble {
 		return failing
 	case f.isOverdue():
 		return dry
-	case f.route.standIn:
+	case f.isLesser(f.route):
 		return lesser
 	}
 	return untroubled
+}
+
+// isLesser reports whether a route is worse than the follower is meant to have. A master playlist may drop a variant while that fails.
+func (f *Follower) isLesser(r route) bool {
+	return r.standIn || f.track.isBest && float64(r.rate) < (1-rateSlack)*float64(f.topRate)
 }
 
 // steer looks for another route now and then, for as long as there is a reason to.
 func (f *Follower) steer(ctx context.Context) {
 	s, now := &f.search, f.trouble()
 	if s.trouble == untroubled || s.trouble == lesser && now != lesser {
-		s.since, s.looked = time.Now(), time.Time{}
+		s.since, s.looked, s.doubted = time.Now(), time.Time{}, false
 	}
 	s.trouble = now
 	every := min(max(time.Since(s.since)/4, lookEvery), lookSeldom)
@@ -99,7 +109,9 @@ func (f *Follower) divert(ctx context.Context, why trouble) bool {
 		return true
 	}
 	if offered.isMaster || f.failure == errMaster {
-		f.ladder.renew(ctx, lookEvery, f.terms(f.listWait))
+		brief, stop := f.glance(ctx, why)
+		f.ladder.renew(brief, lookEvery, f.terms(f.listWait))
+		stop()
 	}
 	desperate := why != lesser && f.search.trouble != untroubled && time.Since(f.search.since) >= standInAfter
 	return f.takeAny(ctx, why, f.track.routes(f.ladder.offered()), func(r route) bool {
@@ -107,17 +119,29 @@ func (f *Follower) divert(ctx context.Context, why trouble) bool {
 	})
 }
 
+// glance bounds the wait for another list while the follower's own works, or a server that has hung would hold that up.
+func (f *Follower) glance(ctx context.Context, why trouble) (context.Context, context.CancelFunc) {
+	limit := max(briefly, f.listWait)
+	switch why {
+	case failing:
+		limit = fetchLimit
+	case dry:
+		limit = max(limit, time.Since(f.search.since)/4)
+	}
+	return context.WithTimeout(ctx, limit)
+}
+
 func (f *Follower) takeAny(ctx context.Context, why trouble, routes []route, wanted func(route) bool) bool {
 	own := slices.IndexFunc(routes, f.route.is)
 	if own >= 0 {
-		f.route.standIn = routes[own].standIn
+		f.route.standIn, f.index = routes[own].standIn, own
 	}
 	for i, r := range routes {
-		if i == own || !wanted(r) {
+		if i == own || !wanted(r) || why == lesser && f.isLesser(r) {
 			continue
 		}
-		c := candidate{route: r, why: why, moved: own < 0 && !r.standIn}
-		if f.consider(ctx, i, &c) {
+		c := candidate{route: r, index: i, why: why, moved: own < 0 && i == f.index}
+		if f.consider(ctx, &c) {
 			f.take(ctx, c)
 			return true
 		}
@@ -127,17 +151,20 @@ func (f *Follower) takeAny(ctx context.Context, why trouble, routes []route, wan
 
 // candidate is another route, with its list.
 type candidate struct {
-	route route
-	why   trouble
-	moved bool // the ladder no longer has the follower's own
-	grown bool // since it was last seen, so its packager is running
-	list  list
-	exact bool // it has the very bytes that the follower has had
+	route   route
+	index   int
+	why     trouble
+	moved   bool // the ladder has it in place of the follower's own
+	grown   bool // since it was last seen, so its packager is running
+	list    list
+	grounds grounds
 }
 
 // consider reads a route's list, and reports whether it would mend the trouble. If so, the list has been given the follower's numbers.
-func (f *Follower) consider(ctx context.Context, index int, c *candidate) bool {
-	l, err := f.load(ctx, c.route)
+func (f *Follower) consider(ctx context.Context, c *candidate) bool {
+	brief, stop := f.glance(ctx, c.why)
+	defer stop()
+	l, err := f.load(brief, c.route)
 	if IsRefusal(err) {
 		f.ladder.report("a backup cannot be used: " + err.Error())
 	}
@@ -145,47 +172,68 @@ func (f *Follower) consider(ctx context.Context, index int, c *candidate) bool {
 		return false
 	}
 	c.list = l
-	if !f.search.sight(index, c) && c.why == dry {
+	if !f.search.sight(c) && c.why == dry && !f.search.doubted {
 		return false
 	}
 	if !f.hasBegun() {
 		return c.why == failing || c.grown
 	}
-	if !f.align(ctx, c) || c.list.end() < f.next || c.why == dry && c.list.end() == f.next {
-		return false
+	err = f.align(ctx, c)
+	mends := c.grounds != noGrounds && (c.list.end() > f.next || c.list.end() == f.next && c.why != dry)
+	if mends {
+		_, _, err = f.obtain(ctx, c.list.at(min(max(f.next, c.list.first), c.list.end()-1)))
+		mends = err == nil || err == errCut
 	}
-	_, data, _ := f.obtain(ctx, c.list.at(min(max(f.next, c.list.first), c.list.end()-1)))
-	return data != nil
+	f.search.doubted = f.search.doubted || err != nil
+	return mends
 }
 
 // sight notes a candidate's list, and reports whether it has changed since it was last seen.
-func (s *search) sight(index int, c *candidate) bool {
+func (s *search) sight(c *candidate) bool {
 	end := c.list.end() - 1
 	now := sighting{c.route.address.Path, c.list.at(end).label(end), time.Now()}
-	before := s.seen[index]
+	before := s.seen[c.index]
 	if s.seen == nil {
 		s.seen = map[int]sighting{}
 	}
-	s.seen[index] = now
+	s.seen[c.index] = now
 	recent := now.at.Sub(before.at) <= 2*returnEvery
 	c.grown = recent && now.last.number > before.last.number
 	return !recent || now.path != before.path || now.last != before.last
 }
 
-func (f *Follower) take(ctx context.Context, c candidate) {
+// announce says that a route is being taken, unless that is only a new address for the same bytes.
+func (f *Follower) announce(c candidate) {
+	var news []string
 	switch {
-	case c.route.standIn:
-		f.ladder.announce("the best variant is failing, so a lesser one stands in for it")
-	case f.route.standIn:
-		f.ladder.announce("the best variant is back")
+	case f.isLesser(c.route):
+		news = append(news, "the best variant is failing, so a lesser one stands in for it")
+	case f.isLesser(f.route):
+		news = append(news, "the best variant is back")
 	case !c.moved:
-		f.ladder.announce("a playlist is failing, so its backup is read instead")
+		news = append(news, "a playlist is failing, so its backup is read instead")
+	case c.grounds == byGuess:
+		news = append(news, "a playlist has moved")
 	}
-	f.route, f.search = c.route, search{}
+	if c.grounds == byGuess {
+		news = append(news, "it has no dates to show the place, so a moment may be lost or repeated")
+	}
+	if news != nil {
+		f.ladder.announce(strings.Join(news, "; "))
+	}
+}
+
+func (f *Follower) take(ctx context.Context, c candidate) {
+	f.announce(c)
+	f.route, f.index, f.topRate = c.route, c.index, max(f.topRate, c.route.rate)
 	f.failure, f.faults, f.miss, f.small = nil, 0, miss{}, nil
-	f.gave = time.Now()
-	if c.route.standIn {
+	f.gave, f.search = time.Now(), search{}
+	if f.isLesser(c.route) {
 		f.search = search{trouble: lesser, looked: time.Now()}
+	}
+	if c.grounds != byProof {
+		f.had.unname()
+		f.unproved = mostRepeats
 	}
 	switch l := c.list; {
 	case !f.hasBegun():
@@ -193,12 +241,13 @@ func (f *Follower) take(ctx context.Context, c candidate) {
 		f.begin(ctx, l)
 	case f.next < l.first && f.list.ended:
 		f.warn(errBegunAgain)
+		f.unproved = 0
 		f.move(l, l.join())
 	case f.next < l.first:
 		f.warn(expired(l.join() - f.next))
 		f.move(l, l.join())
 	default:
-		f.broken = f.broken || !c.exact
+		f.broken = f.broken || c.grounds != byProof
 		f.keep(l)
 	}
 }

@@ -32,6 +32,8 @@ type stream struct {
 	refused     string // and for the error
 }
 
+var modes = map[string]func(*site, context.Context, *source.Source) error{"encoding": (*site).encode, "passthrough": (*site).pass}
+
 // Encoding and passthrough must make the same of each.
 func TestStreams(t *testing.T) {
 	all := map[string]stream{}
@@ -39,7 +41,7 @@ func TestStreams(t *testing.T) {
 		maps.Copy(all, some)
 	}
 	for name, c := range all {
-		for mode, read := range map[string]func(*site, context.Context, *source.Source) error{"encoding": (*site).encode, "passthrough": (*site).pass} {
+		for mode, read := range modes {
 			t.Run(name+"/"+mode, func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) {
@@ -224,8 +226,9 @@ var variants = map[string]stream{
 	"SDR with a supplement": {master: master("BANDWIDTH=100000 low/list.m3u8", `BANDWIDTH=300000,CODECS="avc1.42c00a",SUPPLEMENTAL-CODECS="dvav.09.05/db2g" v/list.m3u8`), heard: "(v|low) 3-35"},
 	"key frames, and sound alone": {master: master(`#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=900000,URI="keys/list.m3u8"`,
 		`BANDWIDTH=640000,CODECS="ec-3" en/list.m3u8`, `BANDWIDTH=300000,CODECS="mp4a.40.2, avc1.42c00a" v/list.m3u8`, `BANDWIDTH=64000,CODECS="mp4a.40.5" cy/list.m3u8`)},
-	"a list of key frames": {listing: listing{tags: "#EXT-X-I-FRAMES-ONLY"}, refused: "only key frames"},
-	"the default sound":    {master: master(mute, sound("b", "fr", ",DEFAULT=YES"), sound("a", "en", ",DEFAULT=NO"), sound("a", "cy", ",DEFAULT=YES")), seen: "mute 3-35", heard: "cy 3-35"},
+	"sound alone, with no codecs": {master: master("BANDWIDTH=64000 en/list.m3u8", "BANDWIDTH=300000 v/list.m3u8")},
+	"a list of key frames":        {listing: listing{tags: "#EXT-X-I-FRAMES-ONLY"}, refused: "only key frames"},
+	"the default sound":           {master: master(mute, sound("b", "fr", ",DEFAULT=YES"), sound("a", "en", ",DEFAULT=NO"), sound("a", "cy", ",DEFAULT=YES")), seen: "mute 3-35", heard: "cy 3-35"},
 	"no default sound": {master: master(sound("a", "ad", `,AUTOSELECT=YES,CHARACTERISTICS="public.accessibility.describes-video"`), sound("a", "en", ""), mute),
 		seen: "mute 3-35", heard: "en 3-35"},
 	"the default is with the pictures": {master: master(sound("a", "cy", ""), `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",DEFAULT=YES`, `BANDWIDTH=1,AUDIO="a" v/list.m3u8`)},
@@ -358,6 +361,7 @@ var servers = map[string]stream{
 	"the packager starts later": {seen: "v [67]-35", said: "404", serve: func(r request) any { return when(r.second < 3, 404) }},
 	"its lists come later":      {seen: "v [67]-35", said: "404", serve: func(r request) any { return when(r.second < 3 && !r.isMaster(), 404) }},
 	"its master is a stump":     {seen: "v [45]-35", said: "lists nothing|in its place", serve: func(r request) any { return when(r.second < 1, "#EXTM3U\n") }},
+	"its master is a few words": {seen: "v [45]-35", said: "not an HLS|in its place", serve: func(r request) any { return when(r.second < 1, "Service Unavailable\n") }},
 	"its master is an excuse":   {seen: "v [45]-35", said: "not an HLS|in its place", serve: func(r request) any { return when(r.second < 1, `{"error":"busy"}`) }},
 }
 
@@ -383,25 +387,26 @@ const (
 var (
 	inMP4  = listing{tags: `#EXT-X-MAP:URI="1.mp4"`, lines: named("#.m4s")}
 	faults = map[string]stream{
-		"a segment is empty at first":  {serve: twelfth(2, just(""))},
-		"a segment stays empty":        {serve: twelfth(always, just("")), seen: without12, said: "segment 12 is left out: it is empty"},
-		"a segment is a page":          {serve: twelfth(2, just("<!DOCTYPE html><p>Sorry"))},
-		"a segment is an excuse":       {serve: twelfth(2, just("upstream timed out"))},
-		"a segment breaks off":         {serve: twelfth(2, func(whole string) any { return reply{body: whole[:188], broken: true} })},
-		"a segment is cut short":       {serve: twelfth(2, half)},
-		"a fragment is cut short":      {listing: inMP4, serve: twelfth(2, half)},
-		"a header is cut short":        {listing: inMP4, serve: func(r request) any { return when(r.file == "1.mp4" && r.nth == 1, half(header(1))) }},
-		"a segment stays cut short":    {serve: twelfth(always, func(whole string) any { return whole[:len(whole)-9] }), said: "segment 12 is cut short"},
-		"a segment is late":            {serve: twelfth(8, just(404)), said: ".*"},
-		"a segment is gone":            {serve: twelfth(always, just(410)), seen: without12, said: "segment 12 is left out: its server answered 410"},
-		"a segment is forbidden":       {serve: twelfth(always, just(403)), seen: without12, said: "segment 12 is left out: its server answered 403"},
-		"a segment hangs":              {serve: twelfth(1, just(hang{})), said: ".*"},
-		"the first segment is gone":    {serve: func(r request) any { return when(r.number == 3, 404) }, seen: "v 4-35", said: "segment 3 is left out"},
-		"a gap":                        {listing: listing{lines: before(12, "#EXT-X-GAP")}, seen: without12, said: "segment 12 is left out: the playlist marks it as a gap"},
-		"a gap at the start":           {listing: listing{lines: before(3, "#EXT-X-GAP")}, seen: "v 4-35", said: "segment 3 is left out"},
-		"every segment fails a while":  {serve: func(r request) any { return when(r.number >= 0 && r.during(10, 14), 503) }, said: ".*"},
-		"the whole server is away":     {serve: func(r request) any { return when(r.during(10, 14), 502) }, said: "cannot be read.*502"},
-		"a list is empty, then a page": {serve: func(r request) any { return when(r.isList() && r.during(10, 12), []string{"", "<html>"}[r.second%2]) }, said: "cannot be read"},
+		"a segment is empty at first":   {serve: twelfth(2, just(""))},
+		"a segment stays empty":         {serve: twelfth(always, just("")), seen: without12, said: "segment 12 is left out: it is empty"},
+		"a segment is a page":           {serve: twelfth(2, just("<!DOCTYPE html><p>Sorry"))},
+		"a segment is an excuse":        {serve: twelfth(2, just("upstream timed out"))},
+		"a segment breaks off":          {serve: twelfth(2, func(whole string) any { return reply{body: whole[:188], broken: true} })},
+		"a segment is cut short":        {serve: twelfth(2, half)},
+		"a fragment is cut short":       {listing: inMP4, serve: twelfth(2, half)},
+		"a header is cut short":         {listing: inMP4, serve: func(r request) any { return when(r.file == "1.mp4" && r.nth == 1, half(header(1))) }},
+		"a segment stays cut short":     {serve: twelfth(always, func(whole string) any { return whole[:len(whole)-9] }), said: "segment 12 is cut short"},
+		"a segment is late":             {serve: twelfth(8, just(404)), said: ".*"},
+		"a segment is gone":             {serve: twelfth(always, just(410)), seen: without12, said: "segment 12 is left out: its server answered 410"},
+		"a segment is forbidden":        {serve: twelfth(always, just(403)), seen: without12, said: "segment 12 is left out: its server answered 403"},
+		"a segment is put off for ever": {listing: listing{whole: true}, seen: `v 3-11, v 13-.*35`, said: "segment 12 is left out", serve: twelfth(always, just(reply{status: 503, headers: []string{"Retry-After", "1"}}))},
+		"a segment hangs":               {serve: twelfth(1, just(hang{})), said: ".*"},
+		"the first segment is gone":     {serve: func(r request) any { return when(r.number == 3, 404) }, seen: "v 4-35", said: "segment 3 is left out"},
+		"a gap":                         {listing: listing{lines: before(12, "#EXT-X-GAP")}, seen: without12, said: "segment 12 is left out: the playlist marks it as a gap"},
+		"a gap at the start":            {listing: listing{lines: before(3, "#EXT-X-GAP")}, seen: "v 4-35", said: "segment 3 is left out"},
+		"every segment fails a while":   {serve: func(r request) any { return when(r.number >= 0 && r.during(10, 14), 503) }, said: ".*"},
+		"the whole server is away":      {serve: func(r request) any { return when(r.during(10, 14), 502) }, said: "cannot be read.*502"},
+		"a list is empty, then a page":  {serve: func(r request) any { return when(r.isList() && r.during(10, 12), []string{"", "<html>"}[r.second%2]) }, said: "cannot be read"},
 		"a list is cut short": {serve: func(r request) any {
 			return when(r.isList() && r.nth > 3 && r.nth%2 == 0, r.list(listing{})[:r.nth*7%160])
 		}},
@@ -509,6 +514,17 @@ var backups = map[string]stream{
 	"the sound has a backup too": {seen: "mute 3-35", heard: "cy 3-35", said: "its backup", serve: failing(func(request) any { return 404 }), master: master(
 		sound("a", "en", ""), sound("a", "cy", ",DEFAULT=YES"), sound("b", "en", ""), sound("b", "cy", ",DEFAULT=YES"),
 		`BANDWIDTH=1,AUDIO="a" a/mute/list.m3u8`, `BANDWIDTH=1,AUDIO="b" b/mute/list.m3u8`)},
+	"the first hangs, and the backup is late": {master: twice, said: "its backup", serve: func(r request) any {
+		late := r.isList() && r.during(20, 22)
+		return cmp.Or(when(r.second >= 3 && !r.isUnder("b"), hang{}), when(late, r.list(listing{made: head + 19})))
+	}},
+	"the master drops its best for a while": {said: "stands in for it", seen: `v 3-1\d, low 1\d-2\d, v 2\d-35`, heard: `(low 3-35|v 3-14, low 15-2\d, v 2\d-35)`, serve: func(r request) any {
+		lines := []string{"BANDWIDTH=300000 low/list.m3u8", "BANDWIDTH=900000 a/v/list.m3u8"}
+		if r.during(10, 20) {
+			return cmp.Or(when(r.isMaster(), master(lines[0])), when(r.isUnder("a"), 404))
+		}
+		return when(r.isMaster(), master(lines...))
+	}},
 	"pathways": {seen: "v 3-14, w 15-35", said: "steering server is not asked.*its backup", serve: failing(func(request) any { return 404 }), master: master(
 		`#EXT-X-CONTENT-STEERING:SERVER-URI="steer?SECRET",PATHWAY-ID="A"`,
 		`BANDWIDTH=400000,PATHWAY-ID="B",STABLE-VARIANT-ID="x" b/w/list.m3u8`, `BANDWIDTH=300000,PATHWAY-ID="A",STABLE-VARIANT-ID="x" a/v/list.m3u8`)},
@@ -521,7 +537,10 @@ var uncarried = map[string]stream{
 		`#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="c",NAME="English",INSTREAM-ID="CC1"`, `BANDWIDTH=1,SUBTITLES="s",CLOSED-CAPTIONS="c" v/list.m3u8`)},
 	"another view": {said: `view \\"Goal\\" is not carried`, master: master(`#EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID="x",NAME="Main",DEFAULT=YES,URI="v/list.m3u8"`,
 		`#EXT-X-MEDIA:TYPE=VIDEO,GROUP-ID="x",NAME="Goal",URI="goal/list.m3u8"`, `BANDWIDTH=1,VIDEO="x" v/list.m3u8`)},
-	"a cue":               {listing: listing{lines: before(12, "#EXT-X-CUE-OUT:30")}, said: `^[^\n]*EXT-X-CUE-OUT at segment 12 is not carried[^\n]*\n$`},
+	"a cue": {listing: listing{lines: before(12, "#EXT-X-CUE-OUT:30")}, said: `^[^\n]*EXT-X-CUE-OUT at segment 12 is not carried[^\n]*\n$`},
+	"a break in other words": {said: `^[^\n]*EXT-OATCLS-SCTE35, EXT-X-SCTE35 at segment 12 [^\n]*\n$`, listing: listing{lines: func(n int) string {
+		return cmp.Or(map[int]string{12: "#EXT-OATCLS-SCTE35:/DA0\n#EXT-X-SCTE35:CUE-OUT=YES\n12.ts"}[n], fmt.Sprint("#EXT-X-SCTE35:CUE-OUT=CONT\n", n, ".ts"))
+	}}},
 	"a place to start":    {listing: listing{tags: "#EXT-X-START:TIME-OFFSET=0", whole: true}, said: `^[^\n]*EXT-X-START is not followed[^\n]*\n$`},
 	"ranges with no date": {listing: listing{tags: `#EXT-X-DATERANGE:ID="a",START-DATE="2030-05-18T14:00:12Z"`}, said: "date ranges are not carried"},
 	"a range with a token": {input: "http://cdn.example/v/list.m3u8?t=SECRET", said: "attribute is not carried",

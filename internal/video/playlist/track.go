@@ -55,11 +55,14 @@ func (r Rendition) Is(other Rendition) bool {
 }
 
 // Track is something to follow. It is known by what it is, since its addresses and its rate may differ at each reading of the ladder.
-type Track struct{ routes func(offer) []route }
+type Track struct {
+	routes func(offer) []route
+	isBest bool
+}
 
 // BestTrack is the best variant that plays as it is on an ordinary screen. While that fails, the next best stands in for it.
 func BestTrack() Track {
-	return Track{func(o offer) []route {
+	return Track{isBest: true, routes: func(o offer) []route {
 		all := ranked(o.variants)
 		routes := slices.Clone(all[0].routes)
 		for _, v := range all[1:] {
@@ -95,7 +98,7 @@ func (v Variant) canReplace(best Variant) bool {
 
 // Track returns the variant's.
 func (v Variant) Track() Track {
-	return Track{func(o offer) []route {
+	return Track{routes: func(o offer) []route {
 		if i := slices.IndexFunc(o.variants, v.hasIDOf); i >= 0 {
 			return o.variants[i].routes
 		}
@@ -113,7 +116,7 @@ func (v Variant) Track() Track {
 
 // Track returns that of a rendition which is apart.
 func (r Rendition) Track() Track {
-	return Track{func(o offer) (routes []route) {
+	return Track{routes: func(o offer) (routes []route) {
 		for _, other := range slices.Concat(o.sounds...) {
 			if r.isSameSound(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
 				routes = other.routes

@@ -53,8 +53,12 @@ func (s *Source) openLadder(ctx context.Context, address *url.URL, read func(*pl
 	if ladder == nil {
 		ladder = s.newLadder(address)
 	}
-	if err := read(ladder); err != nil {
-		return Opening{}, final(err)
+	err := read(ladder)
+	if playlist.IsRefusal(err) {
+		return Opening{}, Refusal{err}
+	}
+	if err != nil {
+		return Opening{}, unreadError{err}
 	}
 	if s.ladder == nil && ladder.Best().HDR {
 		s.Log.Warn("the ladder has only HDR, which is not converted, so its colours will be wrong; ask for a variant in SDR")

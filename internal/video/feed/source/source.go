@@ -38,6 +38,9 @@ const (
 // silenceLimit is how long the other end may take to answer, or a caller to begin.
 const silenceLimit = 6 * time.Second
 
+// mostLists are followed at once, each on a connection that is kept: a ladder's renditions, and its sound.
+const mostLists = 10
+
 // Config is what the operator has said. The encoder's flags say why each switch is off.
 type Config struct {
 	Input      string
@@ -296,6 +299,8 @@ func (s *Source) prepareClient() error {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig, transport.ResponseHeaderTimeout = secure.Clone(), 5*silenceLimit
+	transport.MaxIdleConnsPerHost = mostLists
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: silenceLimit / 2, PingTimeout: silenceLimit / 2} // or each retry would use the same dead connection
 	jar, err := cookies(s.options.take("-cookies"), s.address.host)
 	s.secure, s.Web.HTTP = secure, &http.Client{Transport: s.withHeaders(transport), Jar: jar}
 	return err

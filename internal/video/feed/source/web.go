@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"layermesh/internal/video/feed/demux"
@@ -76,6 +77,8 @@ func (s *Source) openWeb(ctx context.Context, address *url.URL) (Opening, error)
 // unreadError is a failure to get anything that could be played from the source's own address.
 type unreadError struct{ error }
 
+func (e unreadError) Unwrap() error { return e.error }
+
 // ask is for the whole of something, as a range, so that the answer says whether its server gives those. Some refuse that of a playlist.
 func (s *Source) ask(ctx context.Context, address *url.URL) (*http.Response, error) {
 	answer, err := s.Web.Get(ctx, address, "bytes=0-")
@@ -121,9 +124,10 @@ func (s *Source) openBody(ctx context.Context, answer *http.Response, body *down
 	return s.openFilm(ctx, answer, body, r, seeks && !demux.IsTS(head))
 }
 
-// isMessage reports whether an answer is a few words in JSON or XML, or the stump of a playlist, given what ended the look at it.
+// isMessage reports whether an answer is one line of text, a little JSON or XML, or the stump of a playlist, given what ended the look at it.
 func isMessage(head []byte, end error) bool {
-	return end != nil && utf8.Valid(head) && bytes.IndexAny(bytes.TrimSpace(head), "{<#") == 0
+	text := bytes.TrimSpace(head)
+	return end != nil && utf8.Valid(text) && (bytes.IndexAny(text, "{<#") == 0 || !bytes.ContainsFunc(text, unicode.IsControl))
 }
 
 // openFilm lends it to ffmpeg if that is to seek in it.
