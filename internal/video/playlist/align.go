@@ -64,10 +64,8 @@ func (f *Follower) estimate(c candidate) (int64, grounds) {
 		last = l.end() - count(f.list.from(f.next))
 	}
 	isNear := func(n, slack int64) bool { return n >= earliest-slack && n <= last+slack }
-	if !l.entries[0].date.IsZero() && !f.last.date.IsZero() {
-		if n := l.dated(f.last.date.Add(f.last.length)); isNear(n, count(mostLag)) {
-			return n, byTime
-		}
+	if n, dated := l.datedAfter(f.last); dated && isNear(n, count(mostLag)) {
+		return n, byTime
 	}
 	for _, n := range []int64{f.next - f.list.shift, f.next} {
 		if isNear(n, countSlack) && (!l.ended || c.moved || n >= last-countSlack) {
@@ -91,13 +89,17 @@ func (l list) after(into time.Duration) int64 {
 	return l.end()
 }
 
-// dated returns the number of the segment that begins nearest to a date, whether or not it is listed.
-func (l list) dated(date time.Time) int64 {
+// datedAfter returns the number of the segment that begins nearest to the end of another list's, whether or not it is listed. Both must have dates.
+func (l list) datedAfter(other entry) (number int64, dated bool) {
+	if l.entries[0].date.IsZero() || other.date.IsZero() {
+		return 0, false
+	}
+	date := other.date.Add(other.length)
 	i := slices.IndexFunc(l.entries, func(e entry) bool { return e.date.Add(e.length / 2).After(date) })
 	if i < 0 {
 		i = len(l.entries) - 1
 	}
-	return l.first + int64(i) + int64(date.Sub(l.entries[i].date).Round(l.mean())/l.mean())
+	return l.first + int64(i) + int64(date.Sub(l.entries[i].date).Round(l.mean())/l.mean()), true
 }
 
 // byBytes looks near an estimate for a segment that has been had, and returns the list's own number for the next.

@@ -73,7 +73,16 @@ func packets(track string, n int) (all [][]byte, at int64) {
 	return all, int64(first) * 1024
 }
 
+// made has each segment of MPEG-TS that any test has asked for.
+var made sync.Map
+
 func transportStream(track string, n int) string {
+	name := fmt.Sprint(track, "/", n)
+	once, _ := made.LoadOrStore(name, sync.OnceValue(func() string { return mux(track, n) }))
+	return once.(func() string)()
+}
+
+func mux(track string, n int) string {
 	var out strings.Builder
 	video, sound := &mpegts.Track{Codec: &tscodecs.H264{}}, &mpegts.Track{Codec: &tscodecs.MPEG4Audio{Config: aac}}
 	w := mpegts.Writer{W: &out}
