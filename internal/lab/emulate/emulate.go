@@ -49,6 +49,8 @@ type Options struct {
 	Tune func(*peer.Config)
 	// Endless is for a run that leaves no record, whose lists of plays would only grow.
 	Endless bool
+	// Unlisted leaves out the list of servers, whose addresses are made up, so that real viewers who join do not call them.
+	Unlisted bool
 	// TicketLife, if set, has viewers show tickets that last so long, and renew them.
 	TicketLife time.Duration
 	// Sources, if set, are the names under which viewers know the scenario's CDN.

@@ -205,9 +205,11 @@ func (p *process) listServers() {
 		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(i), Role: servers.Member, ID: ^uint64(i), Address: "https://" + m.address})
 	}
 	list.Servers, p.listed = append(list.Servers, p.env.loneTrackers()...), true
-	p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Servers, Body: list.Encode()}, func(err error) {
-		p.listed = err == nil || errors.Is(err, ledger.ErrReplaced)
-	})
+	if !p.env.Unlisted {
+		p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Servers, Body: list.Encode()}, func(err error) {
+			p.listed = err == nil || errors.Is(err, ledger.ErrReplaced)
+		})
+	}
 	if p.env.Plan.CDN.Fill == scenario.FillAll {
 		p.ledger.Amend(p.steady(), ledger.Amendment{Topic: stream.Allowance, Body: servers.Allowance{Upper: servers.Unlimited}.Encode()}, func(error) {})
 	}

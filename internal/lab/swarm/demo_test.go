@@ -8,15 +8,19 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/watch"
 )
 
@@ -77,6 +81,41 @@ func hostAGuest(t *testing.T, wire scenario.Wire) {
 	link := strings.Trim(printed.await(t, "layermesh watch "), "'")
 	printed.await(t, " 5s ")
 	wantToTakePart(t, link)
+}
+
+// guest is a real viewer, which counts its pictures.
+type guest struct{ pictures atomic.Int32 }
+
+func (*guest) Status(mesh.Time, status.Reason) {}
+func (g *guest) Play(_ mesh.Time, p peer.Play) { g.pictures.Add(int32(min(p.Layers, 1))) }
+
+func TestTheDemoTellsARealViewerOfNoServerOffTheMachine(t *testing.T) { memnet.Test(t, joinTheDemo) }
+
+func joinTheDemo(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	links, done := make(chan string, 1), make(chan error, 1)
+	go func() {
+		done <- Demo(ctx, DemoConfig{Viewers: 3, Listen: "127.0.0.1:0", Dashboard: "127.0.0.1:0", UDP: "127.0.0.1", Ready: func(link, _ string) { links <- link }})
+		close(links)
+	}()
+	defer func() { stop(); <-done }()
+	link, err := streamlink.Parse(<-links)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stack, err := rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stack.Close()
+	g := new(guest)
+	v := viewer.Join(stack, link, peer.Config{Upload: -1}, g)
+	defer v.Leave()
+	time.Sleep(25 * time.Second)
+	list := v.Servers()
+	if g.pictures.Load() == 0 || slices.ContainsFunc(list.Servers, func(s servers.Server) bool { return !strings.Contains(s.Address, "//127.0.0.1:") }) {
+		t.Errorf("after %d pictures, it knows of %+v", g.pictures.Load(), list)
+	}
 }
 
 func TestTheDemoHoldsHalftimeAndCleansUp(t *testing.T) {

@@ -95,7 +95,7 @@ func (h *host) join(ctx context.Context) (err error) {
 	}
 	h.env = emulate.NewEnv(h.Plan, emulate.Options{
 		Epoch: mesh.Time(h.run.Epoch.UnixNano()), Key: ed25519.NewKeyFromSeed(h.derive("key")), Tune: h.Tune,
-		Endless: h.Scenario.Duration() == endless,
+		Endless: h.Scenario.Duration() == endless, Unlisted: h.Gateway != "",
 	})
 	h.blocks.joined = h.env.Joined
 	if h.Rank < h.audience() {

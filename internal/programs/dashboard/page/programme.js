@@ -14,6 +14,9 @@ const [title, planned] = /** @type {HTMLInputElement[]} */ ([$("#title"), $("#pl
 /** @type {Match | undefined} The one that the form is changing, as the operator last saw it there. */
 let editing;
 let filled = { title: "", planned: "" }; // what the form began with
+/** @type {Set<keyof Fields>} The fields that another has changed meanwhile, so that even what they began with is an edit. */
+const contested = new Set();
+let warned = ""; // what the form held when the operator was told of that
 /** @type {Match[]} */
 let matches = [];
 let ahead = 0; // the broadcast's clock, of performance.now()
@@ -66,27 +69,41 @@ async function submit(order, done) {
 }
 
 /**
- * Sends only what was edited. A newer change to the same field is shown first.
+ * Sends only what was edited. A newer change to the same field is shown first, and pressing Save again does not get past that.
  * @param {Match} was
  */
 function save(was) {
-  const fields = /** @type {const} */ (["title", "planned"]).filter((field) => ({ title, planned })[field].value !== filled[field]);
+  const fields = /** @type {const} */ (["title", "planned"]).filter((field) => contested.has(field) || ({ title, planned })[field].value !== filled[field]);
   const only = (/** @type {Fields} */ from) => Object.fromEntries(fields.map((field) => [field, from[field]]));
   const now = matches.find((m) => m.id === was.id) ?? was;
+  const clashes = fields.filter((field) => now[field] !== was[field]);
   if (!fields.length) {
     answer();
     edit();
-  } else if (fields.some((field) => now[field] !== was[field])) {
-    editing = now;
-    answer(element("span", `Match ${now.id} has been changed meanwhile, to “${name(now)}”, ${begins(now)}. Save again to replace that.`));
+  } else if (clashes.length || warned === typed()) {
+    for (const field of clashes) contested.add(field);
+    warn(now);
   } else {
     submit({ action: "change", match: was.id, ...only(entered()), was: only(was) }, "Saved");
   }
 }
 
+/** @param {Match} now */
+function warn(now) {
+  [editing, warned] = [now, typed()];
+  const replace = element("button", "Replace it");
+  replace.onclick = ({ detail: clicks }) => {
+    if (clicks > 1) return; // the first of them was for Save, before this was there
+    warned = "";
+    form.requestSubmit();
+  };
+  answer(element("span", `Match ${now.id} has been changed meanwhile, to “${name(now)}”, ${begins(now)}. `, replace));
+}
+
 /** @param {Match} [match] or none, to empty the form */
 function edit(match) {
-  editing = match;
+  [editing, warned] = [match, ""];
+  contested.clear();
   form.reset();
   [$("#submit").textContent, $("#now").hidden, $("#discard").hidden] = [match ? "Save" : "Schedule", Boolean(match), !match];
   planned.disabled = Boolean(match && match.state !== "scheduled");

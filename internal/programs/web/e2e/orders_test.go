@@ -64,13 +64,23 @@ func TestAnEditOnTheDashboardReplacesNoNewerOrderUnseen(t *testing.T) {
 	eval[any](desk, "submit.click()")
 	desk.insist(`refusal.textContent.includes("“Theirs”") && orders.length == 1 && refusal.getBoundingClientRect().bottom <= innerHeight + 1`)
 	desk.photograph("dashboard-changed-meanwhile")
-	eval[any](desk, "submit.click()")
+	eval[any](desk, `submit.click(); refusal.querySelector("button").dispatchEvent(new MouseEvent("click", { detail: 2 }))`)
+	desk.insist(`refusal.textContent.includes("“Theirs”") && orders.length == 1`)
+	eval[any](desk, `refusal.querySelector("button").click()`)
 	desk.until(`listed[0].title == "Mine" && discard.hidden`)
 
 	desk.order("Edit", "Mine")
 	eval[any](desk, `planned.value = "2001-01-01T00:00"; submit.click()`)
 	desk.until(`refusal.textContent.includes("has passed")`)
 	desk.insist(`(discard.click(), !refusal.textContent)`)
+}
+
+func TestAnEditOnTheDashboardCanRestoreWhatAnotherHasChanged(t *testing.T) {
+	o, desk, _ := editingDesk(t)
+	o.match("change", "1", "--title", "Theirs")
+	desk.until(`listed[0].title == "Theirs" && document.querySelector("#matches").textContent.includes("Theirs")`)
+	eval[any](desk, `title.value = "Mine"; submit.click(); title.value = "Semi"; submit.click()`)
+	desk.until(`listed[0].title == "Semi" && refusal.textContent == "Saved “Semi”."`)
 }
 
 func TestEachOrderToAFrozenOriginGetsAnAnswer(t *testing.T) {

@@ -69,12 +69,23 @@ func TestAPauseThatLosesVideoSaysSo(t *testing.T) {
 	o.playClip()
 	b := overhear(t, o.link.String(), onScreen, refusesToShare)
 	b.pauseOnAPicture()
+	b.until(`text("warning").includes("will be left out")`)
+	b.insist(`document.body.dataset.reason != "resting"`)
 	b.until(`document.body.dataset.reason == "resting"`)
+	b.photographBoth("long-pause")
 	b.until(fmt.Sprint("lag() >= 5 + ", eval[int](b, "lag()")))
 	b.insist(`document.title == "Live broadcast · Paused"`)
 	eval[any](b, "player.resume(), 0")
 	b.until(`/\d+ s of video .* left out/.test(text("warning"))`)
+	b.insist(`!text("warning").includes("will be")`)
 	b.photographBoth("left-out")
+
+	// A step back into the gap goes on to the video before it.
+	gap := eval[int](b, "events.segment.find((s, i, all) => all[i + 1]?.seq > s.seq + 1).seq")
+	b.until(fmt.Sprint("events.replayed.at(-1)?.seq > ", gap, " || !player.behind"))
+	eval[any](b, fmt.Sprintf("events.replayed.length = 0; player.behind = events.segment.at(-1).seq - %d - 1", gap))
+	b.until("events.replayed.length")
+	b.insist(fmt.Sprint("events.replayed[0].seq <= ", gap))
 }
 
 func TestAPlayerThatRejoinsAtOnceReportsNoSegmentTwice(t *testing.T) {

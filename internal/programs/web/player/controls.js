@@ -11,6 +11,8 @@ import { draw, write } from "./view.js";
 const LINGER = 3000;
 // What is mentioned over the picture stays for so many ms.
 const MENTION = 8000;
+// A touch within so many ms of a tap is the rest of a double tap.
+const DOUBLE_TAP = 500;
 const VOLUME_STEP = 0.1;
 const VOLUME = "layermesh.volume", MUTED = "layermesh.muted";
 
@@ -19,8 +21,10 @@ export class Controls {
   /** For each button, what it opens. */
   #sheets;
   #heard = false;
+  #sliding = false;
+  #audible = 1; // the volume that the viewer last settled on, if it has been turned down to nothing since
   #resting = 0;
-  /** @type {Map<string, number>} Each with when it goes. */
+  /** @type {Map<string, { text: string, until: number }>} The latest on each subject, with when it goes. */
   #mentioned = new Map();
 
   /**
@@ -38,15 +42,16 @@ export class Controls {
     ui.details.onclick = () => this.#toggle(ui.details);
     ui.television.onclick = () => this.#toggle(ui.television) && television.opened();
     ui.start.onclick = () => (stage.focus(), start());
-    ui.unmute.onclick = () => (this.#setSound(video.volume || 1, false), stage.focus());
+    ui.unmute.onclick = () => (this.#setSound(video.volume || this.#audible, false), stage.focus());
     const volume = parseFloat(recall(VOLUME));
-    [video.volume, video.muted] = [volume >= 0 && volume <= 1 ? volume : 1, recall(MUTED) === "true"];
+    [video.volume, video.muted] = [volume > 0 && volume <= 1 ? volume : 1, recall(MUTED) === "true"];
 
     const pause = () => (player.paused ? player.resume().catch(() => {}) : player.pause()); // the cover says why not
-    const mute = () => this.#setSound(video.volume || 1, !video.muted), fill = () => this.#fillScreen();
+    const mute = () => this.#setSound(video.volume || this.#audible, !video.muted), fill = () => this.#fillScreen();
     ui.pause.onclick = pause;
     ui.mute.onclick = mute;
-    ui.volume.oninput = () => this.#setSound(ui.volume.valueAsNumber, false);
+    ui.volume.oninput = () => this.#setSound(ui.volume.valueAsNumber, false, true);
+    ui.volume.onchange = ui.volume.onpointerup = () => (this.#sliding = false);
     ui.captions.onclick = () => captions.next();
     ui.pop.onclick = () => (video.matches(":picture-in-picture") ? document.exitPictureInPicture() : video.requestPictureInPicture()).catch(() => {});
     ui.fill.onclick = fill;
@@ -59,7 +64,13 @@ export class Controls {
     stage.onpointermove = ui.frame.onpointerdown = (e) => {
       if (!/touch|pen/.test(e.pointerType) || stage.matches(".awake")) this.#wake();
     };
-    ui.frame.onclick = () => this.#wake();
+    let woken = -Infinity; // when a tap last brought them
+    ui.frame.onclick = (e) => {
+      if (!stage.matches(".awake") && !player.paused) woken = e.timeStamp;
+      this.#wake();
+    };
+    // A slider moves as soon as it is touched, with no click.
+    ui.buttons.addEventListener("touchstart", (e) => e.timeStamp < woken + DOUBLE_TAP && e.preventDefault(), { passive: false });
     // Nor may the second of two clicks press what the first has put under the pointer.
     /** @type {EventTarget | null} */
     let first;
@@ -105,16 +116,19 @@ export class Controls {
   show({ state, label, heading, advice, warning }, startable) {
     const ui = this.#ui;
     ui.frame.dataset.state = state;
-    for (const [text, until] of this.#mentioned) if (performance.now() > until) this.#mentioned.delete(text);
-    warning = [warning, ...this.#mentioned.keys()].join(" ").trim();
+    const mentioned = [...this.#mentioned.values()].filter(({ until }) => performance.now() <= until).map(({ text }) => text);
+    warning = [warning, ...mentioned].filter(Boolean).join(" ");
     for (const [id, text] of Object.entries({ label, heading, words: advice, warning })) write(ui[id], text);
     [ui.cover.hidden, ui.start.hidden, ui.video.controls] = [!heading, !startable, state === "hls"];
     this.#showButtons();
   }
 
-  /** @param {string} text for the next calls of show */
-  mention(text) {
-    this.#mentioned.set(text, performance.now() + MENTION);
+  /**
+   * @param {string} subject
+   * @param {string} text for the next calls of show, in place of any other on that subject
+   */
+  mention(subject, text) {
+    this.#mentioned.set(subject, { text, until: performance.now() + MENTION });
   }
 
   clear() {
@@ -153,10 +167,14 @@ export class Controls {
    * No volume at all counts as muted, so that the next visit offers to turn the sound on.
    * @param {number} volume
    * @param {boolean} muted
+   * @param {boolean} sliding whether it may only be passing through that volume
    */
-  #setSound(volume, muted) {
+  #setSound(volume, muted, sliding = false) {
     const { video } = this.#ui, was = video.muted;
-    remember(VOLUME, (video.volume = Math.min(Math.max(Math.round(100 * volume) / 100, 0), 1)));
+    if (!this.#sliding) this.#audible = video.volume || this.#audible;
+    this.#sliding = sliding;
+    video.volume = Math.min(Math.max(Math.round(100 * volume) / 100, 0), 1);
+    remember(VOLUME, video.volume || this.#audible);
     video.muted = muted || !video.volume;
     if (video.muted !== was) remember(MUTED, video.muted);
   }

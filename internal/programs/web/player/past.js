@@ -72,6 +72,21 @@ export class Past {
     return Math.max(kept, ...[...this.#starts].filter((first) => first <= Math.min(position, this.#newest?.seq ?? 0)));
   }
 
+  /** Whether no server keeps any video, so that what this tab does not fetch is lost to it. */
+  get alone() {
+    return this.#reach === null;
+  }
+
+  /**
+   * gapAt returns the stretch around a position that is known to be out of reach, if there is video before it.
+   * @param {number} position
+   */
+  gapAt(position) {
+    const seq = Math.floor(position), before = this.#recent.before(seq);
+    const end = Math.min(this.#recent.from(seq)?.seq ?? this.live, this.#reach?.first ?? Infinity);
+    return before && end > seq && this.#reach !== undefined ? { start: before.seq + 1, end } : undefined;
+  }
+
   // inTouch reports whether it knows which segment fell due last.
   #inTouch() {
     const peer = this.#peer(), seq = peer?.aired();

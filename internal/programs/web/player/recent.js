@@ -33,6 +33,14 @@ export class Recent {
     return this.#segments.find((s) => s.seq >= seq);
   }
 
+  /**
+   * before returns the last segment with a lower number.
+   * @param {number} seq
+   */
+  before(seq) {
+    return this.#segments.findLast((s) => s.seq < seq);
+  }
+
   clear() {
     [this.#segments, this.#bytes] = [[], 0];
   }

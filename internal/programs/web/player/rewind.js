@@ -8,6 +8,8 @@ import { now } from "./timers.js";
 
 // Any nearer to live than so many seconds, and a replay would keep waiting for segments.
 const NEAREST = 1.5;
+// A step back over a gap ends between so many seconds before it.
+const LEAST_BEYOND = 5, MOST_BEYOND = 10;
 
 /**
  * @typedef {object} Owner What it needs of the element.
@@ -89,8 +91,18 @@ export class Rewind {
     if (behind > this.furthest) await past.look();
     if (order !== this.#orders) return;
     behind = Math.min(behind, this.furthest);
-    if (behind >= NEAREST) this.#replayFrom(Math.max(past.live - behind / past.length, this.#earliest));
-    else this.goLive();
+    if (behind < NEAREST || Number.isNaN(behind)) return this.goLive();
+    const position = past.live - behind / past.length;
+    this.#replayFrom(Math.max(behind > this.behind ? this.#beyondGap(position) : position, this.#earliest));
+  }
+
+  /**
+   * beyondGap returns where a step back to a position ends. A replay from within a gap would begin at its end, where the viewer has just been.
+   * @param {number} position
+   */
+  #beyondGap(position) {
+    const { length } = this.past, gap = this.past.gapAt(position), within = gap ? (gap.end - position) * length : 0;
+    return gap && within >= NEAREST ? gap.start - Math.min(Math.max(within, LEAST_BEYOND), MOST_BEYOND) / length : position;
   }
 
   /** resume readies the video to go on from where the live picture was paused, unless that was only for a moment. */
