@@ -151,6 +151,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [browser-peer](browser-peer.md) | The page runs the core as WebAssembly, with its timers in a worker. |
 | [player-element](player-element.md) | The page is one element, which calls a tracker while it loads. |
+| [names-by-content](names-by-content.md) | The page's files are named by their content, and an old page reloads itself once there is a newer one. |
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [fan-chooses-quality](fan-chooses-quality.md) | A fan's cap is a rate, manifests name the pictures' sizes, and a paused tab leaves the mesh. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |

@@ -100,3 +100,42 @@ func TestWarningsReplaceEachOtherAndLeaveTheWayBackToLive(t *testing.T) {
 	b.insist(`text("warning").match(/left out/g).length == 1`, `box("live").bottom <= box("warning").top && inSight("live")`)
 	b.photograph("warning-320")
 }
+
+// remembering hands a tab with no server the segments from 1 to 60, but for a gap. It is told of the matches' ends by a function.
+// It returns the first position within reach, and then where each press of Back leads.
+const remembering = `async ([gapStart, gapEnd], matches, presses) => {
+	const now = () => 0;
+	class Replay {
+		constructor(video, past, captions, from) { Object.assign(this, { position: from, seq: Math.floor(from) }); }
+		stop() {}
+	}
+	%s
+	let seq;
+	const peer = { aired: () => seq, showing: () => ({ matches: matches(seq) }), recall: { reach: (done) => done(null) } };
+	const rewind = new Rewind({ video: { addEventListener() {}, readyState: 4 }, lend() {} }, { peer: () => peer, changed() {} });
+	for (seq = 1; seq <= 60; seq++) {
+		if (seq < gapStart || seq >= gapEnd) rewind.add({ seq, due: 0, layers: 1, base: [], top: [] }, { video: { samples: [{ start: 0, end: 1 }] } });
+	}
+	seq = 60;
+	await rewind.past.look();
+	const places = [60 - rewind.furthest];
+	while (presses--) await rewind.seek(rewind.behind + 10), places.push(rewind.seq);
+	return places;
+}`
+
+func TestGoingBackStepsOverAGapAndReachesTheStartOfTheMatch(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	model := fmt.Sprintf(remembering, script("recent.js")+script("past.js")+script("rewind.js"))
+	for given, want := range map[string]string{
+		"[39, 55], () => [], 4": "[1 34 24 14 4]",
+		"[50, 51], () => [], 2": "[1 50 40]",
+		"[0, 0], (seq) => [{ id: 1, last: 20 }, { id: 2, last: seq > 55 ? Math.min(seq + 1, 60) : 0 }], 0": "[21]", // its end is moved as its last pictures come
+	} {
+		eval[any](b, fmt.Sprintf("window.places = null, (%s)(%s).then((all) => (places = all)), 0", model, given))
+		b.until("places")
+		if got := fmt.Sprint(eval[[]int](b, "places")); got != want {
+			t.Errorf("%s: %s, want %s", given, got, want)
+		}
+	}
+}

@@ -37,8 +37,8 @@ export class Past {
   #newest = null;
   /** @type {Reach | null | undefined} It is null if the servers keep nothing, and undefined if they have yet to say. Nobody signs it. */
   #reach;
-  /** @type {Set<number>} The number after the end of each match. */
-  #starts = new Set();
+  /** @type {Map<number, number>} The number after the end of each match, by its id. An end moves until the match is sealed. */
+  #starts = new Map();
   /** @type {Promise<void> | undefined} */
   #reaching;
   #nextReach = 0;
@@ -69,7 +69,7 @@ export class Past {
    */
   earliest(position) {
     const kept = Math.min(this.#reach?.first ?? Infinity, this.#recent.from(0)?.seq ?? Infinity, this.live);
-    return Math.max(kept, ...[...this.#starts].filter((first) => first <= Math.min(position, this.#newest?.seq ?? 0)));
+    return Math.max(kept, ...[...this.#starts.values()].filter((first) => first <= Math.min(position, this.#newest?.seq ?? 0)));
   }
 
   /** Whether no server keeps any video, so that what this tab does not fetch is lost to it. */
@@ -102,7 +102,7 @@ export class Past {
   add(segment, tracks) {
     const peer = this.#peer();
     this.#newest = { seq: segment.seq, due: tracks ? segment.due : now(), peer };
-    for (const { last } of peer?.showing()?.matches ?? []) this.#starts.add(last + 1);
+    for (const { id, last } of peer?.showing()?.matches ?? []) this.#starts.set(id, last + 1);
     if (!tracks) return;
     this.length = tracks.video.samples.reduce((sum, { start, end }) => sum + end - start, 0) || this.length;
     this.#recent.add(segment, this.length);
