@@ -139,7 +139,8 @@ func (r *run) decode(p *pacer) error {
 		})
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
-	why := context.Cause(r.call)
+	// The end of r.ctx may have stopped the decoders, and not yet have reached r.call.
+	why := cmp.Or(context.Cause(r.call), context.Cause(r.ctx))
 	if len(read) > 0 {
 		why = cmp.Or(why, <-read)
 	} else if r.Read != nil && r.Pace == source.Playlist { // which must be left as it is for the next opening
