@@ -52,6 +52,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
 | [native-stack](native-stack.md) | One loop reads and writes in batches, over an SCTP of our own, and wakes on a beat of 4 ms. |
+| [packet-size-and-consent](packet-size-and-consent.md) | Packets begin within 1,200 bytes and probe with data, and only a returned secret renews consent. |
 | [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
 | [download-window](download-window.md) | One window of bytes limits what a viewer asks for, and the simulated download drops packets. |
 | [upload-limit](upload-limit.md) | A native viewer's limit is kept by a shaper under every packet. |

@@ -70,7 +70,7 @@ func TestAnEndlessDTLSHandshakeIsNotTaken(t *testing.T) {
 
 func TestWhatIsNeverAcknowledgedIsCountedByTheMessage(t *testing.T) {
 	ended := false
-	l := &link{writer: &writer{}, sctp: sctp.New(longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
+	l := &link{writer: &writer{}, sctp: sctp.New(safeRecord, longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
 	for range 256 << 10 {
 		l.Send(transport.Control, []byte{1})
 	}

@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	// longestRecord keeps a packet within 1,280 bytes, over IPv6 and through TURN too.
+	// safeRecord keeps a packet within 1,200 bytes over IPv4 (RFC 8831, 5), and longestRecord, which SCTP
+	// uses once the path has carried it, within 1,280 over IPv6. Both leave room for TURN.
+	safeRecord    = 1200 - headersIPv4 - 4
 	longestRecord = 1280 - headersIPv6 - 4
 	// mostEarly bounds the packets that are kept because they have overtaken the end of the handshake.
 	mostEarly = 4
@@ -24,11 +26,8 @@ const (
 	// packets is 300 Mbps, and be mostBusy ahead of that. The rest are dropped unopened, so a flood costs only its sender.
 	chunkTime, mostBusy = 30 * time.Microsecond, 150 * time.Millisecond
 
-	// A far end that has said nothing for keepalive is pinged, and again every pingEvery until silence ends the
-	// connection. The mesh notices a silent neighbour long before that; these only free what it left behind.
-	keepalive = 5 * time.Second
-	pingEvery = 2 * time.Second
-	silence   = 15 * time.Second
+	// silence ends a connection. The mesh notices a silent neighbour long before that; this only frees what it left behind.
+	silence = 15 * time.Second
 )
 
 // closeNotify is the alert that ends DTLS.
@@ -47,13 +46,14 @@ type link struct {
 	opened  bool
 
 	// mu may be taken on the loop.
-	mu            sync.Mutex
-	keys          *keys             // once the handshake is over
-	sctp          *sctp.Association // from then until the end
-	early         [][]byte
-	heard, pingAt mesh.Time
-	to            udp.Path
-	turn          chan<- []byte // if packets must go that way instead
+	mu      sync.Mutex
+	keys    *keys             // once the handshake is over
+	sctp    *sctp.Association // from then until the end
+	early   [][]byte
+	heard   mesh.Time
+	consent consent
+	to      udp.Path
+	turn    chan<- []byte // if packets must go that way instead
 
 	// SCTP keeps a block without a copy, and so may keep its whole segment. All that
 	// had been queued by one audit must therefore be acknowledged by the next.
@@ -85,8 +85,9 @@ func (l *link) steer(to udp.Path, turn chan<- []byte) {
 func (l *link) start(k *keys) {
 	l.mu.Lock()
 	early := l.early
-	l.hear(steady())
-	l.keys, l.sctp, l.early = k, sctp.New(longestRecord-k.overhead(), rand.Uint64()), nil
+	l.heard = steady()
+	l.consent.renew(l.heard)
+	l.keys, l.sctp, l.early = k, sctp.New(safeRecord-k.overhead(), longestRecord-k.overhead(), rand.Uint64()), nil
 	l.mu.Unlock()
 	for _, packet := range early {
 		l.receive(steady(), packet, new(scratch))
@@ -142,7 +143,13 @@ func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err er
 	return open, err
 }
 
-func (l *link) hear(now mesh.Time) { l.heard, l.pingAt = now, now+keepalive }
+// hear follows any genuine packet. It needs mu.
+func (l *link) hear(now mesh.Time) {
+	l.heard = now
+	if l.sctp.Echoed() == l.consent.secret {
+		l.consent.renew(now)
+	}
+}
 
 // changed follows anything that may have given SCTP more to hold or to send. It needs mu.
 func (l *link) changed() {
@@ -173,8 +180,14 @@ func (l *link) Buffered(lane transport.Lane) int {
 	return l.sctp.Buffered(int(lane))
 }
 
-// supervise pings a far end that is quiet, and gives up on one that is silent or takes no blocks. It needs mu.
-func (l *link) supervise(now mesh.Time) {
+// supervise asks for the far end's consent, and gives up on one that withholds it, is silent or takes no blocks.
+// It reports whether anything may still be sent, and needs mu.
+func (l *link) supervise(now mesh.Time) bool {
+	if now >= l.consent.until {
+		l.keys, l.sctp = nil, nil // not even a goodbye may leave
+		l.account.end()
+		return false
+	}
 	stalled := false
 	if now >= l.auditAt {
 		stalled = l.queued-int64(l.sctp.Buffered(int(transport.Bulk))) < l.audited
@@ -183,10 +196,11 @@ func (l *link) supervise(now mesh.Time) {
 	if stalled || now >= l.heard+silence {
 		l.account.end()
 	}
-	if now >= l.pingAt {
-		l.sctp.Ping()
-		l.pingAt = now + pingEvery
+	if now >= l.consent.askAt {
+		l.sctp.Ping(l.consent.secret)
+		l.consent.askAt = now + askAgain
 	}
+	return true
 }
 
 // write adds the packets that are ready to its writer's batch, until that is full. It returns when there may be more.
@@ -196,12 +210,15 @@ func (l *link) write(now mesh.Time) mesh.Time {
 	if l.sctp == nil {
 		return mesh.Never
 	}
-	l.supervise(now)
+	allowed := l.supervise(now)
+	if !allowed {
+		return mesh.Never
+	}
 	for batch := l.writer.batch; !batch.Full(); {
 		buffer := batch.Buffer()
 		packet, fresh := l.sctp.Poll(now, buffer[l.keys.front():l.keys.front()])
 		if packet == nil {
-			return min(l.sctp.NextWake(), l.pingAt)
+			return min(l.sctp.NextWake(), l.consent.askAt)
 		}
 		if cost := len(packet) + l.keys.overhead() + headersIPv4; fresh {
 			l.account.earn(cost, mostBySending)

@@ -44,7 +44,8 @@ func TestAQuietFarEndIsKeptOnlyIfItAnswers(t *testing.T) {
 		c := spy.last()
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.hear(steady() - silence + left)
+		c.heard = steady() - silence + left
+		c.consent.renew(c.heard)
 		c.writer.want(&c.link)
 	}
 	almostGiveUp()
@@ -59,12 +60,13 @@ func TestAQuietFarEndIsKeptOnlyIfItAnswers(t *testing.T) {
 func TestAFarEndThatSpeaksButTakesNoBlocksIsGivenUp(t *testing.T) {
 	for _, blocks := range []int{0, 1} {
 		ended := false
-		l := &link{writer: &writer{}, sctp: sctp.New(longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
+		l := &link{writer: &writer{}, sctp: sctp.New(safeRecord, longestRecord, 0), account: newBudget(0).open(false, func() { ended = true })}
 		for range blocks {
 			l.SendParts(transport.Bulk, []byte{1}, make([]byte, 1000))
 		}
 		for now := time.Second; now < 5*silence; now += time.Second {
 			l.hear(now)
+			l.consent.renew(now)
 			l.supervise(now)
 		}
 		if ended != (blocks > 0) {
@@ -125,6 +127,18 @@ func TestBlocksPassThroughTURN(t *testing.T) {
 	ann.meet(bob, w.tracker.addr)
 	f := block(100_000)
 	if ann.send(bob.addr, f); !bytes.Equal(bob.want("frame", ann.addr), slices.Concat(f.Head, f.Body)) {
+		t.Error("it was changed")
+	}
+}
+
+func TestBlocksPassWherePacketsOfOver1200BytesAreDropped(t *testing.T) {
+	w := newWorld(t)
+	p, ann, bob := newPath(t, w, 0)
+	p.lose.Store(new(func(_ int, packet []byte) bool { return headersIPv4+len(packet) > 1200 }))
+	ann.meet(bob, w.tracker.addr)
+	f := block(100_000)
+	ann.send(bob.addr, f)
+	if !bytes.Equal(bob.want("frame", ann.addr), slices.Concat(f.Head, f.Body)) {
 		t.Error("it was changed")
 	}
 }

@@ -4,7 +4,6 @@ package rtc
 // a strange address is known by its keys, and the connection moves there once a challenge that was sent there has been answered.
 
 import (
-	"crypto/rand"
 	"maps"
 	"net/netip"
 	"time"
@@ -80,9 +79,7 @@ func (l *link) track(now mesh.Time, from arrival) {
 		return
 	}
 	if r.secret == 0 || r.to != from.Path {
-		var secret [8]byte
-		rand.Read(secret[:])
-		r.to, r.secret = from.Path, be.Uint64(secret[:])
+		r.to, r.secret = from.Path, newSecret()
 	}
 	r.again = now + challengeEvery
 	if record := l.keys.seal(nil, applicationData, l.sctp.Challenge(r.secret)); l.account.afford(len(record) + headersIPv4) {

@@ -45,7 +45,7 @@ func TestPionEchoesEveryMessageOverALossyPath(t *testing.T) {
 				go echo(s)
 			}
 		}()
-		a, began, r := New(testMTU, 1), time.Now(), mathrand.New(mathrand.NewPCG(1, 1))
+		a, began, r := New(safeMTU, testMTU, 1), time.Now(), mathrand.New(mathrand.NewPCG(1, 1))
 		var owed [Streams][][]byte
 		for i := range 100 {
 			m := make([]byte, []int{1, 30, slice, slice + 1, MaxMessage}[i%5])

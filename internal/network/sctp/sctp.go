@@ -21,7 +21,7 @@ const (
 
 	// mostChunks bounds those that are kept, in either direction, behind one that is missing.
 	mostChunks = 2048
-	// mostChores bounds a packet's chunks that are not data, since each may draw a packet or a pass over all in flight.
+	// mostChores bounds the chunks of a packet that may each draw an answer or a pass over all in flight. More are ignored.
 	mostChores = 3
 	// mostReplies bounds the answers that wait to leave.
 	mostReplies = 2 * mostChores
@@ -46,7 +46,6 @@ type Message struct {
 type Association struct {
 	Resent bool // the packet that Poll last gave repeats data
 
-	mtu      int
 	own, far greeting
 
 	established bool
@@ -68,11 +67,12 @@ type reply struct {
 }
 
 // New returns an association that begins the handshake, as both ends do in WebRTC.
-// Its packets are at most mtu long, and its tag and first TSN are taken from a random number.
-func New(mtu int, random uint64) *Association {
-	a := &Association{mtu: mtu &^ 3, own: greeting{tag: uint32(random) | 1, window: window, tsn: uint32(random >> 32)}}
+// Its packets are up to least long, and up to most once the path has carried that, which may be half as long again.
+// Its tag and first TSN are taken from a random number.
+func New(least, most int, random uint64) *Association {
+	a := &Association{own: greeting{tag: uint32(random) | 1, window: window, tsn: uint32(random >> 32)}}
 	a.asking = a.own.chunk(chunkInit, nil)
-	a.in.ackAt, a.out = mesh.Never, newSender(a.own.tsn)
+	a.in.ackAt, a.out = mesh.Never, newSender(a.own.tsn, size{proven: least &^ 3, most: most &^ 3})
 	return a
 }
 
@@ -86,16 +86,16 @@ func (a *Association) Send(stream int, head, body []byte) {
 	}
 }
 
-// Ping sends a heartbeat, which the far end will answer if it can.
-func (a *Association) Ping() { a.reply(a.far.tag, appendHeartbeat(nil, make([]byte, 4))) }
+// Ping sends a heartbeat. Only a far end that gets it can have its secret [Association.Echoed].
+func (a *Association) Ping(secret uint64) { a.reply(a.far.tag, appendHeartbeat(nil, secret)) }
 
-func appendHeartbeat(b, info []byte) []byte {
-	return appendField(b, chunkHeartbeat<<8, appendField(nil, heartbeatInfo, info))
+func appendHeartbeat(b []byte, secret uint64) []byte {
+	return appendField(b, chunkHeartbeat<<8, appendField(nil, heartbeatInfo, be.AppendUint64(nil, secret)))
 }
 
-// Challenge builds a heartbeat for a new path. Only a far end that is there can have its secret [Association.Echoed].
+// Challenge builds such a heartbeat, for the caller to send on a new path.
 func (a *Association) Challenge(secret uint64) []byte {
-	return withChecksum(appendHeartbeat(appendHeader(nil, a.far.tag), be.AppendUint64(nil, secret)))
+	return withChecksum(appendHeartbeat(appendHeader(nil, a.far.tag), secret))
 }
 
 // Echoed returns the last secret that came back, or 0.
@@ -131,11 +131,13 @@ func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
 	for head, value := range fields(chunks) {
 		a.chunks++
 		switch kind, flags := byte(head>>8), byte(head); {
-		case kind != chunkData && chores == mostChores:
-			err = ErrMisuse
-		case kind != chunkData:
+		case isChore(kind):
 			chores++
-			err = a.chore(now, kind, value)
+			if chores <= mostChores {
+				err = a.control(now, kind, value)
+			}
+		case kind != chunkData:
+			err = a.control(now, kind, value)
 		case a.far.tag != 0: // if the COOKIE ACK was lost, this stands for it
 			a.established, data = true, true
 			err = a.in.take(now, flags, value)
@@ -150,8 +152,12 @@ func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
 	return nil
 }
 
-// chore takes a chunk that has no data.
-func (a *Association) chore(now mesh.Time, kind byte, value []byte) error {
+func isChore(kind byte) bool {
+	return kind == chunkInit || kind == chunkCookie || kind == chunkHeartbeat || kind == chunkAck
+}
+
+// control takes a chunk that has no data.
+func (a *Association) control(now mesh.Time, kind byte, value []byte) error {
 	switch kind {
 	case chunkInit, chunkInitAck, chunkCookie:
 		return a.greet(now, kind, value)
@@ -182,6 +188,7 @@ func (a *Association) chore(now mesh.Time, kind byte, value []byte) error {
 func (a *Association) greet(now mesh.Time, kind byte, value []byte) error {
 	far, ok := parseGreeting(value)
 	switch {
+	case kind == chunkInitAck && a.far.tag != 0: // the answer to a repeated INIT, which may have any tag (RFC 9260, 5.2.3)
 	case !ok, a.in.begun && far.tag != a.far.tag: // a restart would number the messages afresh
 		return ErrMisuse
 	case kind == chunkInit:
@@ -190,7 +197,7 @@ func (a *Association) greet(now mesh.Time, kind byte, value []byte) error {
 		a.adopt(far)
 		a.established = true
 		a.reply(far.tag, appendField(nil, chunkCookieAck<<8, nil))
-	case a.far.tag == 0:
+	default:
 		for name, cookie := range fields(value[greetingLen:]) {
 			if name == stateCookie {
 				a.adopt(far)
@@ -211,7 +218,7 @@ func (a *Association) adopt(far greeting) {
 }
 
 func (a *Association) reply(tag uint32, chunk []byte) {
-	if tag != 0 && len(a.replies) < mostReplies && commonHeader+len(chunk) <= a.mtu {
+	if tag != 0 && len(a.replies) < mostReplies && commonHeader+len(chunk) <= a.out.size.most {
 		a.replies = append(a.replies, reply{tag, chunk})
 	}
 }
@@ -227,11 +234,11 @@ func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh b
 	case a.established:
 		a.out.expire(now)
 		need := a.out.need()
-		if a.in.ackAt <= now || a.in.ackAt != mesh.Never && need > 0 && len(packet)+ackLen+need <= a.mtu {
+		if a.in.ackAt <= now || a.in.ackAt != mesh.Never && need > 0 && len(packet)+ackLen+need <= a.out.size.proven {
 			packet = a.in.appendAck(packet)
 		}
 		before := len(packet)
-		packet, fresh = a.out.fill(now, packet, a.mtu)
+		packet, fresh = a.out.fill(now, packet)
 		a.Resent = !fresh && len(packet) > before
 	case a.NextWake() <= now:
 		packet, a.asked = append(packet, a.asking...), now

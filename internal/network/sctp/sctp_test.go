@@ -165,7 +165,7 @@ func TestWhatTheFarEndDropsAfterAcknowledgingIsSentAgain(t *testing.T) {
 // A browser may answer an INIT before it has begun, with a tag that it then forgets.
 func TestTheHandshakeSettlesOnTheFarEndsSecondTag(t *testing.T) {
 	w := newWorld(t)
-	forgotten := New(testMTU, 77)
+	forgotten := New(safeMTU, testMTU, 77)
 	forgotten.Receive(w.now, drain(t, w.ends[0], w.now)[0], nil)
 	w.ends[0].Receive(w.now, drain(t, forgotten, w.now)[0], nil)
 	w.send(0, 0, 1)
@@ -185,27 +185,57 @@ func TestTheRestOfSCTPIsRefused(t *testing.T) {
 		want   error
 		chunks [][]byte
 	}{
-		"a message":                     {nil, [][]byte{data(a, 0, 1, 0, whole, 1)}},
-		"a few heartbeats":              {nil, slices.Repeat([][]byte{heartbeat}, mostChores)},
-		"a request for more streams":    {nil, [][]byte{appendField(nil, chunkReset<<8, []byte{0, addStreams, 0, 4})}},
-		"closing a stream":              {io.EOF, [][]byte{appendField(nil, chunkReset<<8, []byte{0, closeStreams, 0, 4})}},
-		"an abort":                      {io.EOF, [][]byte{a.Abort(nil)[commonHeader:]}},
-		"many heartbeats":               {ErrMisuse, slices.Repeat([][]byte{heartbeat}, mostChores+1)},
-		"another stream":                {ErrMisuse, [][]byte{data(a, 0, 2, 0, whole, 1)}},
-		"an unordered message":          {ErrMisuse, [][]byte{data(a, 0, 1, 0, whole|unordered, 1)}},
-		"a message out of turn":         {ErrMisuse, [][]byte{data(a, 0, 1, 1, whole, 1)}},
-		"a message with no beginning":   {ErrMisuse, [][]byte{data(a, 0, 1, 0, lastPart, 1)}},
-		"a message within another":      {ErrMisuse, [][]byte{data(a, 0, 1, 0, firstPart, 1), data(a, 1, 0, 0, whole, 1)}},
-		"a message that is too long":    {ErrMisuse, tooLong},
-		"an abandoned message":          {ErrMisuse, [][]byte{appendField(nil, chunkSkip<<8, make([]byte, 4))}},
-		"a restart":                     {ErrMisuse, [][]byte{greeting{tag: 99}.chunk(chunkInit, nil)}},
-		"acknowledging what never left": {ErrMisuse, [][]byte{ack(a, 1)}},
-		"the same, behind a gap":        {ErrMisuse, [][]byte{ack(a, 0, 2, 2)}},
+		"a message":                      {nil, [][]byte{data(a, 0, 1, 0, whole, 1)}},
+		"a few heartbeats":               {nil, slices.Repeat([][]byte{heartbeat}, mostChores)},
+		"a request for more streams":     {nil, [][]byte{appendField(nil, chunkReset<<8, []byte{0, addStreams, 0, 4})}},
+		"closing a stream":               {io.EOF, [][]byte{appendField(nil, chunkReset<<8, []byte{0, closeStreams, 0, 4})}},
+		"an abort":                       {io.EOF, [][]byte{a.Abort(nil)[commonHeader:]}},
+		"many heartbeats":                {nil, slices.Repeat([][]byte{heartbeat}, mostChores+1)},
+		"an abort after those":           {io.EOF, append(slices.Repeat([][]byte{heartbeat}, mostChores+1), a.Abort(nil)[commonHeader:])},
+		"a late INIT ACK with a new tag": {nil, [][]byte{greeting{tag: 99}.chunk(chunkInitAck, []byte{1})}},
+		"another stream":                 {ErrMisuse, [][]byte{data(a, 0, 2, 0, whole, 1)}},
+		"an unordered message":           {ErrMisuse, [][]byte{data(a, 0, 1, 0, whole|unordered, 1)}},
+		"a message out of turn":          {ErrMisuse, [][]byte{data(a, 0, 1, 1, whole, 1)}},
+		"a message with no beginning":    {ErrMisuse, [][]byte{data(a, 0, 1, 0, lastPart, 1)}},
+		"a message within another":       {ErrMisuse, [][]byte{data(a, 0, 1, 0, firstPart, 1), data(a, 1, 0, 0, whole, 1)}},
+		"a message that is too long":     {ErrMisuse, tooLong},
+		"an abandoned message":           {ErrMisuse, [][]byte{appendField(nil, chunkSkip<<8, make([]byte, 4))}},
+		"a restart":                      {ErrMisuse, [][]byte{greeting{tag: 99}.chunk(chunkInit, nil)}},
+		"acknowledging what never left":  {ErrMisuse, [][]byte{ack(a, 1)}},
+		"the same, behind a gap":         {ErrMisuse, [][]byte{ack(a, 0, 2, 2)}},
 	} {
 		if _, err := connected(t).ends[0].Receive(0, forge(a, c.chunks...), nil); err != c.want {
 			t.Errorf("%s: %v, want %v", name, err, c.want)
 		}
 	}
+}
+
+func TestAPacketDrawsOnlyAFewAnswers(t *testing.T) {
+	w := connected(t)
+	a := w.ends[0]
+	_, err := a.Receive(w.now, forge(a, slices.Repeat([][]byte{appendHeartbeat(nil, 1)}, 70)...), nil)
+	if answers := len(drain(t, a, w.now)); err != nil || answers != mostChores {
+		t.Errorf("70 heartbeats drew %d, and %v", answers, err)
+	}
+}
+
+func TestRunsThatOverlapAreAllTaken(t *testing.T) {
+	w := connected(t)
+	a := w.ends[0]
+	w.lose(1)
+	w.send(0, 1, 2*slice)
+	w.poll()
+	_, err := a.Receive(w.now, forge(a, ack(a, 0, 2, 4, 3, 5, 3, 3, 7, 7)), nil)
+	var got []int
+	for i := range a.out.flight.len {
+		if a.out.flight.at(i).fate == arrived {
+			got = append(got, i+1)
+		}
+	}
+	if err != nil || !slices.Equal(got, []int{2, 3, 4, 5, 7}) {
+		t.Fatalf("it took chunks %v to have arrived, and said %v", got, err)
+	}
+	w.settle()
 }
 
 const mostArriving = window + mostChunks*partCost + 2*MaxMessage

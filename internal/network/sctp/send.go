@@ -67,6 +67,7 @@ type sender struct {
 	bytes   [3]int // in flight, by fate
 
 	path      path
+	size      size
 	farWindow int64
 	packets   uint64    // how many have had data
 	sent      mesh.Time // when the last did
@@ -78,8 +79,8 @@ type sender struct {
 	lossAt    mesh.Time     // when one that it overtook is given up
 }
 
-func newSender(tsn uint32) sender {
-	return sender{first: tsn, path: path{window: leastWindow}, lossAt: mesh.Never}
+func newSender(tsn uint32, z size) sender {
+	return sender{first: tsn, size: z, path: path{window: leastWindow}, lossAt: mesh.Never}
 }
 
 func (s *sender) queue(stream int, m payload) {
@@ -143,26 +144,49 @@ func (s *sender) need() int {
 }
 
 // fill adds chunks to a packet: missing ones, or else fresh ones.
-func (s *sender) fill(now mesh.Time, packet []byte, mtu int) (_ []byte, fresh bool) {
-	room := func() int { return mtu - len(packet) - chunkHeader - dataHeader }
+func (s *sender) fill(now mesh.Time, packet []byte) (_ []byte, fresh bool) {
 	before := len(packet)
-	for i := s.nextMissing(0); i >= 0 && s.flight.at(i).len() <= room(); i = s.nextMissing(i) {
+	packet = s.repair(now, packet)
+	fresh = len(packet) == before && s.bytes[missing] == 0
+	if fresh {
+		packet = s.advance(now, packet)
+	}
+	if len(packet) == before {
+		return packet, false
+	}
+	s.packets, s.sent = s.packets+1, now
+	s.size.left(s.packets, len(packet))
+	return packet, fresh
+}
+
+// room returns the data that one more chunk can bring to a packet, if that may be so long.
+func room(packet []byte, longest int) int { return longest - len(packet) - chunkHeader - dataHeader }
+
+// repair adds the missing chunks that fit.
+func (s *sender) repair(now mesh.Time, packet []byte) []byte {
+	for i := s.nextMissing(0); i >= 0 && s.flight.at(i).len() <= room(packet, s.size.proven); i = s.nextMissing(i) {
 		s.setFate(s.flight.at(i), travelling)
 		s.flight.at(i).resent, s.probing = true, false
 		packet = s.depart(now, packet, i)
 	}
-	repairing := len(packet) > before || s.bytes[missing] > 0
-	for turn := s.turn(); turn >= 0 && !repairing; turn = s.turn() {
-		if room() < min(s.streams[turn].waiting.at(0).len(), leastPart) {
+	return packet
+}
+
+// advance adds the fresh chunks that fit. If a probe of the path's [size] is due, and a message can fill it, the packet is one.
+func (s *sender) advance(now mesh.Time, packet []byte) []byte {
+	longest, longestPart := s.size.proven, s.size.proven
+	for turn := s.turn(); turn >= 0; turn = s.turn() {
+		left := s.streams[turn].waiting.at(0).len()
+		if left > room(packet, longest) && s.size.mayProbe(s.packets+1) {
+			longest, longestPart = s.size.most, s.size.most/2
+		}
+		if room(packet, longest) < min(left, leastPart) {
 			break
 		}
-		s.cut(turn, room())
-		packet, fresh = s.depart(now, packet, s.flight.len-1), true
+		s.cut(turn, min(room(packet, longest), longestPart))
+		packet = s.depart(now, packet, s.flight.len-1)
 	}
-	if len(packet) > before {
-		s.packets, s.sent = s.packets+1, now
-	}
-	return packet, fresh
+	return packet
 }
 
 // cut moves up to so many bytes of a stream's first message into the flight.
@@ -208,6 +232,7 @@ func (s *sender) arrive(d *departure, n *news) {
 		return
 	}
 	s.setFate(d, arrived)
+	s.size.arrived(d.packet)
 	n.bytes += d.len()
 	if n.oldest == 0 || d.packet < n.oldest {
 		n.oldest = d.packet
@@ -237,15 +262,9 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 	}
 	s.first, s.farWindow = s.first+uint32(through), int64(be.Uint32(ack[4:]))
 
-	runs, end := ack[ackHeader:], 0
-	for left := be.Uint16(ack[8:]); left > 0 && len(runs) >= 4; left, runs = left-1, runs[4:] {
-		from, to := int(be.Uint16(runs)), int(be.Uint16(runs[2:]))
-		if from <= end || to < from || to > s.flight.len {
-			return ErrMisuse
-		}
-		for end = from - 1; end < to; end++ {
-			s.arrive(s.flight.at(end), &n)
-		}
+	err := s.takeRuns(ack[ackHeader:], int(be.Uint16(ack[8:])), &n)
+	if err != nil {
+		return err
 	}
 
 	if n.bytes > 0 {
@@ -264,6 +283,21 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 	return nil
 }
 
+// takeRuns takes so many runs of chunks that have arrived behind gaps. They may overlap (RFC 9260, 3.3.4), but no chunk is visited twice.
+func (s *sender) takeRuns(runs []byte, count int, n *news) error {
+	end := 0
+	for ; count > 0 && len(runs) >= 4; count, runs = count-1, runs[4:] {
+		from, to := int(be.Uint16(runs)), int(be.Uint16(runs[2:]))
+		if from == 0 || to < from || to > s.flight.len {
+			return ErrMisuse
+		}
+		for end = max(end, from-1); end < to; end++ {
+			s.arrive(s.flight.at(end), n)
+		}
+	}
+	return nil
+}
+
 func (s *sender) findLosses(now mesh.Time) {
 	s.lossAt = mesh.Never
 	for i := range s.flight.len {
@@ -274,6 +308,8 @@ func (s *sender) findLosses(now mesh.Time) {
 		case d.packet > s.newest, d.fate != travelling:
 		case due > now:
 			s.lossAt = min(s.lossAt, due)
+		case d.packet == s.size.probe: // its loss is no sign of congestion
+			s.setFate(d, missing)
 		default:
 			s.setFate(d, missing)
 			s.path.lost(d.packet, s.packets)

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	testMTU = 1196
-	oneWay  = 30 * time.Millisecond
+	safeMTU, testMTU = 1136, 1196 // as under the usual cipher
+	oneWay           = 30 * time.Millisecond
 )
 
 // world is two associations, and a simulated path between them. It checks that messages arrive whole, once and in order.
@@ -38,15 +38,18 @@ func safely(int, []byte) []time.Duration { return []time.Duration{oneWay} }
 
 // newWorld has TSNs that are about to wrap.
 func newWorld(t testing.TB) *world {
-	return &world{t: t, now: time.Hour, fate: safely, ends: [2]*Association{New(testMTU, 0xffff_fff0_0000_0002), New(testMTU, 0x7fff_fff0_0000_0004)}}
+	return &world{t: t, now: time.Hour, fate: safely, ends: [2]*Association{New(safeMTU, testMTU, 0xffff_fff0_0000_0002), New(safeMTU, testMTU, 0x7fff_fff0_0000_0004)}}
 }
 
-// connected returns a world in which both ends have sent, and fallen quiet.
+// connected returns a world in which both ends have sent, know the path's size, and have fallen quiet.
 func connected(t testing.TB) *world {
 	w := newWorld(t)
 	w.send(0, 0, 1)
 	w.send(1, 0, 1)
 	w.settle()
+	for _, a := range w.ends {
+		a.out.size.proven = testMTU
+	}
 	w.packets = [2]int{}
 	return w
 }
