@@ -147,6 +147,7 @@ func TestEmbeddedInOurPageItWorksByKeyboardAndScreenReader(t *testing.T) {
 	b.do(chromedp.KeyEvent(kb.Enter))
 	b.until(`video.paused && player.shadowRoot.getElementById("remote").src == address.value`)
 
+	eval[any](b, "player.goLive(), 0") // a paused player keeps its picture, and says only that it is paused
 	held.Store(true)
 	b.awaitState("off_air")
 	b.audit("off-air")
