@@ -64,7 +64,7 @@ func Adopt(fs store.FS, cfg Config, past Past) error {
 		s.Run = last.Run
 	}
 	b.restart(s, 1, 1)
-	return c.job(head{Stream: streamName(cfg), Clock: s.Format.Clock, Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)
+	return c.job(head{Stream: streamName(cfg.Identity()), Clock: s.Format.Clock, Boot: past.Boot, Offset: past.Offset, Book: *b})(fs)
 }
 
 // AdoptVideo saves that of a segment which [Adopt] was given.
@@ -80,7 +80,7 @@ func IsVideo(name string) bool { return strings.HasSuffix(name, videoSuffix) }
 // Peek returns the format and the furthest place in a folder, which may be a running origin's. It changes nothing.
 func Peek(fs store.FS, cfg Config) (stream.Format, stream.Mark, error) {
 	var c contents
-	if err := c.readHead(fs, cfg); err != nil {
+	if err := c.readHead(fs, cfg.Identity()); err != nil {
 		return stream.Format{}, stream.Mark{}, err
 	}
 	c.Book.open(1, nil)

@@ -34,7 +34,7 @@ var (
 	ErrOutside    = errors.New("this origin is not a member of the group")
 	ErrNoMajority = errors.New("a majority of the group cannot be reached, so nothing is being signed")
 	ErrLost       = errors.New("waiting for a viewer or an encoder to show how far the broadcast had got")
-	ErrDoubt      = errors.New("the disk may have missed segments, so nothing is signed until an encoder feeds this origin")
+	ErrDoubt      = errors.New("the disk may have missed segments and orders, so nothing is going out")
 	ErrDisk       = errors.New("cannot save segments")
 	ErrRival      = errors.New("another origin is signing this broadcast; stop one of the two, then restart the other")
 )

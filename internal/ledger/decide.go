@@ -228,7 +228,11 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h.Long)
 	made.Filing = s.filing(f, at.Due, next, h.Skipped)
-	return &entry{Format: f, Segment: &made, Turn: &next, Bulletin: s.billOnceFed(t, at.Seq, at.Due+f.Segment)}, errWait
+	e := &entry{Format: f, Segment: &made, Turn: &next}
+	if s.Programme.IsTurning() {
+		e.Bulletin = s.bill(t, s.fed(e))
+	}
+	return e, errWait
 }
 
 // mayReuse reports whether a later state of this disk can have given a number to other video, with no receipt to show it.
@@ -282,19 +286,13 @@ func (l *Ledger) noteFeed(t mesh.Time, name string, index int64) {
 	})
 }
 
-// silence returns the entry that the lack of segments calls for, or nil.
-func (l *Ledger) silence(now mesh.Time) *entry {
-	if e := l.giveUpTail(now); e != nil {
-		return e
-	}
-	return l.pause(now)
-}
-
 // pause returns the entry of a notice, if one is due.
 func (l *Ledger) pause(now mesh.Time) *entry {
 	m := &l.member
 	s := &m.book.now
-	unsure := s.Doubt && !s.restsInDoubt(m.clock.time(l.opened), m.clock.time(now))
+	// A log in doubt can promise a pause only between matches, once whatever it has missed is overdue.
+	rests := s.Programme.Between() && !s.lost() && m.clock.time(now) > horizon(s.Format, m.clock.time(l.opened))
+	unsure := s.Doubt && !rests
 	if s.unclaimed() || unsure && m.clock.sure() {
 		return nil
 	}

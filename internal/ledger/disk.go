@@ -32,6 +32,8 @@ const (
 	markerPrefix = "saves-"
 )
 
+var errForeign = errors.New("the folder holds a broadcast of another key or name")
+
 // seal returns a line of JSON, and then a line with the digest of that.
 func seal(v any) []byte {
 	line := pack(nil, v)
@@ -95,7 +97,7 @@ func load(fs store.FS, cfg Config) (*contents, error) {
 	}
 	c := &contents{disk: disk{files: map[string]bool{}, cfg: cfg}}
 	if slices.Contains(names, HeadFile) {
-		if err := c.readHead(fs, cfg); err != nil {
+		if err := c.readHead(fs, cfg.Identity()); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +138,7 @@ func (c *contents) spendFarewell(fs store.FS) (farewell, error) {
 	return c.Farewell, fs.Sync()
 }
 
-func (c *contents) readHead(fs store.FS, cfg Config) error {
+func (c *contents) readHead(fs store.FS, id stream.Identity) error {
 	data, err := fs.Read(HeadFile)
 	if err != nil {
 		return err
@@ -147,8 +149,8 @@ func (c *contents) readHead(fs store.FS, cfg Config) error {
 		return errors.New("the folder was written by a later release; upgrade this one")
 	case !intact || err != nil || !h.Book.valid():
 		c.damage = fmt.Errorf("the file %q is damaged", HeadFile)
-	case h.Stream != streamName(cfg):
-		return errors.New("the folder holds a broadcast of another key or name")
+	case h.Stream != streamName(id):
+		return errForeign
 	default:
 		c.head = h
 	}
@@ -178,8 +180,7 @@ func (c *contents) readVideos(fs store.FS, cfg Config) {
 	b.open(cfg.Keep, videos)
 }
 
-func streamName(cfg Config) string      { return tagText(cfg.Identity()) }
-func tagText(id stream.Identity) string { return fmt.Sprintf("%016x", id.Tag()) }
+func streamName(id stream.Identity) string { return fmt.Sprintf("%016x", id.Tag()) }
 
 // named returns the videos that a book's head names.
 func (b *book) named() map[string]bool {

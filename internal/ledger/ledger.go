@@ -67,7 +67,7 @@ func Open(now mesh.Time, cfg Config, fs store.FS, host Host, rng *rand.Rand) (*L
 	if len(m.seeds) == 0 {
 		m.seeds = []string{cfg.Self}
 	}
-	name := streamName(cfg)
+	name := streamName(cfg.Identity())
 	m.job = func() func(store.FS) error {
 		h := head{Stream: name, Self: cfg.Self, Book: *m.book, Farewell: m.parting}
 		if m.clock.sure() {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -23,20 +22,6 @@ var ErrBeforeStart = fmt.Errorf("%w: it is from before the match was started", E
 // QuietSegments is how long a feed may be silent and still count as on air.
 const QuietSegments = 3
 
-// lastCall is how much longer the first match waits to be scheduled, since that takes a silent channel off air, and the feed may only be held up.
-const lastCall = 4 * time.Second
-
-// Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
-const (
-	idsAtOnce = 1000
-	idEvery   = 100 * time.Millisecond
-)
-
-// lastID returns the highest that can have been given by a time, in a broadcast that has begun.
-func (s *state) lastID(t mesh.Time) uint32 {
-	return uint32(min(idsAtOnce+max(t-s.Format.Began+s.Format.Delay, 0)/idEvery, math.MaxUint32-idsAtOnce))
-}
-
 // obeyed is an order as the log has it.
 type obeyed struct {
 	programme.Order
@@ -48,64 +33,60 @@ type obeyed struct {
 // obey returns the entry for an order.
 // A disk that is in doubt obeys too: only a new segment ends the doubt, and between matches only an order lets one in.
 func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
-	if air := s.air(t); s.Programme.Count == 0 && s.Programme.OnAir() && order.Action == programme.Schedule && air.Quiet && air.Until > t && !s.air(t-lastCall).Quiet {
-		return nil, errWait
-	}
-	o := &obeyed{Order: order, At: t, Seals: true}
+	o, air := &obeyed{Order: order, At: t, Seals: true}, s.air(t)
 	if s.Renumber && s.Last.Seq > 0 {
-		o.Used = s.lastID(o.At - idEvery)
+		o.Used = air.UsedIDs()
 	}
 	next, err := s.after(o)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
-	} else if !s.Renumber && s.Last.Seq > 0 && next.Count > max(s.Programme.Count, s.lastID(o.At)) {
-		return nil, errWait // for the next beacon, which is as soon as there is another ID
+	} else if s.Programme.Postpones(order, air) || !s.Renumber && air.Lacks(next.Count, s.Programme.Count) {
+		return nil, errWait // for the next beacon
 	}
-	return &entry{Order: o, Bulletin: s.bulletin(stream.Programme).replaced(o.At, next.Bill().Encode(), nil)}, nil
+	return &entry{Order: o, Bulletin: s.bill(t, next)}, nil
+}
+
+// bill returns the bulletin of a programme.
+func (s *state) bill(t mesh.Time, p programme.Programme) *Bulletin {
+	return s.bulletin(stream.Programme).replaced(t, p.Bill().Encode(), nil)
 }
 
 func (s *state) air(t mesh.Time) programme.Air {
 	f := s.Format
-	return programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment, Quiet: s.Turn.Taken != 0 && t >= s.Turn.Taken+QuietSegments*max(f.Segment, time.Second)}
+	air := programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment, Reached: s.Turn.made() + f.Segment, Restored: s.Doubt || s.Jumped > 0}
+	if s.Turn.Taken != 0 {
+		air.QuietFrom = s.Turn.Taken + QuietSegments*max(f.Segment, time.Second)
+	}
+	return air
 }
 
 func (s *state) after(o *obeyed) (programme.Programme, error) {
 	air := s.air(o.At)
-	air.Used, air.Restored, air.Abrupt = o.Used, s.Doubt || s.Jumped > 0, !o.Seals
+	air.Used, air.Abrupt = o.Used, !o.Seals
 	return s.Programme.Obey(o.Order, air)
 }
 
-// billOnceFed returns the bulletin that goes with a segment which moves either end of its match, as viewers know those. Any other has none.
-func (s *state) billOnceFed(t mesh.Time, seq uint32, until mesh.Time) *Bulletin {
-	if m, _ := s.Programme.Open(); !s.Programme.Opens() && !m.Closing {
-		return nil
-	}
-	return s.bulletin(stream.Programme).replaced(t, s.Programme.Fed(seq, until, 0).Bill().Encode(), nil)
-}
-
-// setProgramme takes one that may be of an earlier release.
-func (s *state) setProgramme(p programme.Programme) {
-	s.Programme = p.Reaching(s.Last.Seq, s.Last.Due+s.Format.Segment)
+// fed returns the programme after a new segment's entry.
+func (s *state) fed(e *entry) programme.Programme {
+	length := e.Format.Segment
+	return s.Programme.Fed(programme.Air{Last: e.Segment.Seq, Until: e.Segment.Due + length, Reached: e.Turn.made() + length}, max(e.Turn.Source.Making-length, 0))
 }
 
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
 func (s *state) applyProgramme(e *entry) {
 	switch o := e.Order; {
 	case e.Learned != nil:
-		s.Renumber = true
-		s.setProgramme(*e.Learned)
+		s.Programme, s.Renumber = e.Learned.Reaching(s.air(s.At)), true
 	case e.Close != nil:
 		s.Programme = s.Programme.Close(*e.Close)
 	case e.Turn != nil:
-		s.Programme = s.Programme.Fed(e.Segment.Seq, e.Segment.Due+e.Format.Segment, max(e.Turn.Source.Making-e.Format.Segment, 0))
-		s.closeIfReached(*e.Turn, e.Format)
+		s.Programme = s.fed(e)
 	case o != nil:
 		if o.Action == programme.Start && !s.Programme.OnAir() {
 			s.Started = s.At
 		}
 		s.Programme, _ = s.after(o) // the leader has tried it on this very state
 		s.Renumber = s.Renumber && s.Programme.Count == 0
-		s.closeIfReached(s.Turn, s.Format)
 	}
 }
 
@@ -145,8 +126,7 @@ func (s *state) isAfterStart(open programme.Match, next turn, p pace, noise bool
 
 // isUnderway reports whether the last segment's feed can go on with no need of [Ledger.admit].
 func (s *state) isUnderway() bool {
-	open, _ := s.Programme.Open()
-	return !s.Doubt && s.Programme.OnAir() && !open.Closing && !s.Programme.Opens() && s.Turn.Taken >= s.Started
+	return !s.Doubt && s.Programme.OnAir() && !s.Programme.IsTurning() && s.Turn.Taken >= s.Started
 }
 
 // isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.

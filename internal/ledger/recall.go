@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"layermesh/internal/network/programme"
 )
 
+// peekTries allows for a running origin, which renames its marker at each save.
 const peekTries = 4
 
 // History is what a ledger had committed at one moment. It never changes, so any goroutine may use it.
@@ -22,7 +24,6 @@ type History struct {
 	Programme programme.Programme
 	Doubt     bool   // numbers after Last may have been used
 	Jumped    uint32 // the first number after the last jump, or 0
-	Original  bool   // it was read from a folder that is no copy
 	Shared    bool   // the broadcast has had more than one member
 
 	cfg Config
@@ -35,7 +36,7 @@ type History struct {
 func (l *Ledger) History() History { return historyOf(l.cfg, l.member.book.now, l.member.book.Base) }
 
 func historyOf(cfg Config, s, base state) History {
-	return History{s.Format, s.Last, s.At, s.Programme, s.Doubt, s.Jumped, false, len(s.Members) > 1 || len(s.Former) > 0, cfg, stream.Identity{}, s, base}
+	return History{s.Format, s.Last, s.At, s.Programme, s.Doubt, s.Jumped, len(s.Members) > 1 || len(s.Former) > 0, cfg, stream.Identity{}, s, base}
 }
 
 func (h History) find(seq uint32) (_ slip, recent bool) {
@@ -49,43 +50,31 @@ func (h History) find(seq uint32) (_ slip, recent bool) {
 
 // PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, only segments whose manifests were saved can be read.
 func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (History, error) {
-	h, original, err := peekHead(fs)
-	if err != nil {
-		return History{}, err
-	} else if h.Stream != tagText(id) {
-		return History{}, os.ErrNotExist
-	}
-	h.Book.open(math.MaxInt, nil)
-	s := h.Book.now
-	if tip := h.Book.tip(); len(s.Members) == 1 && len(tip.Members) == 1 {
-		s = tip // whatever is on the only disk is committed
-		if !original {
-			s.suspect()
+	var c contents
+	for try := 0; try < peekTries && !c.original; try++ {
+		names, _ := fs.List() // the head tells of that too
+		c = contents{disk: disk{files: map[string]bool{}}}
+		if err := c.readHead(fs, id); err == errForeign {
+			return History{}, os.ErrNotExist
+		} else if err != nil || c.damage != nil {
+			return History{}, cmp.Or(err, c.damage)
 		}
+		c.findFiles(fs, names)
+	}
+	c.Book.open(math.MaxInt, nil)
+	s := c.Book.now
+	if tip := c.Book.tip(); len(s.Members) == 1 && len(tip.Members) == 1 {
+		s = tip // whatever is on the only disk is committed
+	}
+	if len(s.Members) == 1 && !c.original {
+		s.suspect()
 	}
 	if key != nil && !id.Key.Equal(key.Public()) {
 		key = nil
 	}
-	history := historyOf(Config{Key: key, Name: id.Name}, s, h.Book.Base)
-	history.id, history.Original = id, original
+	history := historyOf(Config{Key: key, Name: id.Name}, s, c.Book.Base)
+	history.id = id
 	return history, nil
-}
-
-// peekHead reads a folder's, and reports whether that is no copy. A running origin renames its marker at each save, so a miss is tried again.
-func peekHead(fs store.FS) (h head, original bool, _ error) {
-	for try := 0; try < peekTries && !original; try++ {
-		names, _ := fs.List() // the head tells of that too
-		c := contents{disk: disk{files: map[string]bool{}}}
-		data, err := fs.Read(HeadFile)
-		if err != nil {
-			return h, false, err
-		} else if intact, err := unseal(data, &c.head); !intact || err != nil || c.Version > headVersion || !c.Book.valid() {
-			return h, false, fmt.Errorf("the file %q is damaged, or from a later release", HeadFile)
-		}
-		c.findFiles(fs, names)
-		h, original = c.head, c.original
-	}
-	return h, original, nil
 }
 
 // Held returns, in order, the segments whose video is in the ledger's folder. A member that was away lacks some.

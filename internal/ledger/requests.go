@@ -167,7 +167,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 		return err != errWait
 	})
 	if canDecide() && len(l.requests) == 0 { // a segment that is being held is no silence
-		if e := l.silence(now); e != nil {
+		if e := cmp.Or(l.giveUpTail(now), l.pause(now)); e != nil {
 			propose(e)
 		}
 	}

@@ -119,8 +119,10 @@ func (l *Ledger) problem(now mesh.Time) error {
 		return errBehind
 	case s.lost():
 		return ErrLost
+	case s.unclaimed(), s.Programme.Held && s.Doubt:
+		return ErrDoubt
 	}
-	return s.misgiving()
+	return nil
 }
 
 // Now returns the broadcast's time and its clock's name, as in [Status].

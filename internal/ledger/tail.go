@@ -14,23 +14,16 @@ import (
 // leastOmitted is more than two encoders' dates for one picture differ by.
 const leastOmitted = 100 * time.Millisecond
 
-// closeIfReached closes a match whose last segment has the moment at which it was ended.
-func (s *state) closeIfReached(last turn, f stream.Format) {
-	if m, _ := s.Programme.Open(); m.Closing && m.First > 0 && last.made()+f.Segment >= m.Stop {
-		s.Programme = s.Programme.Close(0)
-	}
-}
-
 // endsTail reports whether a segment from after a match's end shows that no more of it will come. A standby's input may be ahead of the other's.
 func (s *state) endsTail(next turn) bool {
-	return next.Feed == s.Turn.Feed || s.Turn.Feed == "" || s.Programme.OnAir() && s.air(next.Taken).Quiet
+	return next.Feed == s.Turn.Feed || s.Turn.Feed == "" || s.Programme.OnAir() && s.air(next.Taken).IsQuiet()
 }
 
 // closing returns the entry that closes a match, given any segment that has come after its end.
 func (s *state) closing(m programme.Match, next turn) *entry {
-	short := max(m.Stop-s.Turn.made()-s.Format.Segment, 0)
 	followsOn := next.Feed == s.Turn.Feed && next.Index == s.Turn.Index+1
-	if m.First == 0 || followsOn && short < s.Format.Segment/2 { // dates are not exact
+	short := m.Lacks(s.air(0))
+	if followsOn && short < s.Format.Segment/2 { // dates are not exact
 		short = 0
 	}
 	return &entry{Close: &short}

@@ -108,7 +108,6 @@ type Seeder struct {
 	relays     []ed25519.PublicKey
 	wanting    [stream.MaxLayers]float64 // children, for each layer
 	shown      []*stream.Manifest
-	Billed     Billed
 	newest     uint32 // that has been announced
 	line       line
 	draws      [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
@@ -186,8 +185,6 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	if from < mesh.FirstViewer {
 		if wire.KindOf(f) == wire.KindPiece {
 			s.noteManifest(f.Body)
-		} else if wire.KindOf(f) == wire.KindBulletin {
-			s.Billed.note(s.cfg.Stream, f)
 		}
 		return
 	}
@@ -206,7 +203,7 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f, credential mesh.Frame) {
 	c, kind := s.server.Child(from), wire.KindOf(f)
 	switch {
-	case (kind == wire.KindSubscribe || kind == wire.KindPiece || kind == wire.KindBulletin) && s.server.ChargeAnswer(now, from) != nil:
+	case (kind == wire.KindSubscribe || kind == wire.KindPiece) && s.server.ChargeAnswer(now, from) != nil:
 		s.dismiss(now, from)
 	case kind == wire.KindSubscribe && c == nil && s.Withdrawn:
 		s.up.Hangup(from) // with no Dismiss, so that it tries another member
@@ -214,10 +211,6 @@ func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f, credential mesh.Fram
 		s.subscribe(now, from, f, s.keyOf(from, credential))
 	case kind == wire.KindPiece:
 		if s.noteManifest(f.Body) == nil {
-			s.dismiss(now, from)
-		}
-	case kind == wire.KindBulletin:
-		if !s.Billed.note(s.cfg.Stream, f) {
 			s.dismiss(now, from)
 		}
 	case c == nil || kind == wire.KindUnsubscribe:

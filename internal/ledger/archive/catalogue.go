@@ -98,32 +98,14 @@ func (c Catalogue) Others(m programme.Match) Spans {
 
 // Programme returns the matches that have had video, in the order of their last segments.
 func (c Catalogue) Programme() programme.Programme {
-	p, taken := programme.Programme{Count: c.Count}, uint32(0)
-	aired := slices.SortedStableFunc(slices.Values(c.Matches), func(a, b programme.Match) int { return cmp.Compare(a.Last, b.Last) })
-	for i, m := range aired {
-		if m.First == 1 && (m.Unplanned || m.Title == "") { // a ledger that had neither its log nor this takes all that went before for one match
-			m.First = taken + 1
-		}
-		m.Last = lastOwn(m, aired[i+1:])
-		if m.First > 0 && m.First <= m.Last {
-			p.Matches, taken = append(p.Matches, m.Public()), m.Last
-		}
-	}
-	if latest, any := p.Latest(); c.Unplanned && any && latest.Last == taken && c.Last.Seq > taken {
+	p, taken := c.Whole().Aired()
+	if latest, ended := p.Latest(); c.Unplanned && ended && latest.Last == taken && c.Last.Seq > taken {
 		p.Matches = append(p.Matches, programme.Match{State: programme.Live, Start: latest.End, First: taken + 1, Restored: true})
 	}
 	if c.Unplanned && len(p.Matches) == 0 {
 		p.Count = 0
 	}
 	return p
-}
-
-// lastOwn returns a match's last number that is not the next one's. A backup of release 0.4 may have a catalogue from before a match ended, and segments from after.
-func lastOwn(m programme.Match, later []programme.Match) uint32 {
-	if len(later) > 0 && later[0].First > m.First {
-		return min(m.Last, later[0].First-1)
-	}
-	return m.Last
 }
 
 // InDoubt reports whether the broadcast may have gone further than any ledger can tell.
@@ -166,4 +148,19 @@ func (c Catalogue) untitled() Spans {
 func (c Catalogue) sameMatches(d Catalogue) bool {
 	return c.Count == d.Count && c.Unplanned == d.Unplanned && c.Shared == d.Shared && slices.Equal(c.Witnessed, d.Witnessed) && slices.Equal(c.Jumped, d.Jumped) &&
 		slices.EqualFunc(c.Matches, d.Matches, func(a, b programme.Match) bool { return a.Public() == b.Public() })
+}
+
+// Vouches reports whether a ledger's catalogue can be taken as up to date, beside an archive's that was read before it.
+// A member's archive may be a moment ahead of its ledger.
+func (c Catalogue) Vouches(archived Catalogue) bool {
+	return c.Last.Seq > 0 && !c.InDoubt() && (c.Shared || c.Last.Seq >= archived.Last.Seq)
+}
+
+// Restores returns the numbers after which a ledger that was lost or restored took up the broadcast.
+func (c Catalogue) Restores() Spans {
+	var all []Span
+	for jump := range c.Jumped.Numbers {
+		all = append(all, Span{jump - 1, jump - 1})
+	}
+	return c.Witnessed.With(all)
 }

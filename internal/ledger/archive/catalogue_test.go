@@ -24,7 +24,7 @@ func live(id uint32, title string, first uint32) programme.Match {
 // told returns what a ledger says once it has reached a number.
 func told(last uint32, matches ...programme.Match) Catalogue {
 	at := time.Duration(last) * format.Segment
-	return NewCatalogue(format, stream.Mark{Seq: last, Due: at}, at, programme.Programme{Matches: matches, Count: uint32(len(matches))}.Reaching(last, at))
+	return NewCatalogue(format, stream.Mark{Seq: last, Due: at}, at, programme.Programme{Matches: matches, Count: uint32(len(matches))}.Reaching(programme.Air{Last: last, Until: at}))
 }
 
 func listed(c Catalogue) string {
@@ -104,8 +104,7 @@ func TestSegmentsAreFiledByTheMatchThatTheyNameWhateverTheCatalogueLacks(t *test
 		}
 		for _, source := range []Source{a, a.disk()} {
 			got := must(source.List(t.Context()))[final]
-			got.Fresh = true
-			if listed(got.Catalogue) != want || got.untitled() != nil || got.Unproved(got.Matches[0]) == nil || got.Unproved(got.Matches[1]) == nil {
+			if listed(got.Catalogue) != want || got.untitled() != nil || got.Matches[0].Unproved(true) == nil || got.Matches[1].Unproved(true) == nil {
 				t.Errorf("the matches are %s, and %v would go first", listed(got.Catalogue), got.untitled())
 			}
 		}

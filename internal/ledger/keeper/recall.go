@@ -69,7 +69,7 @@ func (s history) List(context.Context) (archive.Inventory, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	stock := archive.Stock{Catalogue: catalogueOf(h), Fresh: h.Original && !h.Shared && !h.Doubt}
+	stock := archive.Stock{Catalogue: catalogueOf(h)}
 	numbers, err := h.Held(s.fs)
 	for _, seq := range numbers {
 		stock.Held.Add(seq)

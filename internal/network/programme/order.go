@@ -48,18 +48,6 @@ type Order struct {
 	WasPlanned mesh.Time `json:",omitzero"`
 }
 
-// Air is how the broadcast stands when an order is carried out.
-type Air struct {
-	Now      mesh.Time
-	Last     uint32    // the newest segment, or 0
-	Began    mesh.Time // when the first was made
-	Until    mesh.Time // when the newest leaves viewers' screens
-	Quiet    bool      // the feed has stopped
-	Used     uint32    // IDs up to this may have been given, in a part of the log that was lost
-	Restored bool      // the log has at some time been in doubt
-	Abrupt   bool      // the order is from a log of release 0.3 or 0.4, in which a match ended at once, with no seal
-}
-
 // Aim returns an order with the number of the match that it would act on now, so that it can act on no other later.
 func (p Programme) Aim(o Order) Order {
 	if o.Match != 0 || o.WasTitle != nil || o.WasPlanned != 0 {
@@ -105,7 +93,7 @@ func (p Programme) Obey(o Order, air Air) (Programme, error) {
 // addUnplanned makes a match of whatever went out before there was a programme. If that is still being fed, only an End stops it.
 func (p *Programme) addUnplanned(o Order, air Air) {
 	i := p.add(Match{State: Live, Start: air.Began, End: air.Until, First: 1, Last: air.Last, Restored: air.Restored, Unplanned: true})
-	if (air.Quiet || air.Until <= air.Now) && o.Action != End {
+	if (air.IsQuiet() || air.Until <= air.Now) && o.Action != End {
 		p.end(i, air)
 		p.Matches[i].End, p.Matches[i].Closing = air.Until, false
 	}
@@ -243,37 +231,6 @@ func (p *Programme) end(i int, air Air) {
 	}
 	m.End = max(m.End, air.Now, air.Until)
 	if !air.Abrupt {
-		m.Stop, m.Closing = air.Now, true
+		m.Stop, m.Closing = air.Now, m.First == 0 || air.Reached < air.Now
 	}
-}
-
-// Fed returns the programme after a new segment, which leaves the screens at a time.
-func (p Programme) Fed(seq uint32, until mesh.Time, lag time.Duration) Programme {
-	return p.withOpen(func(m *Match) {
-		if m.First == 0 {
-			m.First, m.Lag = seq, lag
-		}
-		m.Last, m.End = seq, max(m.End, until)
-	})
-}
-
-// Close returns the programme once the oldest match that is closing has had all its video, but for so much.
-func (p Programme) Close(short time.Duration) Programme {
-	return p.withOpen(func(m *Match) { m.Closing, m.Short = false, short })
-}
-
-// Reaching returns a programme of release 0.3 or 0.4, which did not say how far its live match had got, with that.
-func (p Programme) Reaching(seq uint32, until mesh.Time) Programme {
-	if m, _ := p.Open(); m.First == 0 || m.Last != 0 {
-		return p
-	}
-	return p.withOpen(func(m *Match) { m.Last, m.End, m.Restored = seq, until, p.Held })
-}
-
-func (p Programme) withOpen(change func(*Match)) Programme {
-	if i := p.open(); i >= 0 {
-		p.Matches = slices.Clone(p.Matches)
-		change(&p.Matches[i])
-	}
-	return p
 }

@@ -39,7 +39,7 @@ func (c *channel) feed(seconds int) *channel {
 	for range seconds {
 		c.Now, c.Last = c.Now+time.Second, c.Last+1
 		c.Until = c.Now + 9*time.Second
-		c.Programme = c.Fed(c.Last, c.Until, 0)
+		c.Programme = c.Fed(c.Air, 0)
 	}
 	return c
 }

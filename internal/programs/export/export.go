@@ -236,7 +236,7 @@ func (s *Selection) proof() (unproved error, open bool) {
 	if s.to != 0 && !m.Restored && !m.Found { // the video that follows it bounds it
 		return nil, false
 	}
-	return s.known.Unproved(m), m.ID != 0 && (m.State == programme.Live || m.Closing)
+	return m.Unproved(s.known.Fresh), m.ID != 0 && (m.State == programme.Live || m.Closing)
 }
 
 // before returns any hole that comes before the first segment that is wanted, and has no numbers.

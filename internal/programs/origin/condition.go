@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
 )
 
@@ -59,7 +60,7 @@ func (s *Server) condition() condition {
 	case is(ledger.ErrLost):
 		c.cause, c.problem = "lost", "no member has any trace of this broadcast: "+c.problem+"; to begin a new one, "+shareSecrets
 	case is(ledger.ErrDoubt):
-		c.cause = "doubt"
+		c.cause, c.problem = "doubt", c.problem+"; "+afterRestore(st.Programme)
 	case st.Problem != nil:
 		c.cause = "stopping"
 	case !st.Programme.OnAir():
@@ -79,6 +80,16 @@ func (s *Server) condition() condition {
 	}
 	c.problem = cmp.Or(c.problem, s.roster.withheld(st))
 	return c
+}
+
+// afterRestore says what the operator of a ledger that is in doubt is to do.
+func afterRestore(p programme.Programme) string {
+	if live, is := p.Live(); is && p.Held {
+		return fmt.Sprintf("match %d may have ended; go on with `layermesh match start %[1]d`, or end it", live.ID)
+	} else if p.Held {
+		return "check the machine's clock, and go on with `layermesh match start`, with a title if this is a match"
+	}
+	return "start the encoder"
 }
 
 // copying says what this member has yet to copy from the others, apart from the log, or returns nil.

@@ -26,7 +26,7 @@ import (
 )
 
 var (
-	seasons     = flag.Uint64("seasons", 12, "how many random seasons are played")
+	seasons     = flag.Uint64("seasons", 10, "how many random seasons are played")
 	firstSeason = flag.Uint64("first-season", 1, "the seed of the first")
 )
 

@@ -7,7 +7,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
-	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 )
 
@@ -35,9 +34,9 @@ func (a Air) doubts(m programme.Match, all minutes, damaged int) (doubts []strin
 }
 
 func (a Air) unproved(m programme.Match, all minutes, damaged int) string {
-	switch why := (archive.Stock{Fresh: !a.Unvouched}).Unproved(m); {
+	switch why := m.Unproved(!a.Unvouched); {
 	case a.wasCut(m):
-		return archive.ErrRestored.Error()
+		return programme.ErrRestored.Error()
 	case why != nil:
 		return why.Error()
 	case damaged == 0 && a.lacksMinutes(m, all):
