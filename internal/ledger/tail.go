@@ -48,7 +48,7 @@ func (l *Ledger) giveUpTail(now mesh.Time) *entry {
 func (s *state) filing(f stream.Format, due mesh.Time, next turn, skipped int) stream.Filing {
 	open, _ := s.Programme.Open()
 	omitted := next.after(s.Turn, f, skipped) - (due - s.Last.Due)
-	if s.Doubt || s.Programme.Opens() || omitted < leastOmitted {
+	if s.Doubt || s.Programme.Opens() || omitted < leastOmitted+slew(f) {
 		omitted = 0
 	}
 	return stream.Filing{Match: open.ID, Omitted: min(omitted, stream.MaxOmitted).Truncate(time.Millisecond)}
