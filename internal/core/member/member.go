@@ -67,6 +67,7 @@ func (m *Member) SetServing(now mesh.Time, serving bool) {
 // Announce starts to seed a segment that the ledger has committed.
 func (m *Member) Announce(now mesh.Time, seg stream.Segment) {
 	m.Seeder.Announce(now, seg)
+	m.Seeder.SetAudience(m.Tracker.Census(now).Audience)
 	if m.newest == nil || seg.Seq >= m.newest.Seq {
 		m.newest = seg.Manifest
 		m.Tracker.Announce(seg.Mark())

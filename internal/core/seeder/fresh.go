@@ -15,22 +15,17 @@ const (
 	// A smaller origin needs all that it has after an outage, and against liars. The order still gives each new block its first copy.
 	repairBases = 24
 	mostFresh   = 0.8
+	// An origin that can itself send the base to one viewer in leastDoubling gains little by doubling, and does best with what is due first.
+	leastDoubling = 4
 	// Neither side saves up its share for longer than freshMemory.
 	freshMemory = 500 * time.Millisecond
 )
 
-// reckonFresh sets the part of the offers that new segments are sure of, while they have takers.
-// Children who share nothing double no copy, and are best served by what is due first.
-func (s *Seeder) reckonFresh() {
-	sharing, all := 0.0, 0.0
-	for _, c := range s.server.Children() {
-		all += c.Weight
-		if c.Upload > 0 {
-			sharing += c.Weight
-		}
-	}
-	ample := min(max(1-repairBases*s.cfg.Format.Rate(1)/s.line.upload, 0), mostFresh)
-	s.freshShare = ample * sharing / max(all, 1)
+// SetAudience tells the seeder how many are watching. That sets the part of the offers that new segments are sure of, while they have takers.
+func (s *Seeder) SetAudience(viewers int) {
+	bases := s.line.upload / s.cfg.Format.Rate(1)
+	ample := min(max(1-repairBases/bases, 0), mostFresh)
+	s.freshShare = ample * max(1-leastDoubling*bases/float64(max(viewers, 1)), 0)
 }
 
 // countFresh notes an offer, and how far it leaves new segments from their share.

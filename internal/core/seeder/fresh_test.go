@@ -12,6 +12,7 @@ import (
 func TestClaimsOnOldBlocksLeaveNewSegmentsTheirShare(t *testing.T) {
 	for copies, share := range map[float64]float64{2: 0.3, 16: 0.5, 40: 0.8} {
 		s := newFixture(t, copies)
+		s.SetAudience(200_000)
 		crowd := s.crowd(int(4 * copies))
 		s.run(10 * time.Second)
 		fresh, all := 0, 0
