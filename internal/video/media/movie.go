@@ -20,6 +20,9 @@ const (
 	// movieType opens the file. dataHead follows it, and then the length of that box in 64 bits, since a match can pass 4 GB.
 	movieType = "\x00\x00\x00\x1cftyp" + "isom\x00\x00\x02\x00" + "isomavc1mp41"
 	dataHead  = "\x00\x00\x00\x01mdat"
+
+	// mostDescriptions of a track are well within the 1,024 that ffmpeg opens. Pictures can do without more, since each key frame has its parameter sets.
+	mostDescriptions = 256
 )
 
 // Movie writes segments as an ordinary MP4 file, with an index at its end, which players can seek in and editors can cut.
@@ -114,7 +117,9 @@ var wide = mp4.FullBox{Version: 1}
 // index is the tables of one track. Each segment is a chunk.
 type index struct {
 	codec        codecs.Codec // the latest
-	descriptions []part       // of each codec in turn
+	described    []codecs.Codec
+	descriptions []part // of those
+	description  int    // the one in use, from 1
 	head         *mp4.Tkhd
 	handler      part
 	kind         []part // what comes before the tables
@@ -133,10 +138,23 @@ func (x *index) describe(header []byte, track int, codec codecs.Codec) error {
 	if reflect.DeepEqual(codec, x.codec) {
 		return nil
 	}
+	x.codec = codec
+	if i := slices.IndexFunc(x.described, func(c codecs.Codec) bool { return reflect.DeepEqual(c, codec) }); i >= 0 {
+		x.description = i + 1
+		return nil
+	} else if codec.IsVideo() && len(x.described) == mostDescriptions {
+		return nil
+	}
+	x.described = append(x.described, codec)
+	x.description, x.kind = len(x.described), nil
+	return x.read(header, track)
+}
+
+// read takes a track's description, and the boxes that go with it.
+func (x *index) read(header []byte, track int) error {
 	// An stsd has a version and a count before its entry.
 	const entryAt = boxHeadLen + 8
 	within := 0
-	x.codec, x.kind = codec, nil
 	_, err := mp4.ReadBoxStructure(bytes.NewReader(header), func(h *mp4.ReadHandle) (any, error) {
 		whole := header[h.BoxInfo.Offset:][:h.BoxInfo.Size]
 		switch h.BoxInfo.Type.String() {
@@ -164,7 +182,7 @@ func (x *index) describe(header []byte, track int, codec codecs.Codec) error {
 
 func (x *index) add(offset uint64, samples []*fmp4.Sample) {
 	x.offsets = append(x.offsets, offset)
-	x.chunks = append(x.chunks, mp4.StscEntry{FirstChunk: count32(x.offsets), SamplesPerChunk: count32(samples), SampleDescriptionIndex: count32(x.descriptions)})
+	x.chunks = append(x.chunks, mp4.StscEntry{FirstChunk: count32(x.offsets), SamplesPerChunk: count32(samples), SampleDescriptionIndex: uint32(x.description)})
 	for _, s := range samples {
 		x.ticks, x.sizes = x.ticks+int64(s.Duration), append(x.sizes, count32(s.Payload))
 		if !s.IsNonSyncSample {

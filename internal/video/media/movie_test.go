@@ -51,9 +51,9 @@ func decoded(t *testing.T, path, kind string, options ...string) (sums []string)
 	return sums
 }
 
-func probed(t *testing.T, path, entries string) (values []float64) {
+func probed(t *testing.T, path, entries string, options ...string) (values []float64) {
 	t.Helper()
-	out, err := exec.Command("ffprobe", "-v", "error", "-show_entries", entries, "-of", "default=nw=1:nk=1", path).CombinedOutput()
+	out, err := exec.Command("ffprobe", append(options, "-v", "error", "-show_entries", entries, "-of", "default=nw=1:nk=1", path)...).CombinedOutput()
 	for field := range bytes.FieldsSeq(out) {
 		value, bad := strconv.ParseFloat(string(field), 64)
 		values, err = append(values, value), errors.Join(err, bad)

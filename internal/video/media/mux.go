@@ -212,21 +212,23 @@ func choose(layers [][]byte) (video, sound Track, err error) {
 	return video, sound, nil
 }
 
-// retime has pictures shown later by shift, and decoded evenly from the given
-// time until the one that it returns. All three are in ticks of [VideoScale].
+// retime has pictures shown later by shift, and decoded from the given time until the one that it returns. All three are in ticks of [VideoScale].
+// They are decoded at their own pace, but never after they are shown: ffmpeg would delay a whole file's pictures by the worst of that.
 func retime(video Track, shift, from int64) (until int64) {
 	moved := func(ticks int64) int64 { return convert(ticks, int64(video.Scale), VideoScale) + shift }
-	at, count := int64(video.Start), int64(len(video.Samples))
-	end := at
-	for _, s := range video.Samples {
-		end += int64(s.Duration)
-	}
-	until = max(moved(end), from+count)
-	decodeAt := func(i int) int64 { return from + (until-from)*int64(i)/count }
+	count := len(video.Samples)
+	own, shown := make([]int64, count+1), make([]int64, count)
 	for i, s := range video.Samples {
-		shown := moved(at+int64(s.PTSOffset)) + decodeLead
-		at += int64(s.Duration)
-		s.Duration, s.PTSOffset = uint32(decodeAt(i+1)-decodeAt(i)), int32(shown-decodeAt(i))
+		shown[i] = moved(int64(video.Start)+own[i]+int64(s.PTSOffset)) + decodeLead
+		own[i+1] = own[i] + int64(s.Duration)
+	}
+	until = max(moved(int64(video.Start)+own[count]), from+int64(count))
+	next := until
+	for i, s := range slices.Backward(video.Samples) {
+		decoded := from + int64(float64(until-from)*float64(own[i])/float64(max(own[count], 1)))
+		decoded = max(min(decoded, shown[i], next-1), from+int64(i))
+		s.Duration, s.PTSOffset = uint32(next-decoded), int32(shown[i]-decoded)
+		next = decoded
 	}
 	return until
 }
