@@ -4,6 +4,9 @@
 
 **Cause.** In an audience of over about 12,000, or in a surge, a newcomer asks no second tracker until its appointment.
 
-**Open.** Asking a second doubles the visits of newcomers, which trackers can afford only outside a surge.
+**Options.** To ask a second always doubles the visits of newcomers, which trackers can afford only outside a surge. To ask it later only moves that cost into the rest of the surge.
 
-**Test.** `TestANewcomerInASurgeIsNotLeftWithOneWrongTrackersTime` is expected to fail.
+**Mend.** Each parent's report says how far the origin's clock is ahead of its stamps, in two bytes. Parents are not believed, but if the origin or a quarter of them disagree with a viewer that has asked only once, it asks again.
+That costs no visit while the trackers agree. Liars can cost each newcomer two visits at most. A tracker that is fast by under about half a second is not noticed, and its viewers play that much early.
+
+**Tests.** `TestANewcomerInASurgeIsNotLeftWithOneWrongTrackersTime`, `TestANewcomerInASurgeAsksOnceUnlessItsParentsDisagree`.
