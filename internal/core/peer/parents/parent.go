@@ -33,6 +33,10 @@ const (
 	enoughTrips = 32
 	unqueued    = 20 * time.Millisecond
 	leastLoss   = 100 * time.Millisecond
+	// A queue comes and goes. Adverts that are all late by over longerWay, and within steadyWithin of each other for steadyFor, have come by a longer path.
+	longerWay    = 250 * time.Millisecond
+	steadyWithin = 30 * time.Millisecond
+	steadyFor    = 5 * time.Second
 )
 
 // Parent is what a viewer has seen of one node that it fetches from.
@@ -49,6 +53,8 @@ type Parent struct {
 	gained  time.Duration // by which the shortest has lately fallen
 	behind  time.Duration // the queue in the viewer's download, when it came
 	usual   time.Duration // the others' round trip then
+	steady  time.Duration // how late its adverts have all been,
+	settled mesh.Time     // and since when
 	untimed bool          // the next advert is to replace the shortest
 
 	quickest time.Duration // from a request to its answer, of those that met no queue
@@ -112,7 +118,18 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 			q.gained -= q.late
 		}
 	}
+	q.followPath(now)
 	return q.late, q.late >= 0
+}
+
+// followPath measures the delay afresh if the path has grown longer. Beside newer parents, that would pass for a full download for good.
+func (q *Parent) followPath(now mesh.Time) {
+	if q.late < longerWay || (q.late-q.steady).Abs() > steadyWithin {
+		q.steady, q.settled = q.late, now
+	} else if now-q.settled > steadyFor {
+		q.rtt += q.late
+		q.forgetDelay()
+	}
 }
 
 // Answered reports whether it has sent an advert.
