@@ -142,6 +142,7 @@ func (d *Door) refuse(now mesh.Time, s *source) Verdict {
 		s.refused, since = now, 0
 	}
 	s.repeats = mostRepeats
+	d.pace.refusals++
 	if since < soonestAgain || d.telling > now || heavy && d.telling > now-tellBurst/2 {
 		s.unasked++
 		d.counts.Refused++

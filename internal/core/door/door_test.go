@@ -15,8 +15,6 @@ const (
 	upload = 600_000
 	// capacity is how many visits a second that upload could carry with nothing else to send.
 	capacity = float64(upload) / visitBytes
-	// A refusal and its answer take refusalBytes.
-	refusalBytes = 172
 )
 
 // caller is one viewer, or a pest that never comes when it is told.
@@ -124,6 +122,15 @@ func TestAdmissionsHoldTheirRateHoweverManyWait(t *testing.T) {
 		if c := st.Counts(); st.late > 3*s || int64(st.misled) > c.Booked/100 || c.Kept != c.Booked {
 			t.Errorf("offered %v times, %d were put off, by up to %v: %+v", times, st.misled, st.late, c)
 		}
+	}
+}
+
+func TestAStampedesRefusalsDoNotThinOutTheTurnsThatFollowIt(t *testing.T) {
+	st := newStreet(Config{})
+	st.send(0, 4*s, 9*capacity, apart)
+	st.run()
+	if least, _ := st.rates(14, 38); least < 0.82*capacity || st.late > 3*s {
+		t.Errorf("of %.0f a second, it let in %.0f, up to %v late", capacity, least, st.late)
 	}
 }
 

@@ -9,10 +9,14 @@ import (
 
 const (
 	// A visit in a crowd takes visitBytes of its host's upload, and visitCPU of a core, with some to spare.
-	visitBytes = 5300
+	visitBytes = 4700
 	visitCPU   = 3 * time.Millisecond
+	// A refusal and its answer take refusalBytes. If those take over lastingRefusals of the upload, that is a stampede,
+	// which will be over before the turns that it books. They are spaced as if it were, the more so the larger it is.
+	refusalBytes    = 172
+	lastingRefusals = 0.19
 	// The door aims to use fill of the upload. A port with a standing queue would slow every visit, and slow visits ask again.
-	fill = 0.94
+	fill = 0.96
 	// What else the port sends is taken to be between these parts of the upload. It is negative if visits are cheaper than was thought.
 	leastOther, mostOther = -0.1, 0.7
 	// The estimates are renewed every reviewEvery, and remember about memory.
@@ -26,16 +30,18 @@ const (
 
 // pace is how many visits a second the host can finish.
 type pace struct {
-	cores   int
-	offered float64 // the upload, as it stands
-	upload  float64 // and on average
-	used    float64 // bytes a second that the port sends
-	other   float64 // and of those, beyond visitBytes for each visit
-	speed   float64 // the part of its rate that the host has kept up with
+	cores    int
+	offered  float64 // the upload, as it stands
+	upload   float64 // and on average
+	used     float64 // bytes a second that the port sends
+	other    float64 // and of those, beyond visitBytes for each visit
+	refusing float64 // and of those, for refusals, which other leaves out
+	speed    float64 // the part of its rate that the host has kept up with
 
 	// Since the last review:
 	reviewed mesh.Time
 	spent    float64
+	refusals float64
 	visits   float64
 	lagged   bool
 }
@@ -52,18 +58,27 @@ func (p *pace) advance(now mesh.Time) {
 	}
 	weight := 1 - math.Exp(-float64(span)/float64(memory))
 	p.upload += weight * (p.offered - p.upload)
-	p.other += weight * ((p.spent-p.visits*visitBytes)/span.Seconds() - p.other)
+	p.refusing += weight * (p.lasting(p.refusals*refusalBytes/span.Seconds()) - p.refusing)
+	p.other += weight * ((p.spent-p.visits*visitBytes-p.refusals*refusalBytes)/span.Seconds() - p.other)
 	p.used += weight * (p.spent/span.Seconds() - p.used)
 	p.speed = min(p.speed+speedUp*span.Seconds(), 1)
 	if p.lagged && max(p.used, p.spent/span.Seconds()) < slowDown*p.offered {
 		p.speed = max(p.speed*slowDown, leastSpeed)
 	}
-	p.reviewed, p.spent, p.visits, p.lagged = now, 0, 0, false
+	p.reviewed, p.spent, p.visits, p.refusals, p.lagged = now, 0, 0, 0, false
+}
+
+// lasting returns how much of what refusals now take is to be expected when their turns come.
+func (p *pace) lasting(refusing float64) float64 {
+	if most := lastingRefusals * p.upload; refusing > most {
+		return most * math.Pow(most/refusing, 3)
+	}
+	return refusing
 }
 
 // each returns the time from one visit to the next.
 func (p *pace) each() time.Duration {
-	other := min(max(p.other/p.upload, leastOther), mostOther)
+	other := min(max(p.other/p.upload, leastOther)+p.refusing/p.upload, mostOther)
 	each := p.span(visitBytes / (fill - other))
 	if p.cores > 0 {
 		each = max(each, visitCPU/time.Duration(p.cores))

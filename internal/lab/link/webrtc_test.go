@@ -492,7 +492,7 @@ func TestAViewerThatWasCutOffIsLetBackInThoughItsOldSocketRemains(t *testing.T) 
 
 func TestACrowdIsRefusedForLittleAndToldWhenToCome(t *testing.T) {
 	const perSecond, size = 20, 100
-	w := newTestMesh(Config{Upload: fast, Spare: perSecond * 5300}, Config{Upload: fast})
+	w := newTestMesh(Config{Upload: fast, Spare: perSecond * 4700}, Config{Upload: fast})
 	for i := range mesh.Addr(size) {
 		w.add(crowd+i, "crowd", Config{Upload: fast, NoUDP: i == size-1})
 		w.hello(crowd + i)

@@ -101,7 +101,7 @@ func testComesInWhenTold(t *testing.T, proxied bool) {
 		t.Errorf("before its turn, it sent %d bytes more", sent-s.SentBytes)
 	}
 	time.Sleep(time.Second)
-	if !introduced() || v.Stats().Reason == status.InLine {
-		t.Errorf("after its turn, it is %v", v.Stats().Reason)
+	if !introduced() || v.Stats().Reason != status.InLine || v.Stats().Wait != 0 { // it is queued until it has a picture
+		t.Errorf("after its turn, it is %v, with %v to wait", v.Stats().Reason, v.Stats().Wait)
 	}
 }

@@ -80,6 +80,9 @@ func needTicket(advice string) Message {
 // inLine words a wait so that the words change no more than every five seconds.
 func inLine(wait time.Duration) Message {
 	const step = 5 * time.Second
+	if wait <= 0 {
+		return Message{Label: "Joining", Heading: "It is your turn", Advice: Joining.Advice, proved: true}
+	}
 	when := "in a moment"
 	if wait > 90*time.Second {
 		when = "in about " + strconv.Itoa(int(wait.Round(time.Minute)/time.Minute)) + " minutes"

@@ -102,7 +102,7 @@ func TestAViewerInLineIsToldItsWaitAtOnceAndThenThatItIsJoining(t *testing.T) {
 	waits := func(d time.Duration) spell {
 		return spell{1, Facts{Reason: status.InLine, Wait: d, Diagnosis: transport.NoTracker}}
 	}
-	got := told(waits(200*time.Second), waits(31*time.Second), waits(29*time.Second), waits(time.Second), of(1, status.Starting, transport.NoProblem))
+	got := told(waits(200*time.Second), waits(31*time.Second), waits(29*time.Second), waits(time.Second), waits(0))
 	for i, want := range []string{"in about 3 minutes", "in about 30 seconds", "in a moment", Joining.Advice} {
 		if len(got) != 4 || !strings.Contains(got[i].Advice, want) {
 			t.Fatalf("it was told %v", got)
