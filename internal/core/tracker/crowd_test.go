@@ -18,10 +18,21 @@ func TestWhileOthersWaitAtTheDoorANewcomerIsGivenTheFewestContacts(t *testing.T)
 	for i := range mesh.Addr(100) {
 		arrive(1000 + i)
 	}
-	calm := len(arrive(ann).Contacts)
+	// Contacts are drawn at random and may coincide, so it takes several newcomers to show how many are allowed.
+	most := func(first mesh.Addr) (contacts int) {
+		for i := range mesh.Addr(20) {
+			m := arrive(first + i)
+			if crowded && !m.Busy {
+				t.Errorf("with a queue, a newcomer was told %+v", m)
+			}
+			contacts = max(contacts, len(m.Contacts))
+		}
+		return contacts
+	}
+	calm := most(2000)
 	crowded = true
-	if m := arrive(bob); calm != wire.MaxContacts || len(m.Contacts) != surgeContacts || !m.Busy {
-		t.Errorf("a newcomer was given %d contacts, and with a queue %+v", calm, m)
+	if queued := most(3000); calm != wire.MaxContacts || queued != surgeContacts {
+		t.Errorf("newcomers were given up to %d contacts, and with a queue up to %d", calm, queued)
 	}
 }
 
