@@ -65,7 +65,7 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 	}
 	group.Go(func() error { return e.deal(ctx) })
 	group.Go(func() error { return e.gather(ctx, log, emit) })
-	go e.dog.watch(ctx, fail)
+	go e.dog.watch(ctx, c.Clock, fail)
 	err := group.Wait()
 	if err != nil && context.Cause(watched) == ErrHung {
 		return ErrHung

@@ -26,7 +26,7 @@ var (
 )
 
 func config(ladder ...int) Config {
-	return Config{FFmpeg: mediatest.Program(), Codec: "libx264", Segment: time.Second, Ladder: ladder, Size: small, SoundKbps: 32}
+	return Config{FFmpeg: mediatest.Program(), Clock: mediatest.Clock(), Codec: "libx264", Segment: time.Second, Ladder: ladder, Size: small, SoundKbps: 32}
 }
 
 // film makes a file from a filter graph, with options for its encoding.
@@ -44,7 +44,7 @@ func encodeFile(t testing.TB, c Config, path string) (b broadcast) {
 	if err := c.Validate(); err != nil {
 		t.Fatal(err)
 	}
-	source := feed.Config{FFmpeg: c.FFmpeg, Hurry: true, Size: c.Size, Segment: c.Segment}
+	source := feed.Config{FFmpeg: c.FFmpeg, Clock: c.Clock, Hurry: true, Size: c.Size, Segment: c.Segment}
 	source.Input = path
 	err := feed.Run(t.Context(), source, quiet, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		return Run(ctx, c, cadence, frames, quiet, func(layers [][]byte) error {

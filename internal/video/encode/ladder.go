@@ -37,6 +37,7 @@ func DefaultLadder() []int { return []int{400, 1200, 2400} }
 // Config says what to make.
 type Config struct {
 	FFmpeg    ffmpeg.Program
+	Clock     ffmpeg.Clock  // by which a worker is taken to have hung
 	Codec     string        // one of ffmpeg's H.264 encoders: see [FindCodec]
 	Preset    string        // of that encoder; "" is our choice
 	Segment   time.Duration // nominally

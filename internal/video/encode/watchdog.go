@@ -5,6 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"layermesh/internal/video/ffmpeg"
 )
 
 const (
@@ -31,12 +33,13 @@ func (d *watchdog) excuse() (end func()) {
 }
 
 // watch counts ticks rather than time, so that a pause of the whole program counts as one.
-func (d *watchdog) watch(ctx context.Context, fail context.CancelCauseFunc) {
-	for still, tick := 0, time.Tick(time.Second); still < hungSeconds || d.draining.Load() && still < drainSeconds; {
-		select {
-		case <-ctx.Done():
+func (d *watchdog) watch(ctx context.Context, clock ffmpeg.Clock, fail context.CancelCauseFunc) {
+	for still := 0; still < hungSeconds || d.draining.Load() && still < drainSeconds; {
+		tick, stop := clock.WithTimeout(ctx, time.Second)
+		<-tick.Done()
+		stop()
+		if ctx.Err() != nil {
 			return
-		case <-tick:
 		}
 		if still++; d.moved.Swap(false) || d.excused.Load() > 0 {
 			still = 0

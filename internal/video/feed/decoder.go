@@ -194,7 +194,7 @@ func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
 	}
 	r.jammed.Store(kind == demux.Sound)
 	defer r.jammed.Store(false)
-	send(r.ctx, r.tracks[kind].coded, piece{coding, data, time.Now()})
+	send(r.ctx, r.tracks[kind].coded, piece{coding, data, r.Clock.Now()})
 }
 
 // take returns the next piece, which has no coding if there are no more.
@@ -231,7 +231,7 @@ func (r *run) follow(kind demux.Kind) (err error) {
 				prepared = new(ts.Joiner).Join
 			}
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
-				if kind == demux.Picture && r.Pace == source.Pushed && time.Since(p.came) > mostBehind {
+				if kind == demux.Picture && r.Pace == source.Pushed && r.Clock.Since(p.came) > mostBehind {
 					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
 					for len(t.coded) > 0 && p.coding == coding {
 						p = t.take(ctx)

@@ -101,6 +101,19 @@ func TestALiveFeedOnThisMachineOutlivesItsDecoder(t *testing.T) {
 	}
 }
 
+func TestASlowMachineIsNotTakenForAFaultyDecoder(t *testing.T) {
+	t.Parallel()
+	film := mediatest.FFmpeg(t, nil, "-stream_loop", "1", "-i", reference(t), "-c", "copy", "-f", "flv", "-")
+	for name, arm := range map[string]string{"sound": "*-bsf:a*) sleep 2.5", "pictures": "*bwdif*) sleep 6"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := publish(t, config(""), film)
+			c.FFmpeg = wrapped(t.TempDir(), c.FFmpeg, arm)
+			wantReference(t, c)
+		})
+	}
+}
+
 // wrapped returns an ffmpeg that first tries its arguments on one arm of a shell's case.
 func wrapped(dir string, program ffmpeg.Program, arm string) ffmpeg.Program {
 	// No process may be started while the script is open for writing, or it could not be run.

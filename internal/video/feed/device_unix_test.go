@@ -20,7 +20,7 @@ func TestANamedPipesFeedIsWaitedForAgain(t *testing.T) {
 	if err := syscall.Mkfifo(c.Input, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	ups, first := 0, make(chan struct{})
 	go func() {

@@ -24,7 +24,7 @@ import (
 var quiet = slog.New(slog.DiscardHandler)
 
 func config(input string) Config {
-	return Config{Config: source.Config{Input: input}, FFmpeg: mediatest.Program(), Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
+	return Config{Config: source.Config{Input: input}, FFmpeg: mediatest.Program(), Clock: mediatest.Clock(), Size: media.Size{Width: 128, Height: 72}, Segment: time.Second}
 }
 
 // each calls a function with each frame.
@@ -59,7 +59,7 @@ func allFrames(t *testing.T, c Config) (frames []media.Frame) {
 }
 
 // patience is how long any test waits for what must happen.
-const patience = 2 * time.Minute
+const patience = 5 * time.Minute
 
 // until returns a feed's frames up to one that the test is waiting for, and the log.
 func until(t *testing.T, c Config, enough func([]media.Frame) bool) (frames []media.Frame, log string) {
@@ -180,7 +180,7 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 			t.Parallel()
 			var running sync.WaitGroup
 			defer running.Wait()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
 			defer cancel()
 
 			c := config(mediatest.FreeAddress(t, scheme))
@@ -222,7 +222,7 @@ func TestASourceThatAnswersAndSaysNothingIsCalledAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer source.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	go func() {
 		defer cancel()
 		for range 2 {

@@ -30,7 +30,7 @@ func TestSilentCallerDoesNotHoldTheListenerForEver(t *testing.T) {
 			var running sync.WaitGroup
 			defer running.Wait()
 			const patience = openLimit + 20*time.Second
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			ctx, cancel := mediatest.Clock().WithTimeout(t.Context(), patience)
 			defer cancel()
 
 			scheme, guarded := strings.CutSuffix(name, " with a passphrase")
@@ -77,7 +77,9 @@ func TestACallerThatTricklesDoesNotHoldTheListener(t *testing.T) {
 			return
 		}
 		defer caller.Close()
-		defer time.AfterFunc(patience, cancel).Stop()
+		limit := c.Clock.Timer(cancel)
+		limit.Reset(patience)
+		defer limit.Stop()
 		running.Go(func() { time.Sleep(5 * time.Second); mediatest.Send(ctx, c.Input) })
 		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 			caller.Write([]byte{3}) // RTMP begins with that, and any 1,536 more

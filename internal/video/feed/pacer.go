@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
@@ -80,6 +81,7 @@ type pacer struct {
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
 	stored   bool          // it is a film, in which no picture was lost or came late
+	limits   ffmpeg.Clock  // by which patience runs out
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
 	emit     func(f media.Frame, repeated, silent bool)
@@ -175,19 +177,33 @@ func (p *pacer) hear(until int64) {
 // await waits for sound only if some is expected, and only once in vain. A live feed does not wait for any that is far too late.
 func (p *pacer) await() bool {
 	for p.sounds != nil && (p.expected || len(p.sounds) > 0) {
-		select {
-		case b, open := <-p.sounds:
-			if p.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap); b.data != nil {
-				p.head = &b
-				return true
-			} else if !open {
-				p.sounds = nil
-			}
-		case <-time.After(p.patience):
+		b, inTime := p.receive()
+		if !inTime {
 			p.expected = p.excused != nil && p.excused()
+			continue
+		}
+		p.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap)
+		if b.data != nil {
+			p.head = &b
+			return true
 		}
 	}
 	return false
+}
+
+// receive returns the next block of sound, which is empty at its end, unless patience runs out first.
+func (p *pacer) receive() (b block, inTime bool) {
+	patient, stop := p.limits.WithTimeout(context.Background(), p.patience)
+	defer stop()
+	select {
+	case b, open := <-p.sounds:
+		if !open {
+			p.sounds = nil
+		}
+		return b, true
+	case <-patient.Done():
+		return block{}, false
+	}
 }
 
 // settle chooses the cadence, and begins the first frame at the first picture.

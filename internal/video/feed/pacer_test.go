@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/video/media"
@@ -56,6 +57,26 @@ func TestALongWaitForAPictureIsKeptOnlyIfSoundFillsIt(t *testing.T) {
 		if _, shown, _ := paced(t, 50, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 3000}, sound); int64(len(shown)) != c.want {
 			t.Errorf("%s: %d frames, want %d", name, len(shown), c.want)
 		}
+	}
+}
+
+func TestALiveFeedWaitsOnlySoLongForItsSound(t *testing.T) {
+	for late, wantSilent := range map[time.Duration]bool{mostRush - time.Millisecond: false, mostRush + time.Millisecond: true} {
+		synctest.Test(t, func(t *testing.T) {
+			pictures, sounds := make(chan block, 1), make(chan block, 2)
+			pictures <- block{data: []byte("a"), rate: 50}
+			close(pictures)
+			sounds <- block{expected: true}
+			time.AfterFunc(late, func() { sounds <- block{data: make([]byte, media.SampleRate*media.SampleLen)} })
+			began, got := time.Now(), ""
+			p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, patience: mostRush, emit: func(_ media.Frame, _, silent bool) {
+				got += fmt.Sprint(silent, " after ", time.Since(began))
+			}}
+			p.play(t.Context(), pictures, sounds)
+			if want := fmt.Sprint(wantSilent, " after ", min(late, mostRush)); got != want {
+				t.Errorf("with sound %v late, silence is %s, want %s", late, got, want)
+			}
+		})
 	}
 }
 

@@ -33,7 +33,7 @@ func shelf(t *testing.T) (dir, site string) {
 
 // watchFor returns the brightness of so many pictures, and how long they took.
 func watchFor(t *testing.T, c Config, n int) (seen []byte, took time.Duration) {
-	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	ctx, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	var began time.Time
 	err := Run(ctx, c, quiet, each(func(f media.Frame) {
@@ -69,12 +69,12 @@ func TestWhatComesInARushIsPlayedInRealTime(t *testing.T) {
 	}
 }
 
-// The test holds up the pictures, as a pause of the whole program does.
+// The test holds up the pictures, as a pause of the whole program does. To sleep would stop the clock too.
 func TestAFileGoesOnAfterAPause(t *testing.T) {
 	t.Parallel()
 	dir, _ := shelf(t)
 	c, slow := config(filepath.Join(dir, "a.ts")), filepath.Join(dir, "ffmpeg")
-	script := fmt.Sprintf("#!/bin/sh\n'%s' \"$@\" | { head -c 400000; sleep 6; cat; }\n", c.FFmpeg)
+	script := fmt.Sprintf("#!/bin/sh\n'%s' \"$@\" | { head -c 400000; timeout 6 tail -f /dev/null; cat; }\n", c.FFmpeg)
 	c.FFmpeg, c.Meter = ffmpeg.Program(slow), new(Meter)
 	mediatest.Script(t, slow, script)
 	if seen, _ := watchFor(t, c, 140); seen[139] < seen[0]+139 || bytes.Count(seen, seen[:1]) > 2 {
