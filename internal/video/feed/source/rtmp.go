@@ -5,18 +5,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/subtle"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/bluenviron/gortmplib"
-	"github.com/bluenviron/gortmplib/pkg/bytecounter"
 	"github.com/bluenviron/gortmplib/pkg/message"
-	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"layermesh/internal/video/feed/demux"
 )
@@ -89,30 +87,39 @@ func (r *recorder) Read(b []byte) (int, error) {
 func (s *Source) rtmp(r *recorder, conn gortmplib.Conn) Opening {
 	return Opening{Pace: Pushed, Read: func(to demux.Sink) error {
 		r.read.Next(handshakeLen)
-		counted, tags := bytecounter.NewReader(io.MultiReader(&r.read, r.Conn)), demux.FLV{To: to}
-		counted.SetCount(handshakeLen)
-		messages := rawmessage.NewReader(counted, counted, func(n uint32) error { return conn.Write(&message.Acknowledge{Value: n}) })
-		for {
-			m, err := messages.Read()
-			if err != nil {
-				return demux.Ended(err)
-			}
-			b := append(m.Body[:min(len(m.Body), 6):min(len(m.Body), 6)], 0, 0, 0, 0, 0, 0)
-			switch value := binary.BigEndian.Uint32(b); message.Type(m.Type) {
-			case message.TypeSetChunkSize:
-				err = messages.SetChunkSize(max(value, 1))
+		counted := &acknowledger{from: io.MultiReader(&r.read, r.Conn), conn: conn, count: handshakeLen}
+		tags := demux.FLV{To: to}
+		return demux.Ended(readMessages(counted, func(m rtmpMessage) error {
+			var b [6]byte
+			copy(b[:], m.body)
+			switch message.Type(m.kind) {
 			case message.TypeSetWindowAckSize:
-				messages.SetWindowAckSize(value)
+				counted.window = number(b[:4])
 			case message.TypeUserControl:
-				if message.UserControlType(value>>16) == message.UserControlTypePingRequest {
-					err = conn.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(b[2:])})
+				if message.UserControlType(number(b[:2])) == message.UserControlTypePingRequest {
+					return conn.Write(&message.UserControlPingResponse{ServerTime: number(b[2:])})
 				}
-			default:
-				err = tags.Add(m.Type, m.Timestamp, m.Body)
 			}
-			if err != nil {
-				return err
-			}
-		}
+			return tags.Add(m.kind, time.Duration(m.ms)*time.Millisecond, m.body)
+		}))
 	}}
+}
+
+// acknowledger tells the other end how much has been read, as often as that has asked.
+type acknowledger struct {
+	from                io.Reader
+	conn                gortmplib.Conn
+	count, told, window uint32
+}
+
+func (a *acknowledger) Read(b []byte) (int, error) {
+	if a.window > 0 && a.count-a.told >= a.window {
+		a.told = a.count
+		if err := a.conn.Write(&message.Acknowledge{Value: a.count}); err != nil {
+			return 0, err
+		}
+	}
+	n, err := a.from.Read(b)
+	a.count += uint32(n)
+	return n, err
 }
