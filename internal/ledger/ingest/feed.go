@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -219,7 +220,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		status, retry := statusOf(err), Passing(err)
 		if ctx.Err() != nil {
 			return ctx.Err()
-		} else if err != nil && !retry && status != http.StatusGone {
+		} else if err != nil && !retry && !costsOnlyItself(status) {
 			return err
 		}
 		if err == nil && news.standby { // its input may be seconds ahead of the other's
@@ -241,6 +242,11 @@ func (f *Feed) Run(ctx context.Context) error {
 			f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index < max(s.Index+1, f.owed) })
 		})
 	}
+}
+
+// costsOnlyItself reports whether a refusal is of one segment, so that the next may be taken.
+func costsOnlyItself(status int) bool {
+	return status == http.StatusGone || status == http.StatusRequestEntityTooLarge
 }
 
 // is reports whether the origin has refused for a reason.
@@ -295,9 +301,21 @@ func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
 		*r = reporter{log: r.log, dropped: r.dropped}
 	case statusOf(err) == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery: // as after a burst
 	default:
-		if r.failing = cmp.Or(r.failing, time.Now()); time.Since(r.failing) >= worryAfter && time.Since(r.warned) > warnEvery {
-			r.log.Warn("segments are not reaching viewers", "waiting", waiting, "reason", err)
-			r.warned = time.Now()
-		}
+		r.warn(s, err, waiting)
+	}
+}
+
+// warn says, now and then, why segments are not being taken.
+func (r *reporter) warn(s Segment, err error, waiting int) {
+	r.failing = cmp.Or(r.failing, time.Now())
+	switch {
+	case time.Since(r.warned) <= warnEvery:
+	case statusOf(err) == http.StatusRequestEntityTooLarge: // which the origin itself never answers
+		r.log.Error("a proxy in front of the origin refused a segment as too large, so viewers lose it; raise its limit, which in nginx is client_max_body_size",
+			"bytes", len(bytes.Join(s.Layers, nil)))
+		r.warned, r.dropped = time.Now(), time.Now()
+	case time.Since(r.failing) >= worryAfter:
+		r.log.Warn("segments are not reaching viewers", "waiting", waiting, "reason", err)
+		r.warned = time.Now()
 	}
 }

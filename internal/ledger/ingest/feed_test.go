@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -144,6 +145,25 @@ func TestTheEncoderWaitsForAnOriginThatIsDownBehindAProxy(t *testing.T) {
 		})
 		if got, err := client.AwaitFormat(s.Context(), unlogged); err != nil || got.Delay != usual.Delay {
 			s.Errorf("got %v, %v", got, err)
+		}
+	})
+}
+
+func TestASegmentThatIsTooLargeForAProxyCostsOnlyItself(t *testing.T) {
+	withStation(t, func(s *station) {
+		var log strings.Builder
+		var acked []int
+		feed := NewFeed(clientOn(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/3") || strings.HasSuffix(r.URL.Path, "/4") {
+				w.WriteHeader(http.StatusRequestEntityTooLarge)
+			} else {
+				s.handler.ServeHTTP(w, r)
+			}
+		}), slog.New(slog.NewTextHandler(&log, nil)))
+		feed.Acked = func(seg Segment, _ Ack) { acked = append(acked, seg.Index) }
+		s.film(feed, 8)
+		if !slices.Equal(acked, []int{0, 1, 2, 5, 6, 7}) || strings.Count(log.String(), "client_max_body_size") != 1 || strings.Contains(log.String(), "too slow") {
+			s.Errorf("the origin took %v, and the log says: %s", acked, &log)
 		}
 	})
 }
