@@ -3,6 +3,7 @@ package feed
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -127,5 +129,36 @@ func TestAFilmIsKnownByItsBytesAndNotByAMirrorsDate(t *testing.T) {
 		if ending.Store(1); !first || again || !plays() {
 			t.Errorf("with ranges %t, it is played %t and again %t, or the next film is not played", ranges, first, again)
 		}
+	}
+}
+
+func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
+	t.Parallel()
+	hevc := func(filter, params string) []byte {
+		return mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=white:s=128x72:r=25:d=1"+filter, "-c:v", "libx265", "-x265-params", "log-level=none:pools=1:keyint=10:open-gop=0"+params, "-f", "mpegts", "-")
+	}
+	fields, whole := hevc(",setfield=tff,separatefields", ":interlace=tff"), hevc("", "")
+	inMatroska := mediatest.FFmpeg(t, fields, "-i", "-", "-c", "copy", "-f", "matroska", "-")
+	piped := config(serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(inMatroska) }))
+	piped.Film = true
+	for name, c := range map[string]struct {
+		Config
+		least, most int
+	}{
+		"fields":                      {config(written(t, "a.ts", fields)), 50, 50},
+		"fields, cut anywhere":        {config(written(t, "a.ts", mediatest.Repacket(fields, rand.New(rand.NewPCG(1, 0)), false))), 50, 50},
+		"fields, joined late":         {config(written(t, "a.ts", slices.Concat(fields[:3*188], fields[4*188:]))), 40, 50},
+		"fields, then whole frames":   {config(written(t, "a.ts", slices.Concat(fields, whole))), 98, 100},
+		"whole frames":                {config(written(t, "a.ts", whole)), 25, 25},
+		"fields in Matroska, as sent": {piped, 50, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			frames := allFrames(t, c.Config)
+			// What comes before the first key picture may be grey.
+			barred := slices.IndexFunc(frames[max(len(frames)-c.least, 0):], func(f media.Frame) bool { return slices.Min(f.Picture[:128*72]) < 200 })
+			if barred >= 0 || len(frames) < c.least || len(frames) > c.most {
+				t.Errorf("of %d frames, number %d has bars", len(frames), barred)
+			}
+		})
 	}
 }

@@ -66,6 +66,7 @@ type run struct {
 
 type track struct {
 	coded   chan piece
+	ahead   []piece // taken from that by [run.fieldHeight]
 	begun   atomic.Bool
 	input   atomic.Value // the pipe to its decoder
 	kill    atomic.Pointer[context.CancelFunc]
@@ -122,7 +123,7 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("V:0"), r.soundOptions("a:0?")), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("V:0", 0), r.soundOptions("a:0?")), nil, tell(r.Opening))
 		})
 	default:
 		stream, colours := r.list()
@@ -135,7 +136,7 @@ func (r *run) decode(p *pacer) error {
 			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
 		})
 		start(demux.Picture, func() error {
-			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("V:0")), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("V:0", 0)), nil, tell(r.Opening))
 		})
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
@@ -199,6 +200,11 @@ func (r *run) put(kind demux.Kind, coding *demux.Coding, data []byte) {
 
 // take returns the next piece, which has no coding if there are no more.
 func (t *track) take(ctx context.Context) (p piece) {
+	if len(t.ahead) > 0 {
+		p = t.ahead[0]
+		t.ahead[0], t.ahead = piece{}, t.ahead[1:]
+		return p
+	}
 	select {
 	case p = <-t.coded:
 	case <-ctx.Done():
@@ -206,12 +212,31 @@ func (t *track) take(ctx context.Context) (p piece) {
 	return p
 }
 
+// fieldHeight returns that of the pictures from a piece on, if each is a field. What it reads to find out is still to be taken.
+func (r *run) fieldHeight(kind demux.Kind, first *piece) int {
+	t := &r.tracks[kind]
+	var seeker demux.FieldSeeker
+	var read []piece
+	for p := *first; kind == demux.Picture && p.coding == first.coding && seeker.Add(p.coding, p.data); {
+		p = t.take(r.ctx)
+		read = append(read, p)
+	}
+	t.ahead = append(read, t.ahead...)
+	if len(read) > 0 { // none of them has been waiting for a decoder
+		first.came = r.Clock.Now()
+	}
+	for i := range read {
+		t.ahead[i].came = first.came
+	}
+	return seeker.Height
+}
+
 // follow runs a decoder for each coding of a track in turn, and another if one fails.
 func (r *run) follow(kind demux.Kind) (err error) {
 	t := &r.tracks[kind]
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
 		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format, r.cuts(p.coding))...)
-		output := r.pictureOptions(cmp.Or(coding.Stream, "V:0"))
+		output := r.pictureOptions(cmp.Or(coding.Stream, "V:0"), r.fieldHeight(kind, &p))
 		if kind == demux.Sound {
 			output = r.soundOptions(coding.Stream)
 			if coding.Format != "" { // so there is no other track to be found
@@ -320,7 +345,12 @@ func (r *run) unwrap(at int64) int64 {
 // nearest returns the number nearest to 0 that differs from n by a whole number of turns.
 func nearest(n, turn int64) int64 { return ((n+turn/2)%turn+turn)%turn - turn/2 }
 
-func (r *run) pictureOptions(stream string) []string {
+// pictureOptions has ffmpeg take a stream. Any of its pictures that are fieldHeight high are fields, to be shown twice as tall.
+func (r *run) pictureOptions(stream string, fieldHeight int) []string {
+	deinterlace, shape := "bwdif=mode=send_field:deint=interlaced", "dar"
+	if fieldHeight > 0 {
+		deinterlace, shape = "setfield=prog", fmt.Sprintf("(dar/(1+eq(ih,%d)))", fieldHeight)
+	}
 	// Fit the picture, as it is meant to be displayed, and put bars round it. One
 	// that is within 2% of the right shape is stretched instead, which nobody sees.
 	fit := func(side int, wanted string) string {
@@ -331,10 +361,10 @@ func (r *run) pictureOptions(stream string) []string {
 	// each, as MPEG-2, has, whatever the feed's own codec, and costs next to nothing. Its times must rise, so whole turns are added to them.
 	// ffmpeg forgets how many when the picture changes its size, so it begins from a number that grows faster than they can: the microseconds since now.
 	return strings.Fields(fmt.Sprintf(`-map 0:%s -c:v:0 rawvideo -threads:v:0 1 -fps_mode:v:0 passthrough -enc_time_base:v:0 1:1000 -bsf:v:0 %s
-		-filter:v:0 bwdif=mode=send_field:deint=interlaced,scale=%s:%s:out_color_matrix=bt709:out_range=tv,format=yuv420p,pad=%d:%d:-1:-1
+		-filter:v:0 %[10]s,scale=%[3]s:%s:out_color_matrix=bt709:out_range=tv,format=yuv420p,pad=%d:%d:-1:-1
 		-map 0:%[1]s -c:v:1 mpeg2video -threads:v:1 1 -flags:v:1 +low_delay -fps_mode:v:1 vfr -enc_time_base:v:1 1:%[7]d
 		-filter:v:1 crop=16:16,format=yuv420p,settb=1/%[7]d,setpts='st(0,if(isnan(PREV_OUTPTS),floor(abs(time(0)*1e6-%[8]d)),PREV_OUTPTS+1));ld(0)+mod(PTS-ld(0),%[9]d)'`,
-		stream, counted, fit(w, fmt.Sprint(h, "*dar")), fit(h, fmt.Sprint(w, "/dar")), w, h, captionRate, time.Now().UnixMicro(), captionTurn))
+		stream, counted, fit(w, fmt.Sprint(h, "*", shape)), fit(h, fmt.Sprint(w, "/", shape)), w, h, captionRate, time.Now().UnixMicro(), captionTurn, deinterlace))
 }
 
 // soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
