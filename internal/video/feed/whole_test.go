@@ -25,6 +25,7 @@ import (
 	"github.com/bluenviron/gortsplib/v5/pkg/description"
 	"github.com/bluenviron/gortsplib/v5/pkg/format"
 	"github.com/bluenviron/gortsplib/v5/pkg/liberrors"
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
 	"layermesh/internal/video/media"
@@ -245,6 +246,22 @@ func TestAFeedOnUDPIsJoinedBetweenKeyPictures(t *testing.T) {
 type camera struct {
 	server *gortsplib.Server
 	stream atomic.Pointer[gortsplib.ServerStream]
+	// habit, if set, is given each packet, and returns the one to be sent in its place, if any.
+	habit     func(isSound bool, p *rtp.Packet) *rtp.Packet
+	reporting bool
+	reports   sync.Map // the sender's latest for each track
+}
+
+// filming has a camera send what ffmpeg makes, and returns its address.
+func filming(t *testing.T, cam *camera, graph, codecs string) string {
+	host := mediatest.FreeAddress(t, "tcp")[len("tcp://"):]
+	cam.server = &gortsplib.Server{Handler: cam, RTSPAddress: host, DisableRTCPSenderReports: true}
+	if err := cam.server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(cam.server.Close)
+	keepRunning(t, strings.Fields("-re -f lavfi -i "+graph+" -c:v "+codecs+" -pkt_size 1200 -rtsp_transport tcp -f rtsp rtsp://"+host+"/main")...)
+	return "rtsp://admin:it's%20SECRET^1@" + host + "/main"
 }
 
 func (c *camera) OnAnnounce(ctx *gortsplib.ServerHandlerOnAnnounceCtx) (*base.Response, error) {
@@ -274,7 +291,25 @@ func (c *camera) OnPlay(*gortsplib.ServerHandlerOnPlayCtx) (*base.Response, erro
 }
 
 func (c *camera) OnRecord(ctx *gortsplib.ServerHandlerOnRecordCtx) (*base.Response, error) {
-	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) { c.stream.Load().WritePacketRTP(m, p) })
+	ctx.Session.OnPacketRTCPAny(func(m *description.Media, p rtcp.Packet) {
+		if report, ok := p.(*rtcp.SenderReport); ok && c.reporting {
+			c.reports.Store(m, *report)
+		}
+	})
+	ctx.Session.OnPacketRTPAny(func(m *description.Media, _ format.Format, p *rtp.Packet) {
+		if c.habit != nil {
+			p = c.habit(m.Type == description.MediaTypeAudio, p.Clone())
+		}
+		if p == nil {
+			return
+		}
+		c.stream.Load().WritePacketRTP(m, p)
+		if latest, ok := c.reports.Load(m); ok {
+			report := latest.(rtcp.SenderReport)
+			report.SSRC = p.SSRC
+			c.stream.Load().WritePacketRTCP(m, &report)
+		}
+	})
 	return &base.Response{StatusCode: base.StatusOK}, nil
 }
 
@@ -284,15 +319,7 @@ func TestACameraGetsItsPasswordAndFFmpegDoesNot(t *testing.T) {
 	for _, codecs := range []string{"libx264 -g 25 -c:a aac", "libx265 -x265-params keyint=25:pools=1 -c:a pcm_mulaw -ar 8000", "mjpeg -huffman default -force_duplicated_matrix 1 -c:a libopus"} {
 		t.Run(strings.Fields(codecs)[0], func(t *testing.T) {
 			t.Parallel()
-			host := mediatest.FreeAddress(t, "tcp")[len("tcp://"):]
-			cam := new(camera)
-			cam.server = &gortsplib.Server{Handler: cam, RTSPAddress: host}
-			if err := cam.server.Start(); err != nil {
-				t.Fatal(err)
-			}
-			defer cam.server.Close()
-			keepRunning(t, strings.Fields("-re -f lavfi -i color=white:s=128x72:r=25[out0];sine[out1] -c:v "+codecs+" -pkt_size 1200 -rtsp_transport tcp -f rtsp rtsp://"+host+"/main")...)
-			c, watcher := watched(t, config("rtsp://admin:it's%20SECRET^1@"+host+"/main"))
+			c, watcher := watched(t, config(filming(t, new(camera), "color=white:s=128x72:r=25[out0];sine[out1]", codecs)))
 			frames, log := until(t, c, count(60))
 			if last := frames[59]; last.Picture[0] < 200 || !loud(last) || !strings.Contains(log, "fps=25\n") || strings.Contains(log+watcher(), "SECRET") {
 				t.Errorf("its picture was %d, and its tone %v; the log:\n%s", last.Picture[0], loud(last), log)

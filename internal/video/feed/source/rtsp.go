@@ -21,6 +21,9 @@ import (
 	"layermesh/internal/video/timed"
 )
 
+// rtspZero is added to a camera's times, which count from its first packet. They may jump back by hours, and Matroska's cannot be negative.
+const rtspZero = 30 * 24 * time.Hour
+
 func (s *Source) prepareRTSP() error {
 	address, err := s.address.url()
 	transport := s.options.take("-rtsp_transport")
@@ -45,6 +48,7 @@ func (s *Source) prepareRTSP() error {
 
 func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, to demux.Sink) error {
 	var tracks [2][]*description.Media
+	lips := new(lipSync)
 	for _, m := range offer.Medias {
 		if kind := slices.Index([]description.MediaType{description.MediaTypeVideo, description.MediaTypeAudio}, m.Type); kind >= 0 && !m.IsBackChannel {
 			tracks[kind] = append(tracks[kind], m)
@@ -62,32 +66,61 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 			return err
 		}
 		coding := demux.Matroska(codec, settings, float32(f.ClockRate()))
-		camera.OnPacketRTP(m, f, func(p *rtp.Packet) {
-			at, known := camera.PacketPTS(m, p)
-			var packets [][]byte
-			switch data := unpack(p).(type) {
-			case []byte:
-				packets = [][]byte{data}
-			case [][]byte: // a picture's units, or several packets of AAC
-				if packets = data; kind == int(demux.Picture) {
-					packets = [][]byte{delimited(data...)}
-				}
-			}
-			for i, data := range packets {
-				if seconds := float64(at+int64(i)*mpeg4audio.SamplesPerAccessUnit) / float64(f.ClockRate()); known && len(data) > 0 {
-					shown := time.Minute + time.Duration(seconds*1e9) // a time may be a little before 0
-					if kind == int(demux.Picture) {
-						to.Came.Note(shown.Milliseconds() * (timed.Second / 1000))
-					}
-					to.Put(demux.Kind(kind), coding, demux.Block(shown, data))
-				}
-			}
-		})
+		track := rtspTrack{camera, m, demux.Kind(kind), coding, unpack, lips, to}
+		camera.OnPacketRTP(m, f, track.take)
 	}
 	if _, err := camera.Play(nil); err != nil {
 		return err
 	}
 	return camera.Wait()
+}
+
+// rtspTrack is one that has been set up.
+type rtspTrack struct {
+	camera *gortsplib.Client
+	media  *description.Media
+	kind   demux.Kind
+	coding *demux.Coding
+	unpack func(*rtp.Packet) any
+	lips   *lipSync
+	to     demux.Sink
+}
+
+func (t rtspTrack) take(p *rtp.Packet) {
+	ticks, known := t.camera.PacketPTS(t.media, p)
+	made, _ := t.camera.PacketNTP(t.media, p)
+	packets := t.packets(p)
+	if !known || len(packets) == 0 {
+		return
+	}
+	at := rtspZero + t.duration(ticks)
+	if t.kind == demux.Picture {
+		t.lips.picture(at, made)
+		t.to.Came.Note(at.Milliseconds() * (timed.Second / 1000))
+	} else {
+		at = t.lips.sound(at, made)
+	}
+	for i, data := range packets {
+		t.to.Put(t.kind, t.coding, demux.Block(at+t.duration(int64(i)*mpeg4audio.SamplesPerAccessUnit), data))
+	}
+}
+
+// packets returns those that a packet of RTP completes.
+func (t rtspTrack) packets(p *rtp.Packet) (packets [][]byte) {
+	switch data := t.unpack(p).(type) {
+	case []byte:
+		packets = [][]byte{data}
+	case [][]byte: // a picture's units, or several packets of AAC
+		packets = data
+		if t.kind == demux.Picture {
+			packets = [][]byte{delimited(data...)}
+		}
+	}
+	return slices.DeleteFunc(packets, func(data []byte) bool { return len(data) == 0 })
+}
+
+func (t rtspTrack) duration(ticks int64) time.Duration {
+	return time.Duration(float64(ticks) / float64(t.media.Formats[0].ClockRate()) * float64(time.Second))
 }
 
 // unpacker returns a codec as Matroska describes it, and a function that gives whatever a packet completes. That is nil if the format is not known.
@@ -102,12 +135,35 @@ func unpacker(f format.Format) (codec string, settings []byte, unpack func(*rtp.
 	case *format.MPEG4Audio:
 		settings, _ = f.Config.Marshal()
 		return "A_AAC", settings, whole(f.CreateDecoder())
+	case *format.MPEG4AudioLATM:
+		return latm(f)
 	case *format.Opus:
 		return "A_OPUS", nil, whole(f.CreateDecoder())
 	case *format.G711: // as Windows does: the law, the channels, two rates that are not read, and the size of a sample
 		return "A_MS/ACM", []byte{map[bool]byte{false: 6, true: 7}[f.MULaw], 0, byte(f.ChannelCount), 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 8, 0}, whole(f.CreateDecoder())
 	}
 	return "", nil, nil
+}
+
+// latm is [unpacker] for AAC in LATM (RFC 6416), if its settings are in the camera's description.
+func latm(f *format.MPEG4AudioLATM) (codec string, settings []byte, unpack func(*rtp.Packet) any) {
+	decoder, err := f.CreateDecoder()
+	if err != nil || f.CPresent {
+		return "", nil, nil
+	}
+	settings, _ = f.StreamMuxConfig.Programs[0].Layers[0].AudioSpecificConfig.Marshal()
+	return "A_AAC", settings, func(p *rtp.Packet) any {
+		element := mpeg4audio.AudioMuxElement{StreamMuxConfig: f.StreamMuxConfig}
+		data, err := decoder.Decode(p)
+		if err != nil || element.Unmarshal(data) != nil {
+			return nil
+		}
+		var packets [][]byte
+		for _, programmes := range element.Payloads {
+			packets = append(packets, programmes[0][0])
+		}
+		return packets
+	}
 }
 
 func delimited(units ...[]byte) []byte {
