@@ -130,6 +130,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
 | [one-reader-of-ladders](one-reader-of-ladders.md) | Encoding and passthrough share one reader, whose followers hold a track and not an address. |
 | [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
+| [the-feeds-clock](the-feeds-clock.md) | The feed's limits run on a clock that stands still, in tests, while ffmpeg works. |
 | [when-a-picture-was-made](when-a-picture-was-made.md) | Each picture knows when it was made. |
 
 ## CDNs, relays and HLS
