@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 	"syscall"
@@ -50,7 +51,16 @@ func Loopback() string {
 	return address
 }
 
+// tryChild has Go make the trial child with which it learns, once, whether Linux has pidfds.
+// It does that without the fork lock, so the child could otherwise hold a port that is being probed.
+var tryChild = sync.OnceFunc(func() {
+	if self, err := os.FindProcess(os.Getpid()); err == nil {
+		self.Release()
+	}
+})
+
 func probe(address string) error {
+	tryChild()
 	syscall.ForkLock.RLock() // or a process that is being started could hold the port for a moment after it is closed
 	defer syscall.ForkLock.RUnlock()
 	tcp, err := net.Listen("tcp", address)
