@@ -136,6 +136,7 @@ func TestTimedDataFiresOnceAcrossAPauseAndOnlyIfItsPictureIsShown(t *testing.T) 
 	pauseAndThen("resume")
 	b.insist("events.timed[0].seq + events.timed[0].offset > before.seq + before.offset",
 		`!events.replayed.length || events.timed[0].seq + events.timed[0].offset < before.seq + before.offset + 0.9`)
+	t.Log("paused at, told of, and replayed:", eval[string](b, `JSON.stringify([before.seq + before.offset, events.timed.map((e) => e.seq + e.offset), events.replayed.map((e) => e.seq)])`))
 }
 
 func TestMobileDataNeverGetsTheTopOfASmallLadder(t *testing.T) {
