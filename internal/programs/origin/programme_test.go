@@ -57,6 +57,10 @@ func testTheProgrammeTakesOnlyWellFormedOrdersFromTheOperator(t *testing.T) {
 }
 
 func TestAnOriginIsHealthyBetweenMatchesAndStaysOffAirThroughARestart(t *testing.T) {
+	memnet.Test(t, testAnOriginIsHealthyBetweenMatchesAndStaysOffAirThroughARestart)
+}
+
+func testAnOriginIsHealthyBetweenMatchesAndStaysOffAirThroughARestart(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Synthetic = true
 	s := start(t, cfg, false)
