@@ -15,10 +15,16 @@ type witness struct {
 	held   *stream.Manifest
 }
 
-// keep takes a manifest from an origin.
-func (w *witness) keep(raw []byte) {
-	if m, err := w.stream.Open(raw); err == nil && (w.held == nil || m.Seq > w.held.Seq) {
+// keep takes a manifest from an origin. Two rivals may be in step, so that neither is ever behind. One that has given
+// the same number another time is therefore shown the first at once.
+func (w *witness) keep(net mesh.Network, raw []byte) {
+	m, err := w.stream.Open(raw)
+	switch {
+	case err != nil:
+	case w.held == nil || m.Seq > w.held.Seq:
 		w.held = m
+	case m.Seq == w.held.Seq && m.Mark() != w.held.Mark():
+		w.show(net, m.Seq)
 	}
 }
 
