@@ -25,11 +25,12 @@ func (s *fixture) without(ref wire.Ref, children []mesh.Addr) []mesh.Addr {
 	return slices.DeleteFunc(slices.Clone(children), func(c mesh.Addr) bool { return slices.Contains(s.Blocks(c), ref) })
 }
 
-// It is always sent again, and by chance twice in about three runs of five.
+// It is always sent again, and twice in over half of the tellings. That turns on where a round of offers ends, so each has its own upload.
 func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
-	most := 0
-	for luck := range uint64(20) {
-		s := newFixture(t, 2)
+	const tellings, fewestTwice = 60, 20
+	twice := 0
+	for luck := range uint64(tellings) {
+		s := newFixture(t, 1.95+0.25*float64(luck)/tellings)
 		*s.Rand = *script.Rand(luck, 2)
 		crowd, seq := s.crowd(12), s.show.First+5
 		s.run(7500 * time.Millisecond)
@@ -42,10 +43,12 @@ func TestARipeBlockIsSentAgainOnlyIfChildrenNeedIt(t *testing.T) {
 		if after[lost] == before[lost] || after[about] != before[about] {
 			t.Errorf("the lost block went from %d copies to %d, and the other from %d to %d", before[lost], after[lost], before[about], after[about])
 		}
-		most = max(most, after[lost]-before[lost])
+		if after[lost] >= before[lost]+2 {
+			twice++
+		}
 	}
-	if most < 2 {
-		t.Error("the lost block was never sent twice more")
+	if twice < fewestTwice {
+		t.Errorf("the lost block was sent twice more in only %d of %d tellings", twice, tellings)
 	}
 }
 

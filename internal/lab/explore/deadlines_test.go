@@ -50,7 +50,7 @@ func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
 
 // This audience has strict NATs and a few liars, and upload for the base eight times over.
 func TestSimulatedHowOftenViewersAreToldThatARichMeshHasNoRoom(t *testing.T) {
-	if (known.Rate{Bug: "base-412", Symptom: `told that there is no room`, Failed: 0, Of: 60, Few: 3}).Holds(t) {
+	if (known.Rate{Bug: "base-412", Symptom: `told that there is no room`, Failed: 0, Of: 60, Few: 6}).Holds(t) {
 		return
 	}
 	s := Draw(5100218)

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/json"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -204,7 +205,7 @@ func TestNothingIsSavedOnViewersAtARelay(t *testing.T) {
 			o.SentBytes, r.SentBytes, r.HLSBytes = o.SentBytes+10_000, r.SentBytes+100_000+50_000, r.HLSBytes+50_000
 			r.reportTo(o)
 		})
-		if p := o.now(); *p.Saved >= 0 || o.savings.Balance > 0 || p.Watched != 60_000+50_000 {
+		if p := o.now(); math.Abs(*p.Saved-(1-160.0/110)) > 1e-9 || o.savings.Balance > 0 || p.Watched != 60_000+50_000 {
 			t.Errorf("of %v watched, %v is saved, and %+v in all", p.Watched, *p.Saved, o.savings)
 		}
 		o.want(t, Good)

@@ -98,6 +98,9 @@ func TestTheTideRisesUntilTheSupplyIsUsed(t *testing.T) {
 		if math.Abs(level-1) > 0.05 {
 			t.Errorf("seed %d: the tide is %.3f of the supply", seed, level)
 		}
+		if level = s.run(time.Second); math.Abs(level-1) > 0.1 { // a tide that swings can have the right mean
+			t.Errorf("seed %d: one reading is %.3f of the supply", seed, level)
+		}
 		for i := range s.tides {
 			if own := s.tides[i].Belief().Level() / usual; math.Abs(own-1) > 0.2 {
 				t.Errorf("seed %d: viewer %d has it at %.3f", seed, i, own)
