@@ -85,7 +85,7 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 		d.cues.AddCMAF(s.Header, s.Data, s.Length, s.Events)
 		err = d.readMP4(&p, s.Header, s.Data)
 	case bytes.HasPrefix(s.Data, []byte("ID3")):
-		err = readPacked(&p, s.Data)
+		err = d.readPacked(&p, s)
 	default:
 		err = d.readTransport(&p, s)
 	}
@@ -129,12 +129,10 @@ func withName(names []string, streamType byte) []string {
 	return names
 }
 
-// readPacked reads sound that has only ID3 tags before it.
-func readPacked(p *piece, data []byte) error {
-	at, found := demux.BareStart(data)
-	for timed.ID3Len(data) > 0 {
-		data = data[min(timed.ID3Len(data), len(data)):]
-	}
+// readPacked reads sound that has no container, but only ID3 tags.
+func (d *demuxer) readPacked(p *piece, s playlist.Segment) error {
+	at, found := demux.BareStart(s.Data)
+	data := d.cues.AddPacked(at, s.Data, s.Length, s.Events)
 	t := adtsTrack{elementary: elementary{data: data, marks: []mark{{stamp: &ts.Stamp{Shown: at}}}}}
 	if t.read(p); !found || len(p.packets) == 0 {
 		return errors.New("it is not AAC with timestamps")

@@ -115,6 +115,7 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	if err := l.findSound(ctx, c.Sound, offered[0]); err != nil {
 		return err
 	}
+	l.mergeCues()
 	for j, r := range l.renditions {
 		l.Kbps = append(l.Kbps, l.rate(j, r.variant))
 	}
@@ -382,6 +383,17 @@ func (l *Ladder) hear(from *source) {
 		}
 	}
 	l.track = newSoundTrack(from)
+}
+
+// mergeCues has the base give the timed data of every list that is read.
+func (l *Ladder) mergeCues() {
+	base := l.renditions[0]
+	for _, r := range l.renditions[1:] {
+		base.cues.Merge(r.cues)
+	}
+	if sound := l.track.from; sound != nil && !slices.Contains(l.renditions, sound) {
+		base.cues.Merge(sound.cues)
+	}
 }
 
 func ticks(d time.Duration) int64 { return d.Microseconds() * second / 1e6 }

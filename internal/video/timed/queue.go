@@ -70,6 +70,11 @@ type Queue struct {
 
 	begun   bool
 	reached int64
+
+	others []*Queue // that are merged with it
+	given  []given
+	played int64 // how much has been taken, whatever the clock has done
+	shift  int64
 }
 
 func bounded[T any](all []T, most int) []T { return all[max(len(all)-most, 0):] }
@@ -169,14 +174,11 @@ func (q *Queue) cancel(c Cue) {
 	}
 }
 
-// Take returns the events for the pictures from one time until another, with their times counted from the first.
-// If pictures have been lost since the last call, their events come with the first.
-func (q *Queue) Take(from, to int64) (events []Event) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+// take is [Queue.Take] for its own cues, of which those that are so late are still given.
+func (q *Queue) take(from, to, late int64) (events []Event) {
 	back, left := int64(beforeStart), 0
 	if step := Since(q.reached, from); q.begun {
-		if back = max(step, 0) + mostLate; step < -leastJump {
+		if back = max(step, 0) + late; step < -leastJump {
 			left = min(1, len(q.stretches))
 		}
 	}

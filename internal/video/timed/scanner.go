@@ -99,7 +99,14 @@ func (q *Queue) AddCMAF(header, data []byte, length time.Duration, events []Even
 		}
 	})
 	q.Add(cues...)
-	if start, found := mp4time.FirstShown(header, data); found {
+	start, found := mp4time.FirstShown(header, data)
+	if !found {
+		_, sound := mp4time.Decoded(header, data)
+		if len(sound) > 0 {
+			start, found = sound[0], true
+		}
+	}
+	if found {
 		q.Expect(events...)
 		q.Read(start, start, length)
 	}

@@ -90,6 +90,7 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 			defer s.pair.begin(Kind(kind), segment)()
 		}
 	}
+	defer s.shiftCues(to.Cues)
 	isBare := bytes.HasPrefix(data, []byte("ID3"))
 	if !isBare && (len(header) == 0 || header[0] == syncByte) {
 		if s.coding = nil; to.Cues != nil {
@@ -106,13 +107,30 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 			s.coding.Format = "matroska"
 		}
 	}
-	if to.Cues != nil {
-		to.Cues.AddCMAF(header, data, segment.Length, segment.Events)
-	}
+	addCues(segment, to.Cues)
 	s.measure(header, data, to.Came)
 	for piece := range slices.Chunk(data, mostPiece) {
 		s.ts.clocks.put(s.coding, piece, to)
 		to.Put(Picture, s.coding, piece)
+	}
+}
+
+// shiftCues moves those of the sound's own list as far as the sound has been moved.
+func (s *Segments) shiftCues(cues *timed.Queue) {
+	if cues != nil && s.has[Sound] && !s.has[Picture] {
+		cues.Shift(s.ts.clocks.shift)
+	}
+}
+
+// addCues queues those of a segment that is not MPEG-TS.
+func addCues(s playlist.Segment, to *timed.Queue) {
+	if to == nil {
+		return
+	}
+	if at, found := BareStart(s.Data); found && len(s.Header) == 0 {
+		to.AddPacked(at, s.Data, s.Length, s.Events)
+	} else {
+		to.AddCMAF(s.Header, s.Data, s.Length, s.Events)
 	}
 }
 

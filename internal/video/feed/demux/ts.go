@@ -125,21 +125,37 @@ func (t *transport) add(packet []byte) {
 		}
 		t.gathered[Picture] = append(t.gathered[Picture], packet...)
 	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
-		at, data := t.sound[i].pes.Add(p)
-		if len(data) > 0 {
-			t.sound[i].heard = t.pictures
-		}
-		if t.sound[i] != t.taken[Sound] {
-			return
-		} else if at != nil && t.heard == nil {
-			t.clocks.sound(at.Shown, t.flush)
-		} else if at != nil {
-			if shift := t.heard(at.Shown, t.flush); shift != t.clocks.shift {
-				t.flush()
-				t.clocks.shift = shift
-			}
-		}
-		t.gathered[Sound] = append(t.gathered[Sound], packet...)
+		t.addSound(t.sound[i], p, packet)
+	}
+}
+
+func (t *transport) addSound(s *tsTrack, p ts.Packet, packet []byte) {
+	at, data := s.pes.Add(p)
+	if len(data) > 0 {
+		s.heard = t.pictures
+	}
+	if s != t.taken[Sound] {
+		return
+	}
+	if at != nil {
+		t.timeSound(at.Shown)
+	}
+	t.gathered[Sound] = append(t.gathered[Sound], packet...)
+}
+
+// timeSound takes the time of the sound's next packet. With no pictures, the cues go by that.
+func (t *transport) timeSound(at int64) {
+	if t.taken[Picture] == nil && t.to.Cues != nil {
+		t.to.Cues.Read(at, at, 0)
+	}
+	if t.heard == nil {
+		t.clocks.sound(at, t.flush)
+		return
+	}
+	shift := t.heard(at, t.flush)
+	if shift != t.clocks.shift {
+		t.flush()
+		t.clocks.shift = shift
 	}
 }
 
@@ -258,8 +274,8 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	}
 	if len(tracks[Picture]) > 0 {
 		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
-		t.cues.Follow(programme)
 	}
+	t.cues.Follow(programme)
 	if t.sound = tracks[Sound]; taken != t.taken {
 		t.flush()
 		t.taken = taken

@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 )
 
 // A playlist that gives no segment within firstLimit is opened again, so that the log says so.
@@ -173,8 +174,13 @@ func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment,
 func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
 
 func only(wanted demux.Kind, to demux.Sink) demux.Sink {
-	if wanted != demux.Picture { // or both lists would give the same
-		to.Cues, to.Came = nil, nil
+	if wanted != demux.Picture {
+		to.Came = nil
+	}
+	if wanted != demux.Picture && to.Cues != nil {
+		own := new(timed.Queue)
+		to.Cues.Merge(own)
+		to.Cues = own
 	}
 	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
 		if kind == wanted {

@@ -141,8 +141,7 @@ func withCues(t testing.TB, segment []byte, first int) []byte {
 		}
 	}
 	if after := Flashes[1] - first; after >= 0 && after < 60 {
-		m.WriteData(&astits.MuxerData{PID: tagPID, PES: &astits.PESData{Data: Tag, Header: &astits.PESHeader{StreamID: astits.StreamIDPrivateStream1,
-			OptionalHeader: &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: &astits.ClockReference{Base: at(1)}}}}})
+		m.WriteData(tagAt(at(1)))
 	}
 	for packet := range slices.Chunk(segment, 188) {
 		if binary.BigEndian.Uint16(packet[1:])&0x1fff != tablePID {
@@ -150,4 +149,9 @@ func withCues(t testing.TB, segment []byte, first int) []byte {
 		}
 	}
 	return out.Bytes()
+}
+
+func tagAt(at int64) *astits.MuxerData {
+	return &astits.MuxerData{PID: tagPID, PES: &astits.PESData{Data: Tag, Header: &astits.PESHeader{StreamID: astits.StreamIDPrivateStream1,
+		OptionalHeader: &astits.PESOptionalHeader{MarkerBits: 2, PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: &astits.ClockReference{Base: at}}}}}
 }
