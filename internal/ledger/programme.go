@@ -54,6 +54,9 @@ func (s *state) bill(t mesh.Time, p programme.Programme) *Bulletin {
 func (s *state) air(t mesh.Time) programme.Air {
 	f := s.Format
 	air := programme.Air{Now: t, Last: s.Last.Seq, Began: f.Began - f.Delay, Until: s.Last.Due + f.Segment, Reached: s.Turn.made() + f.Segment, Restored: s.Doubt || s.Jumped > 0}
+	if s.Doubt { // the turn is that of an older segment, or of none
+		air.Reached = s.Last.Due - f.Delay
+	}
 	if s.Turn.Taken != 0 {
 		air.QuietFrom = s.Turn.Taken + QuietSegments*max(f.Segment, time.Second)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 )
 
@@ -133,6 +134,28 @@ func TestWhatATakeOverLeavesOutIsSignedWithTheNextSegment(t *testing.T) {
 		w.run(sec)
 		if got, err := n.submit(next); err != nil || (w.audit.manifests[got.Seq].Omitted-c.want).Abs() > 20*ms {
 			t.Errorf("taking over %s, it got %+v, %v", name, got, err)
+		}
+	}
+}
+
+// The log has no record of the feed, or an old one, until its first new segment.
+func TestAMatchThatIsEndedAsItIsResumedLacksOnlyTheTimeSinceItsLastSegment(t *testing.T) {
+	for _, blank := range []bool{false, true} {
+		w, e := lagging(t, 1, sec)
+		n := w.nodes[0]
+		disk := map[bool]*store.Mem{false: n.disk.Copy(), true: {}}[blank]
+		w.run(time.Minute)
+		archived, lost := n.status().Programme, w.now
+		n.comeBack(disk, 20*sec)
+		w.run(3 * sec)
+		e.stopped = true
+		n.obey(t, ledger.Amendment{Recall: &archived})
+		n.release(t)
+		want := w.now - lost
+		n.ask(w.order(programme.End, ""))
+		w.run(20 * sec)
+		if m, _ := n.status().Programme.Latest(); (m.Short - want).Abs() > sec {
+			t.Errorf("with a blank disk %v, it lacks %v, want %v", blank, m.Short, want)
 		}
 	}
 }

@@ -265,6 +265,8 @@ func (s *Selection) after(last *stream.Manifest, at time.Duration) []Hole {
 	case s.to > over+last.Length():
 		return []Hole{{At: at, Length: s.to - over, Cause: Pause}}
 	case s.to != 0:
+	case m.Short > leastPause && m.Restored:
+		return []Hole{{At: at, Length: m.Short, Cause: Unknown}}
 	case m.Short > leastPause:
 		return []Hole{{At: at, Length: m.Short, Cause: Pause}}
 	case m.Stop == 0 && m.End > over+leastPause: // an earlier release took the time of the order, which is a delay ahead of due times

@@ -200,6 +200,10 @@ func TestAMatchThatHadNoFeedAtItsStartOrItsEndHasHoles(t *testing.T) {
 	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
 	wantHoles(t, got, "at 0:00:00, 5s is missing (the feed paused)", "at 0:00:02, 30s is missing (the feed paused)")
 
+	a.Matches[0].Restored = true
+	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
+	wantHoles(t, got, "at 0:00:00, 5s is missing (lost with a disk, or never made)", "at 0:00:02, 30s is missing (lost with a disk, or never made)")
+
 	a.Matches[0].Start, a.Matches[0].Short = start+4*time.Second, 0
 	got, _ = write(t, a.choose(t, archive.Span{First: 1, Last: 2}), 1)
 	wantHoles(t, got)
