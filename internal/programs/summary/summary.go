@@ -136,6 +136,9 @@ func (a Air) video(m programme.Match) float64 {
 
 // paused returns for how much of a match's time no video was made. What may have been lost with a disk is not put down to the feed.
 func (a Air) paused(m programme.Match, made span) float64 {
+	if m.Short > 0 { // viewers saw the last picture before the match was over
+		made.to = m.Stop + m.Lag + a.Format.Delay
+	}
 	// A match is started and ended between two segments, and some last a thousandth longer.
 	video := a.video(m)
 	if paused := made.seconds() - video; paused > 2*a.Format.Segment.Seconds()+video/1000 && !a.wasCut(m) {

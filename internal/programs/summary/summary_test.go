@@ -297,3 +297,10 @@ func TestCountsThatAreRefiledJoinThoseThatAreThere(t *testing.T) {
 		near(t, "seconds", 60*must(Saved(root, final, Air{}, m)).Minutes, 30, 1e-9)
 	}
 }
+
+func TestAFeedThatStoppedBeforeTheEndIsAPause(t *testing.T) {
+	m := match(1, 0, 60*s)
+	m.Short = 12 * s
+	m.Stop += m.Short
+	near(t, "the pause", must(Saved(t.TempDir(), final, Air{Now: m.End + time.Minute, Format: format}, m)).FeedPausedS, 12, 1e-9)
+}
