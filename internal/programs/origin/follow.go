@@ -124,7 +124,7 @@ func (f *follower) logChanges(news keeper.Signed, st ledger.Status, ahead time.D
 	if st.Timed && !was.Timed && ahead.Abs() >= clockNoise {
 		s.log.Warn("the machine's clock is not the broadcast's, which is kept until another begins", "ahead", ahead.Round(time.Millisecond))
 	}
-	if was.Serving && errors.Is(st.Problem, ledger.ErrDoubt) {
+	if was.Serving && st.Doubts > was.Doubts {
 		s.log.Warn("a viewer, tracker or encoder holds a segment that the ledger does not, so the disk is an old one", "disk", was.Last.Seq, "seq", st.Last.Seq)
 	}
 	if st.Jumped > was.Last.Seq && s.hasCaughtUp(was) {

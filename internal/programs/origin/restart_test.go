@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,7 +88,8 @@ func testAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 	}
 
 	must(0, os.RemoveAll(cfg.archiveRoot())) // or that would give it away
-	second := start(t, cfg, false)
+	warnings := &counted{text: "the disk is an old one"}
+	second := startWith(t, cfg, Options{Log: slog.New(slog.NewTextHandler(warnings, nil))})
 	if st := second.keeper.Status(); !st.Serving || st.Last.Seq != 3 {
 		t.Fatalf("the image did not pass for the original: %+v", st)
 	}
@@ -96,6 +99,9 @@ func testAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 	})
 	if got := handInRun(t, second.released(t), "standby", 0, 1)[0].Seq; got <= last.Seq {
 		t.Fatalf("the origin was shown the receipt for %d, and then gave %d", last.Seq, got)
+	}
+	if got := warnings.lines.Load(); got != 1 {
+		t.Errorf("it warned %d times", got)
 	}
 }
 
@@ -207,5 +213,38 @@ func testANewBroadcastThatFailsToStartKeepsTheLastLink(t *testing.T) {
 	}
 	if again := start(t, cfg, false).Link(); again.String() != first.Link().String() {
 		t.Errorf("the origin resumes %v, and not %v", again, first.Link())
+	}
+}
+
+// counted is a log's output, of which it counts the lines that have a text.
+type counted struct {
+	text  string
+	lines atomic.Int32
+}
+
+func (c *counted) Write(line []byte) (int, error) {
+	c.lines.Add(int32(strings.Count(string(line), c.text)))
+	return len(line), nil
+}
+
+func TestAnOriginThatIsHeldDoesNotKeepFindingItsDiskOld(t *testing.T) {
+	memnet.Test(t, testAnOriginThatIsHeldDoesNotKeepFindingItsDiskOld)
+}
+
+func testAnOriginThatIsHeldDoesNotKeepFindingItsDiskOld(t *testing.T) {
+	cfg := testConfig(t)
+	first := start(t, cfg, true)
+	handInRun(t, first, "main", 0, 3)
+	first.stop()
+	backup, warnings := cfg, &counted{text: "the disk is an old one"}
+	backup.Data = filepath.Join(t.TempDir(), "backup")
+	must(0, os.CopyFS(backup.Data, os.DirFS(cfg.Data)))
+	held := startWith(t, backup, Options{Log: slog.New(slog.NewTextHandler(warnings, nil))})
+	for index := range 10 {
+		handIn(t, held, "standby", index, "")
+		time.Sleep(time.Second)
+	}
+	if st := held.keeper.Status(); !st.Serving || !st.Programme.Held || warnings.lines.Load() > 0 {
+		t.Errorf("it warned %d times, and is %+v", warnings.lines.Load(), st)
 	}
 }
