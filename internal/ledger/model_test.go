@@ -46,9 +46,6 @@ func runTrial(seed uint64, opened func(*ledger.Ledger, mesh.Time)) (err error) {
 	t := &trial{world: newWorld(seed, size, f), size: size, images: map[*node][]*store.Mem{}}
 	t.opened, t.audit.quorum = opened, size/2+1
 	t.startAll()
-	if size == 1 { // a group must go on by itself
-		t.nodes[0].attend()
-	}
 	for range 1 + t.rng.IntN(2) {
 		t.addEncoder(t.between(0, sec)).plain = t.rng.IntN(3) == 0
 	}
@@ -145,6 +142,9 @@ func (t *trial) spoil(n *node) bool {
 		n.swapDisk(old.Copy())
 	default:
 		n.swapDisk(old.Snapshot())
+	}
+	if alone && !t.diskLost { // until then it must go on by itself, as a group always must
+		n.attend()
 	}
 	t.diskLost = alone
 	return true

@@ -1,7 +1,6 @@
 package programme
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
 	"strings"
@@ -145,8 +144,12 @@ func TestTheLongestSeasonFitsItsBulletin(t *testing.T) {
 	if _, err := c.Obey(at("more", 0), c.Air); err == nil || len(c.Matches) != MaxEnded+1+MaxScheduled || c.Matches[0].ID != 21 {
 		t.Errorf("it has %d matches from number %d, and another draws %v", len(c.Matches), c.Matches[0].ID, err)
 	}
-	body := c.Bill().Encode()
-	if got, err := Decode(body); err != nil || len(got.Matches) != 3 || summary(got) != summary(c.Bill()) || !bytes.Equal(got.Encode(), body) || len(body) > stream.MaxBulletinLen {
+	body, told := c.Bill().Encode(), Programme{Count: c.Count}
+	for _, m := range c.Bill().Matches {
+		m = m.Public()
+		told.Matches = append(told.Matches, Match{ID: m.ID, Title: m.Title, State: m.State, Planned: m.Planned, Start: m.Start, End: m.End, First: m.First, Last: m.Last})
+	}
+	if got, err := Decode(body); err != nil || len(got.Matches) != 3 || !reflect.DeepEqual(got, told) || len(body) > stream.MaxBulletinLen {
 		t.Errorf("%d bytes are read as %+v, %v", len(body), got, err)
 	}
 }
