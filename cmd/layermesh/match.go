@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"text/tabwriter"
 	"time"
@@ -75,7 +76,18 @@ func printProgramme(stdout io.Writer, l dashboard.Listing) error {
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.ID, m.State, start, when, cmp.Or(segments, "-"), cmp.Or(m.Title, "(untitled)"))
 	}
 	fmt.Fprintln(table, summary)
+	advise(table, l.Matches)
 	return table.Flush()
+}
+
+// advise says what the operator must do for a match to be sealed with all its video.
+func advise(out io.Writer, matches []dashboard.Match) {
+	if i := slices.IndexFunc(matches, func(m dashboard.Match) bool { return m.Closing }); i >= 0 {
+		fmt.Fprintf(out, "Match %d is still taking the video from before its end, so leave the encoder running until `layermesh match list` gives its last segment.\n", matches[i].ID)
+	}
+	if i := slices.IndexFunc(matches, func(m dashboard.Match) bool { return m.Restored && m.State == programme.Scheduled.String() }); i >= 0 {
+		fmt.Fprintf(out, "Match %d was scheduled before a restore. If it has not been played, give it its time again with `layermesh match change %[1]d --at TIME`, or it cannot be proved whole.\n", matches[i].ID)
+	}
 }
 
 // span returns a length of time in round words.

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"strings"
 	"testing"
 	"time"
 	_ "time/tzdata"
+
+	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/dashboard"
 )
 
 var teatime = time.Date(2030, 5, 18, 16, 30, 20, 0, time.FixedZone("BST", 3600))
@@ -48,6 +52,21 @@ func TestMatchZeroIsNoMatch(t *testing.T) {
 	for _, err := range []error{end.Run(t.Context(), &matchCmd{}, nil), start.Run(t.Context(), &matchCmd{}, nil)} {
 		if err != errNoMatchZero {
 			t.Errorf("it got %v", err)
+		}
+	}
+}
+
+func TestTheListSaysWhatAMatchStillNeedsOfTheOperator(t *testing.T) {
+	closing := programme.Match{ID: 1, State: programme.Ended, First: 1, Last: 9, Closing: true}
+	fixture := programme.Match{ID: 2, State: programme.Scheduled, Planned: time.Hour}
+	restored := fixture
+	restored.Restored = true
+	for want, m := range map[string]programme.Match{"leave the encoder running": closing, "match change 2 --at": restored, "": fixture} {
+		var out strings.Builder
+		err := printProgramme(&out, dashboard.List(programme.Programme{Matches: []programme.Match{m}, Count: 2}, 0, 1))
+		_, advice, _ := strings.Cut(out.String(), "`layermesh match start`.\n")
+		if err != nil || !strings.Contains(advice, want) || (advice == "") != (want == "") {
+			t.Errorf("of %+v, it says %q, %v", m, out.String(), err)
 		}
 	}
 }

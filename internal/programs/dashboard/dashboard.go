@@ -258,7 +258,7 @@ func (d *Dashboard) Record(s Snapshot) {
 		}
 	}
 	d.facts = facts{
-		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(), DownTrackers: d.downTrackers(),
+		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(), Closing: s.closing(), DownTrackers: d.downTrackers(),
 		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience, Counting: counting,
 	}
 	if r := d.encoders.refusal; r != nil {
@@ -293,7 +293,7 @@ func (d *Dashboard) current() (Snapshot, Verdict) {
 	s, f := d.latest, d.facts
 	d.refresh(&s)
 	f.Status, f.Problem, f.Seq, f.NoMajority = s.Status, s.Problem, s.Seq, s.NoMajority
-	f.Overdue = s.overdue()
+	f.Overdue, f.Closing = s.overdue(), s.closing()
 	if f.Members = slices.Clone(f.Members); s.Self != "" {
 		if i := slices.IndexFunc(f.Members, func(m Member) bool { return m.Address == s.Self }); i >= 0 {
 			f.Members[i].Status, f.Members[i].Problem = s.Status, s.Problem

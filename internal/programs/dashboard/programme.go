@@ -28,6 +28,8 @@ type Match struct {
 	First   uint32    `json:"first,omitzero"`
 	Last    uint32    `json:"last,omitzero"`
 	Closing bool      `json:"closing,omitzero"`
+	// Restored says that it cannot be sealed, since some of it may have been lost with a disk.
+	Restored bool `json:"restored,omitzero"`
 }
 
 // List returns a programme with at most so many of its past matches.
@@ -44,7 +46,7 @@ func List(p programme.Programme, now mesh.Time, ended int) Listing {
 			m.Last = 0
 		}
 		if later := i + ended; later >= len(p.Matches) || p.Matches[later].State != programme.Ended {
-			l.Matches = append(l.Matches, Match{m.ID, m.Title, m.State.String(), date(m.Planned), date(m.Start), date(m.End), m.First, m.Last, m.Closing})
+			l.Matches = append(l.Matches, Match{m.ID, m.Title, m.State.String(), date(m.Planned), date(m.Start), date(m.End), m.First, m.Last, m.Closing, m.Restored})
 		}
 	}
 	return l
@@ -68,7 +70,19 @@ func (s Snapshot) overdue() (m programme.Match) {
 	return m
 }
 
+// closing reports whether a match that has been ended is still taking the video from before that.
+func (s Snapshot) closing() bool {
+	if s.Programme == nil {
+		return false
+	}
+	open, _ := s.Programme.Open()
+	return open.Closing
+}
+
 func judgeProgramme(f facts) Finding {
+	if f.Closing {
+		return finding(NoMatch, Idle, "Match ending", "The match has ended, and is still taking the video from before its end.").so("Leave the encoder running.")
+	}
 	if f.Overdue.ID != 0 {
 		return finding(MatchDue, Warn, "Match due", "It is time for “%s”, and viewers are waiting for it.", f.Overdue.Title).so("Start it, or change its time.")
 	}

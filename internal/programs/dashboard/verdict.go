@@ -115,6 +115,7 @@ type facts struct {
 	UpFor     time.Duration // since this origin was last stopped, frozen or unwell
 	FeedBroke bool          // within feedWindow, in a match that was on air
 	Overdue   programme.Match
+	Closing   bool // as a match is after its end
 
 	NoMajority   bool
 	Members      []Member // all of them, or none if there is no group

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/ledger"
+	"layermesh/internal/network/programme"
 )
 
 // put has an encoder at an address hand over a segment, and get an answer. Headers are given as names and values.
@@ -243,4 +244,13 @@ func FuzzParseHealth(f *testing.F) {
 			t.Errorf("%q gives %+v", header, got)
 		}
 	})
+}
+
+func TestAMatchThatIsStillTakingVideoAsksForItsEncoder(t *testing.T) {
+	for _, closing := range []bool{false, true} {
+		s := Snapshot{Programme: &programme.Programme{Count: 1, Matches: []programme.Match{{ID: 1, State: programme.Ended, Closing: closing}}}}
+		if got := fmt.Sprint(judgeProgramme(facts{Closing: s.closing()})); strings.Contains(got, "Leave the encoder running") != closing {
+			t.Errorf("closing is %v, and it says %s", closing, got)
+		}
+	}
 }
