@@ -76,7 +76,9 @@ func playSeason(t *testing.T, seed uint64) (claims int) {
 	s.origin = start(t, s.cfg, false)
 	s.spells = []spell{{}}
 	if s.rng.IntN(3) > 0 {
-		s.give(Order{Action: programme.Schedule, Title: "first", Planned: time.Now()})
+		for i := range 4 {
+			s.give(Order{Action: programme.Schedule, Title: fmt.Sprint("fixture ", i), Planned: time.Now()})
+		}
 		s.give(Order{Action: programme.Start})
 	}
 	s.startEncoder()
