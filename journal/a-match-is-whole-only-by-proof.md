@@ -21,6 +21,19 @@ A match was whole unless something said otherwise, and a restored programme was 
 | `Omitted` in the manifest | The source's clock, or the encoders' dates, say what a take-over left out. | `no holes` over a jump of 0.3 s. |
 | A file for every minute, and a seal for the count | The counts are apart from the ledger, so the match's seal says nothing of them. | An empty summary beside an archive that survived. |
 
+## How it was checked
+
+`TestRandomRestoresNeverPassAPartOfAMatchOffAsWhole` gives a real origin 30 random orders, backups, restarts and restores in each season. The ledger, the archive and the summaries may each come from another backup, survive or be missing.
+What is true comes from the operator's and the encoder's clocks. About 360 seasons had no false `no holes`, no low summary without doubts and no video without an order. An earlier run of 120 called 1,175 answers whole.
+
+| taken out | seasons that then fail |
+| --- | --- |
+| Marking open and scheduled matches at a restore | 7 of 40. It was 0 of 10 until most seasons began with fixtures. |
+| Doubting counts that were not closed | 2 of 10 |
+| The tail | 3 of 10 |
+
+The test first counted video against a match that had been sealed, reopened on an older backup, and then restored as sealed. Nothing in that backup can know of it, and the sealed match has all that came before its end, so it no longer counts.
+
 ## Options that lost
 
 - **Have `match end` wait for the tail.** This was tried for 0.4. A restore during the wait put the match back on air. Here the state is `Ended` from the first moment, and a restore only stops the tail.
