@@ -17,6 +17,7 @@ const (
 // vigil is the wait for a sign that a list's packager is running. What one left when it stopped may be a rehearsal.
 type vigil struct {
 	start
+	list    list
 	last    label     // the list's last segment
 	since   time.Time // when that was first seen,
 	written time.Time // and what its server said
@@ -109,7 +110,7 @@ func (f *Follower) begin(ctx context.Context, l list) {
 		}
 		f.move(l, f.unbroken(ctx, l, join))
 	default:
-		*v = vigil{last: l.at(l.end() - 1).label(l.end() - 1), since: time.Now(), written: l.written, stopped: v.isWatching()}
+		*v = vigil{list: l, last: l.at(l.end() - 1).label(l.end() - 1), since: time.Now(), written: l.written, stopped: v.isWatching()}
 	}
 }
 

@@ -3,6 +3,7 @@ package playlist
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -77,7 +78,7 @@ func (f *Follower) judge(ctx context.Context, l list) error {
 	}
 	e := f.weigh(l, known, alike)
 	if err != nil && !e.grown {
-		return err
+		return fmt.Errorf("it may be an old copy, since one of its segments cannot be fetched: %w", err)
 	}
 	f.decide(l, e)
 	if d.readings > 2*mostDoubts && !d.warned {

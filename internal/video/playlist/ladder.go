@@ -6,7 +6,7 @@
 //	follow.go   the next segment; segment.go fetches, decrypts and checks one, and ranges.go gives it its events
 //	place.go    the place in a list that is read again; join.go finds the first, and judge.go one that is lost
 //	route.go    backups and new addresses; align.go finds the place in those
-//	parse.go    a list of segments, with tags.go; dash.go makes one of a manifest
+//	parse.go    a list of segments, with tags.go and slide.go; dash.go makes one of a manifest
 //	client.go   requests; address.go, what they may be for
 package playlist
 

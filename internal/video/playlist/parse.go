@@ -112,6 +112,7 @@ func parseList(d *document, before list) (list, error) {
 		p.segmentTag(t)
 	}
 	p.checkMethod()
+	p.list.countSlide(p.before)
 	if len(p.list.entries) == 0 && !d.has("EXT-X-TARGETDURATION") {
 		d.fail(errors.New("it lists nothing"))
 	}

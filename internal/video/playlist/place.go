@@ -19,11 +19,12 @@ type label struct {
 	number int64
 	name   string
 	length time.Duration
+	start  int64 // of its range of bytes
 }
 
 func (e entry) label(number int64) label {
 	address, _, _ := strings.Cut(e.data.address, "?")
-	return label{number, path.Base(address), e.length}
+	return label{number, path.Base(address), e.length, e.data.start}
 }
 
 type digest = [sha256.Size]byte
@@ -89,6 +90,9 @@ func (f *Follower) parse(text []byte, r route, from provenance) (list, error) {
 	}
 	if !r.is(f.route) {
 		return parseList(d, list{})
+	}
+	if !f.hasBegun() {
+		return parseList(d, f.vigil.list)
 	}
 	return parseList(d, f.list)
 }

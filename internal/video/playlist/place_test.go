@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -108,6 +109,23 @@ func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
 		}, listOf(0, 3, ""), listOf(0, 4, ended))
 		if got := rest(t, f); got != "0 1 2 3" {
 			t.Errorf("got %q", got)
+		}
+	})
+}
+
+func TestAnOldCopyWhoseSegmentsAreDeletedIsNamedAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		f := follow(func(name string) int {
+			if name == "22" && asked.Add(1) > 1 {
+				return http.StatusNotFound
+			}
+			return 0
+		}, slices.Concat([]string{listOf(20, 23, ""), listOf(23, 26, "")}, slices.Repeat([]string{listOf(20, 23, "")}, 4), []string{listOf(24, 27, ended)})...)
+		said := ""
+		f.Warn = func(err error) { said += err.Error() }
+		if got := rest(t, f); got != "20 21 22 23 24 25 26" || !strings.Contains(said, "old copy") {
+			t.Errorf("got %q, and %q", got, said)
 		}
 	})
 }

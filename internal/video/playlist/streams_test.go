@@ -145,6 +145,23 @@ func inRanges(early int) func(request) any {
 	}
 }
 
+// neverRenumbered is as ffmpeg writes ranges: the list slides, but always begins at number 0. Its server has no dates, and may fail or lag.
+func neverRenumbered(fails, lags func(request) bool) func(request) any {
+	return func(r request) any {
+		if !r.isList() {
+			return inRanges(0)(r)
+		}
+		if lags != nil && lags(r) {
+			r.second -= 2
+		}
+		list := regexp.MustCompile(`SEQUENCE:\d+`).ReplaceAllString(inRanges(0)(r).(string), "SEQUENCE:0")
+		if fails != nil && fails(r) {
+			return 503
+		}
+		return reply{body: list, headers: []string{"Last-Modified", ""}}
+	}
+}
+
 var writing = map[string]stream{
 	"plain":       {},
 	"a lone list": {input: "http://cdn.example/v/list.m3u8"},
@@ -175,9 +192,12 @@ var writing = map[string]stream{
 		}
 		return when(r.isList(), list)
 	}},
-	"ranges of one file":           {serve: inRanges(0)},
-	"a server that ignores ranges": {serve: inRanges(-1)},
-	"a cache that widens ranges":   {serve: inRanges(100)},
+	"ranges of one file":               {serve: inRanges(0)},
+	"ranges that are never renumbered": {serve: neverRenumbered(nil, nil), seen: "v 4-35"},
+	"the same, with old copies":        {serve: neverRenumbered(nil, func(r request) bool { return r.second > 5 && r.nth%3 == 0 }), seen: "v 4-35"},
+	"the same, with an outage":         {serve: neverRenumbered(func(r request) bool { return r.during(5, 15) }, nil), seen: "v 4-9, v 18-35", said: "8 segments expired"},
+	"a server that ignores ranges":     {serve: inRanges(-1)},
+	"a cache that widens ranges":       {serve: inRanges(100)},
 	"a header that changes": {
 		listing: listing{lines: func(n int) string { return fmt.Sprintf("#EXT-X-MAP:URI=\"%d.mp4\"\n%d.m4s", 1+n/10*2, n) }},
 		serve: func(r request) any {
