@@ -48,9 +48,9 @@ func Rescale(ticks int64, perSecond uint32) int64 {
 	return ticks/scale*second + ticks%scale*second/scale
 }
 
-// Survey returns each track's timing. Without the edit lists, reordered pictures would be a few frames behind the sound.
+// survey returns each track's timing. Without the edit lists, reordered pictures would be a few frames behind the sound.
 // It renames avc3 to avc1 in the header, since those differ only in where parameter sets may be.
-func Survey(header []byte) (map[int]Timing, error) {
+func survey(header []byte) (map[int]Timing, error) {
 	timings, scale, track := map[int]Timing{}, uint32(0), 0
 	_, err := mp4.ReadBoxStructure(bytes.NewReader(header), func(h *mp4.ReadHandle) (any, error) {
 		switch h.BoxInfo.Type.String() {
@@ -89,17 +89,15 @@ func Survey(header []byte) (map[int]Timing, error) {
 
 // eachTime passes on those of a segment's first track of each kind, if it can be read.
 func eachTime(header, data []byte, add func(isVideo bool, decoded, shown int64)) {
-	header = bytes.Clone(header)
-	timings, err := Survey(header)
-	var init fmp4.Init
+	h, err := ReadHeader(header)
 	var parts fmp4.Parts
-	if err != nil || init.Unmarshal(bytes.NewReader(header)) != nil || parts.Unmarshal(data) != nil {
+	if err != nil || parts.Unmarshal(data) != nil {
 		return
 	}
 	found := map[bool]bool{}
-	for _, track := range init.Tracks {
+	for _, track := range h.Tracks {
 		if isVideo := track.Codec.IsVideo(); !found[isVideo] {
-			_ = EachSample(parts, track, timings[track.ID], func(decoded, shown int64, _ []byte) error {
+			_ = EachSample(parts, track, h.Timings[track.ID], func(decoded, shown int64, _ []byte) error {
 				add(isVideo, decoded, shown)
 				found[isVideo] = true
 				return nil

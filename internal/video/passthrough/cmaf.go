@@ -1,10 +1,7 @@
 package passthrough
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -15,26 +12,26 @@ import (
 )
 
 func (d *demuxer) readMP4(p *piece, header, data []byte) error {
-	header = bytes.Clone(header)
-	timings, err := mp4time.Survey(header)
-	var init fmp4.Init
+	h, err := mp4time.ReadHeader(header)
 	if err == mp4time.ErrDRM {
 		return err
-	} else if err = cmp.Or(err, init.Unmarshal(bytes.NewReader(header))); err != nil {
+	} else if err != nil {
 		return fmt.Errorf("its header cannot be read: %w", err)
 	}
 	var parts fmp4.Parts
 	if err := parts.Unmarshal(data); err != nil {
 		return fmt.Errorf("a segment is damaged: %w", err)
 	}
-	for _, track := range init.Tracks {
+	for _, track := range h.Tracks {
 		var add func(decoded, shown int64, sample []byte) error
 		switch c := track.Codec.(type) {
 		case *codecs.H264:
 			if len(p.pictures) > 0 {
 				continue
 			}
-			d.sets = slices.DeleteFunc([][]byte{c.SPS, c.PPS}, func(u []byte) bool { return len(u) == 0 })
+			if len(h.Sets) > 0 {
+				d.sets = h.Sets
+			}
 			add = func(decoded, shown int64, sample []byte) error {
 				var units h264.AVCC
 				if err := units.Unmarshal(sample); err != nil {
@@ -54,7 +51,7 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 			p.others = append(p.others, strings.TrimPrefix(fmt.Sprintf("%T", c), "*codecs."))
 			continue
 		}
-		if err := mp4time.EachSample(parts, track, timings[track.ID], add); err != nil {
+		if err := mp4time.EachSample(parts, track, h.Timings[track.ID], add); err != nil {
 			return err
 		}
 	}
