@@ -49,6 +49,7 @@ Each was chosen before any test was run on it. The scripted tests are the same b
 | A silent parent is kept for 20 s, and not 2.5 s | caught | caught by one | caught by one: 0.004% to 1.2% missed in `exodus/fast-tenth-of-less` |
 
 In its first hour it also caught two that nobody had seeded. A change to the seeder's order took `slow-uplink/half-the-guess` from 0 to 18 failures in 20, and the new door starved viewers silently in `tight-mesh/thin-stream`.
+From 630e6d43 to 04b463d4, several changes to the core redrew every run. The only cells marked were in `rush`, which the door had set out to change.
 
 ## One more random draw
 
@@ -60,8 +61,8 @@ The core's quick tests were run on 100 seeds, its slower ones on 20 to 40, and i
 | a choked viewer's referral | 91 of 100 | waits until the viewer has asked the tracker |
 | a newcomer's contacts while others queue | 19 of 30 | takes the most that twenty are given |
 | pests who ask again and again | 58 of 100 | is a rate. Its limit of 6 blocks lay below their mean of 7. |
-| the tide's level | 18 of 40 | holds a mean over 20 s to the same 5% |
-| a ripe block's copies | 119 of 300 | demands one more copy in each of 20 runs, and two in some |
+| the tide's level | 18 of 40 | holds a mean over 20 s to the same 5%, and one reading to 10% |
+| a ripe block's copies | 119 of 300 | demands one more copy in each of 60 runs, and two in a third of them |
 | a viewer back from the queue | 35 of 100 | has the bad patch there before the viewer can return |
 | parents who withhold manifests | 7 of 60 | is a rate: the viewer really does skip |
 | a hoarder's share; a withdrawn relay | 4 and 3 of 100 | compare with the mean child; tell the story eight times |
