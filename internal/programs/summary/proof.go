@@ -13,8 +13,17 @@ import (
 // A summary is whole only if its match is proved to be, and its counts are too. Every minute of a match has a file, even with no viewers,
 // so one that is missing shows. The counts are complete if the ledger beside them has never been restored since, or if they were sealed before that.
 
-// sealMinute is the minute whose file is a match's seal. Members copy it like any other.
-const sealMinute = 0
+// Two files are of no real minute. Members copy them like any other.
+const (
+	sealMinute  = 0 // the match's seal
+	heardMinute = 1 // a clerk was running when the reports of its last pictures came
+)
+
+// Those come within lastReports of the pictures. A clerk that was off then has until lateReports, after which their viewers may have left.
+const (
+	lastReports = 8 * time.Second
+	lateReports = time.Minute
+)
 
 // marks is how far a clerk has got with those files.
 type marks struct {
@@ -28,7 +37,7 @@ func (a Air) doubts(m programme.Match, all minutes, damaged int) (doubts []strin
 		doubts = append(doubts, "The figures may be too low: "+why+".")
 	}
 	if damaged > 0 {
-		doubts = append(doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, len(all)+damaged))
+		doubts = append(doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, all.played()+damaged))
 	}
 	return doubts
 }
@@ -43,6 +52,8 @@ func (a Air) unproved(m programme.Match, all minutes, damaged int) string {
 		return "some of the match's minutes have no count, since the origin was off or their files have been lost"
 	case all[sealMinute] == nil && !a.isUnbrokenSince(m):
 		return "the origin's folder is a copy, or has been restored, from before the last of the match's viewers can have reported"
+	case m.Sealed() && !m.Unplanned && a.Now > m.End+lastReports+saveWaits && all[heardMinute] == nil:
+		return "the origin was off when the match's viewers had its last seconds to report"
 	}
 	return ""
 }
@@ -66,7 +77,17 @@ func (a Air) lacksMinutes(m programme.Match, all minutes) bool {
 		return false
 	}
 	last := int64((m.End - 1) / time.Minute)
-	return len(all) < int(math.Round(a.video(m)/60)) || m.Sealed() && all[last] == nil
+	return all.played() < int(math.Round(a.video(m)/60)) || m.Sealed() && all[last] == nil
+}
+
+// played returns how many are real ones.
+func (all minutes) played() (n int) {
+	for at := range all {
+		if at > heardMinute {
+			n++
+		}
+	}
+	return n
 }
 
 func (all minutes) weight() (seconds float64) {
@@ -87,6 +108,9 @@ func (c *Clerk) mark(a Air, matches []programme.Match) {
 		part := since.within(a.onScreen(m))
 		for at := part.from.Truncate(time.Minute); m.ID != 0 && at < part.to && part.from < part.to; at += time.Minute {
 			c.shelf.begin(sheet{book{c.broadcast, m.First}, int64(at / time.Minute)}, 0)
+		}
+		if ago := a.Now - m.End; m.State == programme.Ended && !a.Stale && ago >= lastReports && ago <= lateReports {
+			c.shelf.begin(sheet{book{c.broadcast, m.First}, heardMinute}, 0)
 		}
 	}
 }

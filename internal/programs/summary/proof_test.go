@@ -54,3 +54,17 @@ func TestAMinuteWhoseFileHasGoneIsDoubted(t *testing.T) {
 		}
 	}
 }
+
+func TestAMatchIsDoubtedIfTheOriginWasOffForItsLastReports(t *testing.T) {
+	t.Parallel()
+	for until, want := range map[time.Duration]int{180 * s: 1, 210 * s: 0} {
+		folder := t.TempDir()
+		m, air := season(folder, until)
+		air.Now = kickOff + time.Hour
+		stopped := must(Saved(folder, final, air, m)).Doubts
+		restarted := must(NewClerk(folder, final, func() Air { return air }).Sum(m)).Doubts
+		if len(stopped) != want || len(restarted) != want {
+			t.Errorf("stopped %v after the kick-off, it says %q, and once started again %q", until, stopped, restarted)
+		}
+	}
+}
