@@ -131,8 +131,3 @@ func (s *state) isAfterStart(open programme.Match, next turn, p pace, noise bool
 func (s *state) isUnderway() bool {
 	return !s.Doubt && s.Programme.OnAir() && !s.Programme.IsTurning() && s.Turn.Taken >= s.Started
 }
-
-// isAtRest reports whether one match has left the screens, and the next has had no segment. That may then bring another ladder.
-func (s *state) isAtRest(t mesh.Time) bool {
-	return s.Programme.Between() && (s.Doubt || t > s.Last.Due+s.Format.Segment)
-}

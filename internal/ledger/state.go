@@ -243,7 +243,7 @@ func (s *state) format(t mesh.Time, settings stream.Format) stream.Format {
 	f := s.Format
 	if s.Last.Seq == 0 {
 		return settings
-	} else if s.isAtRest(t) {
+	} else if s.Programme.Between() && (s.Doubt || t > s.Last.Due+f.Segment) { // the last match has left the screens
 		f.Ladder = settings.Ladder
 	}
 	return f

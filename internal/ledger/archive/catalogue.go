@@ -76,20 +76,11 @@ func (c Catalogue) filing(m *stream.Manifest) Catalogue {
 
 func spanOf(m programme.Match) Spans { return unite([]Span{{m.First, m.Last}}) }
 
-// filed returns the numbers that some match spans.
-func (c Catalogue) filed() Spans {
-	var all []Span
-	for _, m := range c.Matches {
-		all = append(all, spanOf(m)...)
-	}
-	return unite(all)
-}
-
-// Others returns the numbers that lie within a match, but are of others. One that was resumed after a restore may have some in its midst.
+// Others returns the numbers of the matches that began after one. If that was resumed after a restore, some may lie in its midst.
 func (c Catalogue) Others(m programme.Match) Spans {
 	var all []Span
 	for _, other := range c.Matches {
-		if m.First > 0 && other.ID != m.ID && other.First > m.First {
+		if other.ID != m.ID && other.First > m.First {
 			all = append(all, spanOf(other)...)
 		}
 	}
@@ -148,12 +139,6 @@ func (c Catalogue) untitled() Spans {
 func (c Catalogue) sameMatches(d Catalogue) bool {
 	return c.Count == d.Count && c.Unplanned == d.Unplanned && c.Shared == d.Shared && slices.Equal(c.Witnessed, d.Witnessed) && slices.Equal(c.Jumped, d.Jumped) &&
 		slices.EqualFunc(c.Matches, d.Matches, func(a, b programme.Match) bool { return a.Public() == b.Public() })
-}
-
-// Vouches reports whether a ledger's catalogue can be taken as up to date, beside an archive's that was read before it.
-// A member's archive may be a moment ahead of its ledger.
-func (c Catalogue) Vouches(archived Catalogue) bool {
-	return c.Last.Seq > 0 && !c.InDoubt() && (c.Shared || c.Last.Seq >= archived.Last.Seq)
 }
 
 // Restores returns the numbers after which a ledger that was lost or restored took up the broadcast.

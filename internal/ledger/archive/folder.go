@@ -20,6 +20,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/programme"
 )
 
 // An archive has a folder for each broadcast, named by its [Label]. In that are its catalogue, and a folder for each thousand numbers: 0000012/0000012345.segment.
@@ -243,7 +244,7 @@ func (f Folder) readCatalogue(files Spans) (c Catalogue) {
 			}
 		}
 	}
-	for _, span := range files.Without(c.filed()) {
+	for _, span := range files.Without(c.Others(programme.Match{})) {
 		c = f.fileAll(c, span)
 	}
 	return c

@@ -110,6 +110,9 @@ type Selection struct {
 func Select(ctx context.Context, stock archive.Stock, read func(context.Context, uint32) (stream.Segment, error), m programme.Match) (*Selection, error) {
 	known, _ := stock.Whole().Find(m.ID) // which says how far a live one has got
 	want, others := archive.Span{First: max(m.First, 1), Last: cmp.Or(m.Last, known.Last, stock.Last.Seq)}, stock.Others(m)
+	if m.First == 0 {
+		others = nil
+	}
 	s := &Selection{read: read, known: stock, match: m, want: want, held: stock.Held.Within(want).Without(others)}
 	if s.sample = s.firstOf(ctx, s.held); s.sample == nil {
 		return nil, ErrEmpty

@@ -213,7 +213,7 @@ func otherMembers(s *Server) (servers []string) {
 func (l *library) catalogue() archive.Stock {
 	archived := l.archive.Catalogue()
 	logged := l.server.keeper.Catalogue()
-	return archive.Stock{Catalogue: archived.Merge(logged), Fresh: logged.Vouches(archived)}
+	return archive.Stock{Catalogue: archived.Merge(logged), Fresh: vouches(logged, archived)}
 }
 
 // lacks says what this member has yet to copy from the others, or returns nil.

@@ -144,7 +144,7 @@ func listFolder(ctx context.Context, ledgers, disk archive.Source) (archive.Inve
 	archived, unlisted := disk.List(ctx)
 	all := logged.With(archived)
 	for label, stock := range all {
-		stock.Fresh = !stock.Shared && logged[label].Vouches(archived[label].Catalogue)
+		stock.Fresh = !stock.Shared && vouches(logged[label].Catalogue, archived[label].Catalogue)
 		all[label] = stock
 	}
 	return all, cmp.Or(unread, unlisted)

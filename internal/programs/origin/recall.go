@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/archive"
 )
 
 // recallEvery is how often the ledger is compared with the archive, which may learn more from its files or from other members.
@@ -44,4 +45,9 @@ func (e *errand) recallFirst() error {
 	err := e.insist(s.library.recall)
 	e.found = s.keeper.Status()
 	return err
+}
+
+// vouches reports whether a ledger's catalogue can be taken as up to date, beside an archive's. A member's archive may be a moment ahead of its ledger.
+func vouches(logged, archived archive.Catalogue) bool {
+	return logged.Last.Seq > 0 && !logged.InDoubt() && (logged.Shared || logged.Last.Seq >= archived.Last.Seq)
 }
