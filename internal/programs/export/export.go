@@ -20,6 +20,9 @@ import (
 // syncEvery is how many bytes are written between syncs. Gigabytes written back at once would hold up a ledger on the same disk.
 const syncEvery = 8 << 20
 
+// latecomersWithin is how long segments that nobody has listed are looked for. They are mostly not there, and a member may be away.
+const latecomersWithin = 2 * time.Second
+
 // leastPause is the shortest that a report can show, since it gives tenths of a second.
 const leastPause = 50 * time.Millisecond
 
@@ -117,7 +120,22 @@ func Select(ctx context.Context, stock archive.Stock, read func(context.Context,
 	if s.sample = s.firstOf(ctx, s.held); s.sample == nil {
 		return nil, ErrEmpty
 	}
+	s.held = s.held.With(s.latecomers(ctx, others))
 	return s, nil
+}
+
+// latecomers returns those of the newest segments that can be read, although no source listed them. One may have come between two sources' answers.
+func (s *Selection) latecomers(ctx context.Context, others archive.Spans) (found archive.Spans) {
+	ctx, cancel := context.WithTimeout(ctx, latecomersWithin)
+	defer cancel()
+	last, window := s.known.Last.Seq, uint32(s.sample.Format.Window())
+	newest := archive.Spans{{First: max(last, window) - window + 1, Last: last}}
+	for seq := range newest.Within(s.want).Without(s.held).Without(others).Numbers {
+		if _, err := s.read(ctx, seq); err == nil {
+			found.Add(seq)
+		}
+	}
+	return found
 }
 
 // firstOf returns the first manifest that can be read, or nil.

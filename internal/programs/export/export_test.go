@@ -256,3 +256,12 @@ func FuzzMoment(f *testing.F) {
 		}
 	})
 }
+
+// One member's catalogue has the newest segments, and the others said what they held a moment before.
+func TestASegmentThatCameWhileTheMembersWereAskedIsNoHole(t *testing.T) {
+	t.Parallel()
+	a := broadcast(t, "vvvvvx", theClip)
+	a.Last.Seq, a.Held = 6, archive.Spans{{First: 1, Last: 2}, {First: 4, Last: 4}}
+	got, _ := write(t, a.choose(t, archive.Span{First: 1}), 1)
+	wantHoles(t, got, "at 0:00:05, 1s is missing (segment 6, not in the archive)")
+}
