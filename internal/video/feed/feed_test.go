@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -180,7 +181,7 @@ func TestAFeedThatDropsAndReturnsCarriesOn(t *testing.T) {
 			t.Parallel()
 			var running sync.WaitGroup
 			defer running.Wait()
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			ctx, cancel := mediatest.Clock().WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 
 			c := config(mediatest.FreeAddress(t, scheme))
@@ -222,18 +223,20 @@ func TestASourceThatAnswersAndSaysNothingIsCalledAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer source.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := mediatest.Clock().WithTimeout(t.Context(), time.Minute)
+	var calls atomic.Int32
 	go func() {
 		defer cancel()
 		for range 2 {
 			if call, err := source.Accept(); err == nil {
+				calls.Add(1)
 				defer call.Close()
 			}
 		}
 	}()
 	c := config("rtmp://" + source.Addr().String() + "/live")
-	if err := Run(ctx, c, quiet, nil); err != nil || ctx.Err() != context.Canceled {
-		t.Errorf("after one call: %v, %v", err, ctx.Err())
+	if err := Run(ctx, c, quiet, nil); err != nil || calls.Load() < 2 {
+		t.Errorf("after %d calls: %v", calls.Load(), err)
 	}
 }
 
