@@ -51,6 +51,26 @@ Each was chosen before any test was run on it. The scripted tests are the same b
 In its first hour it also caught two that nobody had seeded. A change to the seeder's order took `slow-uplink/half-the-guess` from 0 to 18 failures in 20, and the new door starved viewers silently in `tight-mesh/thin-stream`.
 From 630e6d43 to 04b463d4, several changes to the core redrew every run. The only cells marked were in `rush`, which the door had set out to change.
 
+## A check by a model that did not write it
+
+It seeded six more. The old simulations ran on d3d9c289, and the baseline on 630e6d43, whose core differs little but for the CDN. Unseeded, the baseline's test passed at 1f87ffdc.
+Only old tests of up to 25 s were run, for the last two rows those of up to 12 and 7 s, and for the other rows only those on the subject.
+
+| regression | the old simulations | the baseline |
+| --- | --- | --- |
+| A newcomer on standby asks like one with a place | caught by 1 of 9: 13 to 20 put out, where 8 may be | caught: 3.3% to 29% lost in `crowd/takers`. Only `crowd` was run. |
+| Lateness lowers the cover that opens places, where it should raise it | caught by 2 of 9: 176 put out, where none may be | caught by a hair, and **missed** after the door changed the luck; now caught |
+| The seeder's favour for the base is inverted | caught by 2 of 11: up to 21 viewers short, where none may be | caught in six scenarios: 3.7% to 34% missed in one |
+| A full download does not limit the layers | caught: 7.7 switches a minute, where 2 may be | caught in seven: 0.55 to 6.7 switches in one |
+| A request is overdue only if it is late and its parent is silent too | 4 of 47 failed, about as a mere extra draw does | caught in six: 17% to 96% of runs fail in one |
+| A late block is never asked of a second parent | 1 of 35 failed, by one viewer | caught in three: 30% to 100% of runs fail in one |
+
+The second tripled the base lost in `crowd/takers`. But with twelve seeds, one run that overlaps the baseline's is enough to let a loss by. At 1f87ffdc, neither `crowd` nor `tight-mesh` caught it; the scripted tests of admission did.
+So every scenario of `crowd` now has 24 seeds, which adds 64 runs. It then caught that regression under three different deals of the luck, at chances of 1 in 10^8 or less, and passed a mere extra draw.
+Another 22 scenarios still have twelve. To give them all 24 was set aside, since they are the dearest, and a comparison must take under ten minutes.
+
+Six milder slips each broke at most two of the 47 quickest old tests, and were not tried on the baseline.
+
 ## One more random draw
 
 The baseline's test passed with a draw added to the viewer, and with draws added to the seeder, the tracker and the choice of whom to dial. The simulations that are left passed with draws added in twelve ways; those that check only safety, determinism or elections had two.

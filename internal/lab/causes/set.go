@@ -23,6 +23,8 @@ const (
 	// With under fewestSeeds, no difference in one scenario could be beyond chance.
 	fewestSeeds = 12
 	mostSeeds   = 24
+	// The runs of the erratic cause differ so much that fewestSeeds would let a threefold loss by. Its scenarios get the most.
+	erratic = "crowd"
 
 	// explored names the scenario whose every seed is another of the explorer's draws.
 	explored      = "mixed/explorer"
@@ -66,7 +68,8 @@ func Load(files fs.FS, dir string) (Set, error) {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		s.Name = strings.TrimSuffix(path.Base(name), ".toml")
-		set = append(set, Scenario{Name: path.Join(path.Base(path.Dir(name)), s.Name), FirstSeed: 1, Seeds: seedsFor(s), draw: reseed(*s)})
+		cause := path.Base(path.Dir(name))
+		set = append(set, Scenario{Name: path.Join(cause, s.Name), FirstSeed: 1, Seeds: seedsFor(cause, s), draw: reseed(*s)})
 	}
 	return set, nil
 }
@@ -79,7 +82,10 @@ func reseed(s scenario.Scenario) func(int64) *scenario.Scenario {
 	}
 }
 
-func seedsFor(s *scenario.Scenario) int {
+func seedsFor(cause string, s *scenario.Scenario) int {
+	if cause == erratic {
+		return mostSeeds
+	}
 	work := 0.0
 	for _, v := range s.Plan().Audience {
 		work += (v.Leave - v.Join).Seconds()
