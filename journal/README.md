@@ -196,6 +196,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [excused-by-flow](excused-by-flow.md) | A trial may miss the base only if a maximum flow shows that it had to. |
 | [any-seed](any-seed.md) | The core's tests hold on any seed, and what they found. |
 | [group-in-the-lab](group-in-the-lab.md) | The lab runs the real ledger, and gives each member its own part of the upload. |
+| [a-suite-side-by-side](a-suite-side-by-side.md) | Each test runs in its own process, in lanes of cores, and the servers' tests run in memory on a clock of their own. |
 | [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
 | [judging-by-causes](judging-by-causes.md) | Two versions are compared on many seeds for each cause, and the tests keep a baseline. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviews by models that did not write the code. |
