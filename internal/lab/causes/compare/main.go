@@ -60,11 +60,11 @@ func (c *command) run(ctx context.Context, stdout, stderr io.Writer) error {
 			return err
 		}
 	}
-	causes.Print(stdout, set, before.results, after.results, len(c.Only) > 0)
-	if c.Save != "" {
-		return c.save(set, after.results)
+	if c.Save != "" { // first, since a reader of the table may leave early
+		err = c.save(set, after.results)
 	}
-	return nil
+	causes.Print(stdout, set, before.results, after.results, len(c.Only) > 0)
+	return err
 }
 
 func (c *command) set() (causes.Set, error) {
