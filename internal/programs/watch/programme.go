@@ -56,3 +56,20 @@ func countdown(on programme.Showing) string {
 	}
 	return "  starts soon"
 }
+
+// statusTicker ticks every statusEvery, and also as a match leaves the screen. The next may follow with no pause, and must not have its title.
+type statusTicker struct {
+	*time.Ticker
+	hurried bool
+}
+
+func (t *statusTicker) follow(on programme.Showing) {
+	left := on.End - on.Now
+	ending := on.State == programme.Live && left > 0 && left < statusEvery
+	if ending {
+		t.Reset(left)
+	} else if t.hurried {
+		t.Reset(statusEvery)
+	}
+	t.hurried = ending
+}
