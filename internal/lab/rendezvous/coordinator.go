@@ -35,9 +35,12 @@ func (l *call) exchange(ctx context.Context, q request, timeout time.Duration) (
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conn := l.conn
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
 	if err = l.out.Encode(q); err == nil {
 		err = l.in.Decode(&r)
+	}
+	if !keep() { // it is about to be closed, which would cut the next exchange short
+		return r, context.Cause(ctx)
 	}
 	return r, err
 }
