@@ -10,11 +10,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -351,7 +351,7 @@ func TestASaveWaitsForTwoSyncsInARow(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer dir.Close()
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &folder{FS: slowDisk{dir}}
 		l, err := ledger.Open(0, ledger.Config{Key: key, Name: "final", Format: format, New: true, Wall: epoch}, f, f, rand.New(rand.NewPCG(1, 1)))
 		if err != nil {

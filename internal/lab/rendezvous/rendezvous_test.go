@@ -8,8 +8,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 const (
@@ -26,7 +27,7 @@ type cluster struct {
 }
 
 func inCluster(t *testing.T, test func(c *cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, up: map[int]*Member{}, ends: map[int][]net.Conn{}}
 		test(c)
 		for rank := range hosts {

@@ -8,8 +8,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // Each lane has one long job, and many short ones that come before it.
@@ -21,7 +22,7 @@ func TestEachJobRunsOnceOnItsLanesOwnCores(t *testing.T) {
 		}
 	}
 	for _, count := range []int{1, 2, 12, 32} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			var cores []int
 			for i := range count {
 				cores = append(cores, 100+i)

@@ -4,12 +4,12 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/lab/fabric"
 	"layermesh/internal/lab/link"
 )
@@ -25,7 +25,7 @@ func (n *punctual) Wake(now mesh.Time)                   { n.late, n.alarm = app
 func (n *punctual) NextWake() mesh.Time                  { return n.alarm }
 
 func TestAWorkerIsNeverEarlyNorARoundLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		zero := time.Now().Add(time.Second) // hosts are at work before the run starts
 		w, n := newWorker(func() time.Duration { return time.Since(zero) }), &punctual{alarm: 7 * time.Millisecond}
 		w.add(n)

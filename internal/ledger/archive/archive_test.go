@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/programme"
 )
 
@@ -121,7 +122,7 @@ func runOn(t *testing.T, lines func() Lines, cfg Config, ledger Source, others .
 // simulated runs a test on a clock that passes only while everything waits.
 func simulated(t *testing.T, test func(*testing.T)) {
 	t.Parallel()
-	synctest.Test(t, test)
+	bubble.Test(t, test)
 }
 
 func sizeOf(root string) (size int64) {

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/programme"
@@ -20,7 +20,7 @@ import (
 
 // headersSent returns a header of each of a new feed's three segments, which all get the same answer.
 func headersSent(t *testing.T, name string, status int, answer string) (sent []string) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		feed := NewFeed(clientOn(func(w http.ResponseWriter, r *http.Request) {
 			sent = append(sent, r.Header.Get(name))
 			w.WriteHeader(status)
@@ -62,7 +62,7 @@ func TestAReceiptOfAnEarlierReleaseNamesNoMatch(t *testing.T) {
 }
 
 func TestASegmentWhoseSenderHasHungUpBeginsNoMatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		l := &stub{ledger.Status{Format: slowly, Programme: programme.Programme{Count: 1}}, func(ledger.Handover) ledger.Receipt {
 			t.Error("it was passed on")
 			return ledger.Receipt{}

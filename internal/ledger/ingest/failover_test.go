@@ -4,12 +4,13 @@ import (
 	"context"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestALineThatIsBackIsFoundBeforeTheSystemCallsAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		back := time.Now().Add(1100 * time.Millisecond)
 		conn, err := dialer(func(ctx context.Context, _, _ string) (net.Conn, error) {
 			for time.Now().Before(back) {

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/programme"
 
@@ -193,7 +193,7 @@ func TestASlowAcknowledgementDoesNotPutTheClockBack(t *testing.T) {
 }
 
 func TestALiveFeedThatStallsAndCatchesUpIsSoonLiveAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var next time.Time
 		feed := NewFeed(clientOn(func(w http.ResponseWriter, _ *http.Request) {
 			if now := time.Now(); now.Before(next.Add(-time.Second)) {
@@ -224,7 +224,7 @@ func TestALiveFeedThatStallsAndCatchesUpIsSoonLiveAgain(t *testing.T) {
 }
 
 func TestTheEndOfAFileIsNotDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const length = 250 * time.Millisecond
 		next, taken := time.Now(), 0
 		feed := NewFeed(clientOn(func(w http.ResponseWriter, _ *http.Request) {

@@ -12,11 +12,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 )
@@ -71,7 +71,7 @@ type station struct {
 }
 
 func withStation(t *testing.T, test func(*station)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &station{T: t, saving: func() time.Duration { return time.Millisecond }}
 		s.handler = Handler{Token: "secret", Ledger: s}
 		s.boot("final", true, &store.Mem{})

@@ -3,12 +3,13 @@ package store
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestRegularSavesLeaveASlowDiskMostlyFreeAndEndWithOneMore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 100*time.Second)
 		defer stop()
 		var busy time.Duration

@@ -12,8 +12,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // adviceAuthority serves its directory, leaves renewal advice to a function, and counts attempts to order.
@@ -53,7 +54,7 @@ func TestACertificateIsRenewedInTimeWhateverTheAdvice(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				a := &adviceAuthority{advise: advise}
 				m := must(NewManager(ACME{Host: "live.example.org", Directory: "https://" + name + ".invalid/dir", Data: t.TempDir(), Client: &http.Client{Transport: a}}, quiet))
 				end := time.Now().Add(29 * day)

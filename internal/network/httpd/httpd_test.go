@@ -15,8 +15,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -37,7 +38,7 @@ func issue(serial int64) (cert, key []byte) {
 }
 
 func TestARenewedCertificateIsServedOnceItIsWhole(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		certFile, keyFile := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
 		cert, key := issue(1)
 		os.WriteFile(certFile, cert, 0o600)

@@ -8,9 +8,9 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/ticket"
@@ -46,7 +46,7 @@ func (p *paidPast) get(name string) *httptest.ResponseRecorder {
 
 func TestAnOlderSegmentsAddressEndsWithTheTicketThatGaveIt(t *testing.T) {
 	for _, late := range []time.Duration{0, objects.PastTerm - time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			time.Sleep(late)
 			p, given := newPaidPast(), time.Now()
 			address := p.passes.ForPast(1).Name(objects.Object{Kind: objects.Layer, Seq: 1, Layer: 1})
@@ -64,7 +64,7 @@ func TestAnOlderSegmentsAddressEndsWithTheTicketThatGaveIt(t *testing.T) {
 }
 
 func TestPassesForOlderVideoOpenNoneOfTheNextMatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		p := newPaidPast()
 		time.Sleep(2 * time.Minute)
 		p.last = 20

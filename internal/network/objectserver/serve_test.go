@@ -9,12 +9,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/ticket"
@@ -58,7 +58,7 @@ func (s site) get(name string) *httptest.ResponseRecorder {
 }
 
 func TestEachObjectHasOneAddressThatAnyPageMayRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(objectserver.Config{})
 		signed, layers := sign(t, 40)
 		s.Add(signed)
@@ -76,7 +76,7 @@ func TestEachObjectHasOneAddressThatAnyPageMayRead(t *testing.T) {
 }
 
 func TestARequestThatIsALittleEarlyIsHeld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(objectserver.Config{})
 		first, _ := sign(t, 1)
 		next, _ := sign(t, 2)
@@ -125,7 +125,7 @@ func TestTheTimeIsNeverCachedAndTheNewsBriefly(t *testing.T) {
 	}
 }
 
-func TestOnlyTheHolderOfAGoodTicketGetsVideo(t *testing.T) { synctest.Test(t, onlyTheHolderGetsVideo) }
+func TestOnlyTheHolderOfAGoodTicketGetsVideo(t *testing.T) { bubble.Test(t, onlyTheHolderGetsVideo) }
 
 func onlyTheHolderGetsVideo(t *testing.T) {
 	issuer, holder := ticket.Issuer{Key: newKey(), Audience: "test"}, newKey()

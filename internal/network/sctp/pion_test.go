@@ -7,12 +7,13 @@ import (
 	mathrand "math/rand/v2"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/pion/logging"
 	pion "github.com/pion/sctp"
 	"github.com/pion/transport/v5/dpipe"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // openPion returns the streams of an association of pion's.
@@ -37,7 +38,7 @@ func echo(s *pion.Stream) {
 }
 
 func TestPionEchoesEveryMessageOverALossyPath(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		near, far := dpipe.Pipe()
 		defer near.Close()
 		go func() {

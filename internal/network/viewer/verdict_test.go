@@ -2,12 +2,13 @@ package viewer
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestOneServersDenialIsNotBelievedWhileAnotherIsSilent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		a := absences{of: map[string]absence{}}
 		for range 2 {
 			began := time.Now()

@@ -2,11 +2,12 @@ package dashboard
 
 import (
 	"testing"
-	"testing/synctest"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestAMemberThatHasBeenAwayShowsTheOthersAudience(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := group{}
 		a, b, _ := g.start("a"), g.start("b"), g.start("c")
 		feed := a.feeding("x", "10.0.0.1")

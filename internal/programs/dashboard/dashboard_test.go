@@ -13,12 +13,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/lab/bubble"
 )
 
 func request(d *Dashboard, method, path, site string) *httptest.ResponseRecorder {
@@ -192,7 +192,7 @@ func TestAButtonSaysWhenItDidNothing(t *testing.T) {
 }
 
 func TestOnlyTheRenditionThatIsShownIsSaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.pass(60, func() { o.SentBytes += 15_000 })
 		if p := o.now(); p.Watched != 60_000 || *p.Saved != 0.75 {
@@ -203,7 +203,7 @@ func TestOnlyTheRenditionThatIsShownIsSaved(t *testing.T) {
 }
 
 func TestTheShareSavedDoesNotRiseAsTheFeedDies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.pass(60, func() { o.SentBytes += 15_000 })
 		for i := range 20 { // viewers play on, and report so for longer still
@@ -220,7 +220,7 @@ func TestTheShareSavedDoesNotRiseAsTheFeedDies(t *testing.T) {
 func TestTheTotalSavedOutlivesARestartButNotTheBroadcast(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "saved")
 	run := func(tag string, seconds int) (first, last float64) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			o := newOrigin()
 			o.Tag = tag
 			keep := o.Keep(file)

@@ -3,11 +3,12 @@ package dashboard
 import (
 	"net/http"
 	"testing"
-	"testing/synctest"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestTheRestartOfTheOnlyEncoderIsNoTakeOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.pass(30, o.feeding("a", "10.0.0.1"))
 		o.Status = NoFeed
@@ -21,7 +22,7 @@ func TestTheRestartOfTheOnlyEncoderIsNoTakeOver(t *testing.T) {
 }
 
 func TestARepeatOfAnOlderSegmentIsNoTakeOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.pass(30, o.feeding("a", "10.0.0.1"))
 		o.pass(5, o.feeding("b", "10.0.0.2"))

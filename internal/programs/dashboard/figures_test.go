@@ -4,11 +4,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/lab/bubble"
 )
 
 func (o *origin) wantState(t *testing.T, part string) {
@@ -19,7 +19,7 @@ func (o *origin) wantState(t *testing.T, part string) {
 }
 
 func TestALossIsShownAsOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.Census = watching(1)
 		o.pass(41, func() { o.SentBytes += 9000 })
@@ -32,7 +32,7 @@ func TestALossIsShownAsOne(t *testing.T) {
 }
 
 func TestBehindLiveCountsTheTimeBeforeTheOrigin(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		const ack = `{"seq":99,"due_ms":107500,"now_ms":100000}`
 		o.pass(2, func() { o.put("a", "10.0.0.1", http.StatusOK, ack) })
@@ -45,7 +45,7 @@ func TestBehindLiveCountsTheTimeBeforeTheOrigin(t *testing.T) {
 }
 
 func TestBaseOnTimeIsUnknownUntilViewersCanHaveSeenAMatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.Census = tracker.Census{Audience: 8, Reports: 8, States: [5]int{mesh.OffAir: 8}, Layers: [9]int{8}}
 		for _, step := range []struct {
@@ -66,7 +66,7 @@ func TestBaseOnTimeIsUnknownUntilViewersCanHaveSeenAMatch(t *testing.T) {
 func TestTheEncoderIsNotBlamedForTheOriginsAbsence(t *testing.T) {
 	for name, before := range map[string]int{"restarted": 0, "frozen": 40} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				o := newOrigin()
 				o.Seq = 100
 				late := func() { o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Skipped", "12") }

@@ -7,8 +7,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // group is the members that are running, by address, and the link between them.
@@ -47,7 +48,7 @@ func (g group) pass(t *testing.T, seconds int, each ...func()) {
 }
 
 func TestEveryMemberShowsTheWholeGroup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g, r := group{}, newRelay(5)
 		a, b, c := g.start("a"), g.start("b"), g.start("c")
 		c.trust(r)
@@ -81,7 +82,7 @@ func TestEveryMemberShowsTheWholeGroup(t *testing.T) {
 }
 
 func TestAMemberWithNoMajoritySaysSo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := group{}
 		a := g.start("a")
 		a.Status, a.NoMajority = Failing, true
@@ -91,7 +92,7 @@ func TestAMemberWithNoMajoritySaysSo(t *testing.T) {
 }
 
 func TestARetiredMemberIsNotGreen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := group{}
 		g.start("a")
 		g.start("b")
@@ -105,7 +106,7 @@ func TestARetiredMemberIsNotGreen(t *testing.T) {
 
 // Each member takes a snapshot once a second, and asks the others once a second. Those waits must not add up.
 func TestAMemberThatHasRecoveredIsShownSoOnceItIsAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		g := group{}
 		a, b, _ := g.start("a"), g.start("b"), g.start("c")
 		b.Status = Recovering

@@ -12,11 +12,11 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/lab/bubble"
 )
 
 // relay stands in for one whose viewers all play every layer.
@@ -165,7 +165,7 @@ func TestViewersAtEveryAddressOfANameAreCountedOnce(t *testing.T) {
 }
 
 func TestARelayThatHasRestartedIsCountedOnceAndOneThatHasDiedNotAtAll(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o, r := newOrigin(), newRelay(5)
 		o.trust(r)
 		o.pass(5, func() { r.reportTo(o) })
@@ -186,7 +186,7 @@ func TestARelayThatHasRestartedIsCountedOnceAndOneThatHasDiedNotAtAll(t *testing
 }
 
 func TestViewersWhoWaitAtRelaysAreToldFromThoseWhoWaitForTheMesh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o, r := newOrigin(), newRelay(1000)
 		r.Queued = 1000
 		o.Census = tracker.Census{Audience: 11000, States: [5]int{mesh.Joining: 1000, mesh.Playing: 9000, mesh.Queued: 1000}, NoRoom: 1000, Reports: 1800, BaseOnTime: 0.9}
@@ -198,7 +198,7 @@ func TestViewersWhoWaitAtRelaysAreToldFromThoseWhoWaitForTheMesh(t *testing.T) {
 }
 
 func TestNothingIsSavedOnViewersAtARelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o, r := newOrigin(), newRelay(10)
 		o.trust(r)
 		o.pass(60, func() {

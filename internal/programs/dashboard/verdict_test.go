@@ -7,11 +7,11 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/programme"
 )
@@ -60,7 +60,7 @@ func TestItIsGreenOnlyWhileTheAudienceHasAPicture(t *testing.T) {
 			Bad, []Cause{Skipping}, "2 of 10 viewers did not play"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				o := newOrigin()
 				o.Census = c.census
 				o.pass(30)
@@ -71,7 +71,7 @@ func TestItIsGreenOnlyWhileTheAudienceHasAPicture(t *testing.T) {
 }
 
 func TestViewersAreNotBlamedForAnOutageOfTheFeed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.Status = NoFeed
 		o.pass(1)
@@ -104,7 +104,7 @@ func TestItIsGreenOnlyWhileTheFeedIsWhole(t *testing.T) {
 		{"stalled_ms", 100, Warn, []Cause{FeedStalling}, "Check the sender"},
 		{"silent_ms", 1000, Warn, []Cause{FeedSilent}, "no sound"},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			o, total := newOrigin(), 50_000 // from before this origin started
 			send := func() {
 				o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Health", fmt.Sprintf("later=1, %s=%d", c.key, total))
@@ -123,7 +123,7 @@ func TestItIsGreenOnlyWhileTheFeedIsWhole(t *testing.T) {
 }
 
 func TestAnEncoderTooSlowToStayOnAirIsNamedAsTheCause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		for i := range 3 {
 			o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Health", fmt.Sprint("dropped_ms=", 6000*i))
@@ -137,7 +137,7 @@ func TestAnEncoderTooSlowToStayOnAirIsNamedAsTheCause(t *testing.T) {
 }
 
 func TestSegmentsThatWerePassedOverAreShown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Skipped", "4")
 		o.pass(5, o.feeding("a", "10.0.0.1"))
@@ -148,7 +148,7 @@ func TestSegmentsThatWerePassedOverAreShown(t *testing.T) {
 }
 
 func TestWhatAnEncoderDroppedBeforeAMatchIsNotShownAsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.put("a", "10.0.0.1", http.StatusGone, ledger.ErrBeforeStart.Error())
 		o.put("a", "10.0.0.1", http.StatusOK, "", "Layermesh-Skipped", "1")
@@ -158,7 +158,7 @@ func TestWhatAnEncoderDroppedBeforeAMatchIsNotShownAsLost(t *testing.T) {
 }
 
 func TestTheDeathOfEitherEncoderIsShownUntilAnotherComes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.pass(10, o.feeding("a", "10.0.0.1"), o.standingBy("b", "10.0.0.2"))
 		o.want(t, Good)
@@ -182,7 +182,7 @@ func TestTheDeathOfEitherEncoderIsShownUntilAnotherComes(t *testing.T) {
 }
 
 func TestARefusedEncoderIsShownWithTheReason(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		o.Status = NoFeed
 		o.put("a", "10.0.0.1", http.StatusUnauthorized, "wrong or missing token; use the one in ingest.token")

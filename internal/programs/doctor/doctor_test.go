@@ -6,8 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -60,7 +61,7 @@ warn  relay        full
 }
 
 func TestACheckThatHangsIsFailed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		disk, began := make(chan Finding), time.Now()
 		defer close(disk)
 		var report strings.Builder

@@ -8,9 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/httpd"
@@ -111,7 +111,7 @@ func (d *slowDisk) Create(name string) (store.File, error) {
 }
 
 func TestADiskIsTimedOverEverySyncOfASave(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		format := ledger.WithLadder(origin.DefaultConfig().Format())
 		want(t, judgeSaving("it", 1e9, must(timeSaving(&slowDisk{}, format)), format.Segment), Fail, "takes 800ms")
 	})

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/lab/script"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
@@ -38,7 +39,7 @@ func TestMembersThatEachMissPartOfAMinuteHaveAllOfItBetweenThem(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) { (&trio{T: t, absences: absences, began: time.Now()}).play() })
+			bubble.Test(t, func(t *testing.T) { (&trio{T: t, absences: absences, began: time.Now()}).play() })
 		})
 	}
 }
@@ -193,7 +194,7 @@ func TestAMemberThatIsOutOfDateFilesNothingUnderTheMatchThatItLastKnew(t *testin
 // A member is frozen from 40 s to 80 s, and a television watches from 60 s on.
 func TestARelaysTotalForALongAbsenceAddsNothingToItsOwnReports(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			m, folder := match(1, 0, 80*s), t.TempDir()
 			c, began := clerkOf(folder, m), time.Now()
 			air := c.air()

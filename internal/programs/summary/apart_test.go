@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/lab/script"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
@@ -38,7 +39,7 @@ func TestEachReportCountsOnceThoughTheGroupIsSplit(t *testing.T) {
 		"in halves":           {members: 2, minority: 1, lasts: 20 * s},
 		"both sides are told": {members: 3, minority: 1, lasts: 20 * s, repeated: true},
 	} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, split.test) })
+		t.Run(name, func(t *testing.T) { bubble.Test(t, split.test) })
 	}
 }
 

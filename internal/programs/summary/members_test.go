@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
 )
@@ -45,7 +46,7 @@ func counted(folder string, matches ...programme.Match) *Clerk {
 }
 
 func TestAMemberSavesEveryMatchThatItMissedHoweverLongAgoAndOfWhicheverBroadcast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		matches := []programme.Match{match(1, 0, 60*s), match(2, 60*s, 120*s), match(3, 120*s, 180*s), match(4, 7200*s, 7260*s)}
 		folder := t.TempDir()
 		counted(folder, matches[0])
@@ -67,7 +68,7 @@ func TestAMemberSavesEveryMatchThatItMissedHoweverLongAgoAndOfWhicheverBroadcast
 }
 
 func TestAMemberThatReachesNoMajorityDoesNotKnowWhatItLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m, dead := match(1, 0, 60*s), []string{"http://a", "http://b"}
 		c := clerkOf(t.TempDir(), m)
 		go c.Comparer(reaching(c), func() []string { return dead })(t.Context())
@@ -122,7 +123,7 @@ func TestAPowerCutLeavesAMinuteAsItWasOrAsItWasSaved(t *testing.T) {
 }
 
 func TestAMemberThatLeavesHasAnotherSaveItsMinutes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		m, folder := match(1, 0, 60*s), t.TempDir()
 		heir := clerkOf(folder, m).Heir(reaching(counted(t.TempDir(), m)), theOther)
 		client := &http.Client{Transport: roundTripper(func(r *http.Request) (*http.Response, error) {

@@ -2,14 +2,14 @@ package watch
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/programme"
 )
 
 func TestAStatusIsDueAsAMatchLeavesTheScreen(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const end = statusEvery * 13 / 10
 		bill := programme.Programme{Count: 2, Matches: []programme.Match{{ID: 1, State: programme.Ended, End: end}, {ID: 2, State: programme.Live}}}
 		began, ticker := time.Now(), &statusTicker{Ticker: time.NewTicker(statusEvery)}

@@ -14,9 +14,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -317,7 +317,7 @@ func TestAnEncoderThatCannotKeepUpIsCounted(t *testing.T) {
 }
 
 func TestTimeWithNoFramesIsCounted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var m Meter
 		for _, wait := range []time.Duration{time.Hour, time.Second, 5 * time.Second} {
 			time.Sleep(wait)

@@ -2,14 +2,14 @@ package feed
 
 import (
 	"testing"
-	"testing/synctest"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/timed"
 )
 
 func TestAPipedFilmIsNotTakenForALiveFeedsBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		for read, live := range map[int64]bool{100: true, mostPieces: false} {
 			r := &run{feed: &feed{source: new(source.Source)}, Opening: source.Opening{Pace: source.Pulled}}
 			r.prepare()

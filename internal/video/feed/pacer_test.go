@@ -3,9 +3,9 @@ package feed
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/media"
 )
 
@@ -62,7 +62,7 @@ func TestALongWaitForAPictureIsKeptOnlyIfSoundFillsIt(t *testing.T) {
 
 func TestALiveFeedWaitsOnlySoLongForItsSound(t *testing.T) {
 	for late, wantSilent := range map[time.Duration]bool{mostRush - time.Millisecond: false, mostRush + time.Millisecond: true} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			pictures, sounds := make(chan block, 1), make(chan block, 2)
 			pictures <- block{data: []byte("a"), rate: 50}
 			close(pictures)

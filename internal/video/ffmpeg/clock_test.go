@@ -2,12 +2,13 @@ package ffmpeg
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestALimitRunsOutByItsOwnClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began := time.Now()
 		halfSpeed := func() time.Time { return began.Add(time.Since(began) / 2) }
 		for want, clock := range map[time.Duration]Clock{time.Second: nil, 2 * time.Second: halfSpeed} {
@@ -23,7 +24,7 @@ func TestALimitRunsOutByItsOwnClock(t *testing.T) {
 }
 
 func TestATimerMayBeStoppedOrPutOff(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began, rang := time.Now(), make(chan time.Duration, 2)
 		timer := Clock(nil).Timer(func() { rang <- time.Since(began) })
 		timer.Reset(time.Second)

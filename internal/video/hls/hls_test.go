@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/video/media"
 )
@@ -96,7 +96,7 @@ func TestNoServerContradictsAnotherWhateverItMissed(t *testing.T) {
 	t.Parallel()
 	all, said, sums := broadcast(36_000, "vvvlllvveeevpvjvvlpveevvvv"), map[int]string{}, map[string][32]byte{}
 	for seed := range uint64(40) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			random, s, end := rand.New(rand.NewPCG(seed, 0)), newSite(nil, nil), 0
 			for i := random.IntN(len(all)) * int(seed%2); i < len(all); i++ {
 				got := map[uint32]int{all[i].Seq: random.IntN(5) - 1}
@@ -146,7 +146,7 @@ func TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt(t *testing.T) {
 
 // The first manifest that it gets is not due for seconds.
 func TestARestartedServerHoldsAPlayersRequestAndListsWhatTheOthersDo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		all := steady(28)
 		old, restarted := newSite(all[:20], nil), newSite(nil, nil)
 		if w := restarted.asCache("1.m3u8"); w.Code != 503 {
@@ -188,7 +188,7 @@ func TestAnOutageOrAJumpIsOnlyADiscontinuity(t *testing.T) {
 }
 
 func TestASegmentIsListedWhenItIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		all := broadcast(0, "vvvvvvvvvpv")
 		s := newSite(all[:6], nil)
 		for _, seg := range all[6:] {
@@ -204,7 +204,7 @@ func TestASegmentIsListedWhenItIsDue(t *testing.T) {
 }
 
 func TestOnlyTheLatestAreKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		all := steady(50)
 		s := newSite(all[:6], nil)
 		first := s.list("1.m3u8")[0]

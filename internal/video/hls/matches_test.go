@@ -4,10 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/programme"
 )
 
@@ -66,7 +66,7 @@ func TestAServerThatMayHaveMissedTheNextMatchDoesNotEndIt(t *testing.T) {
 		"frozen":            func(site) { time.Sleep(20 * time.Second) },
 		"back in half-time": func(s site) { s.Hear(all[20].Mark()); s.SetTime(all[29].Due, true) },
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s := newSite(all[:10], nil)
 			if s.Post(endedWith(all[9])); !strings.HasSuffix(s.asCache("1.m3u8").Body.String(), endList) {
 				t.Fatal("the first match has not ended")
@@ -114,7 +114,7 @@ func TestAPresumedEndGivesWayToWhatIsLearnt(t *testing.T) {
 			s.SetTime(all[9].Due+span+3*time.Second, true)
 			return s
 		}
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			s, other := presuming(t), newSite(all[:10], nil)
 			other.Post(endedWith(all[9]))
 			for _, seg := range all[8:10] {

@@ -4,8 +4,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // load asks as Chromium's own player does, and returns how many segments are listed, and how long that took.
@@ -17,7 +18,7 @@ func (s site) load(headers ...string) (int, time.Duration) {
 
 func TestAReloadThatComesTooSoonWaitsForANewSegment(t *testing.T) {
 	for _, guards := range []Guards{{}, {Admit: admitGood}} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			all := steady(7)
 			s := newSite(all[:6], nil)
 			s.Guards = guards
@@ -33,7 +34,7 @@ func TestAReloadThatComesTooSoonWaitsForANewSegment(t *testing.T) {
 }
 
 func TestNoOtherRequestWaitsForANewSegment(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s, began := newSite(steady(6), nil), time.Now()
 		neighbour := site{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			r.RemoteAddr += "5"
@@ -50,7 +51,7 @@ func TestNoOtherRequestWaitsForANewSegment(t *testing.T) {
 }
 
 func TestAReloadInAPauseWaitsOnlyUntilTheNextSegmentIsOverdue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(steady(6), nil)
 		for i, want := range []time.Duration{0, time.Second + lag, 0} {
 			if listed, took := s.load(); listed != 6 || took != want {

@@ -3,13 +3,14 @@ package hls
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // Players give up after a few errors. A cache with other servers waits a second at most.
 func TestAPlainProxyIsGivenWhatAPlayerIsButOnlyOnceACacheWouldHaveMovedOn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(steady(6), map[uint32]int{2: 0})
 		check := func(name string, status int, held bool) {
 			t.Helper()
@@ -31,7 +32,7 @@ func TestAPlainProxyIsGivenWhatAPlayerIsButOnlyOnceACacheWouldHaveMovedOn(t *tes
 }
 
 func TestAPlainProxyThatIsHeldIsAnsweredAsSoonAsTheBroadcastIsBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		all := steady(9)
 		s := newSite(all[:6], nil)
 		time.Sleep(3 * time.Second)

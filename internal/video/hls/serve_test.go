@@ -6,9 +6,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/objects"
 )
 
@@ -42,7 +42,7 @@ func TestASegmentThatEveryServerMissedCanBeFetched(t *testing.T) {
 }
 
 func TestACacheIsNotGivenAPlaylistThatMayBeOutOfDate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		all := steady(9)
 		cutOff, well := newSite(all[:6], nil), newSite(all, nil)
 		time.Sleep(3 * time.Second)
@@ -70,7 +70,7 @@ func TestAServerThatDoesNotKnowWhatCameBeforeABreakLeavesThePlaylistToAnother(t 
 
 // A playlist that needs a token is private, so the cache has no old copy to fall back on.
 func TestAPrivatePlaylistOutlastsAnOutageOfEveryServer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := newSite(steady(6), nil)
 		s.Admit = admitGood
 		time.Sleep(time.Minute)

@@ -13,9 +13,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
 )
@@ -57,7 +57,7 @@ func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // air broadcasts a ladder in a bubble's time, and returns when each segment went out too.
 func (p packager) air(t *testing.T, master string) (b broadcast, times []time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var log bytes.Buffer
 		ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer stop()
@@ -211,7 +211,7 @@ func TestALadderThatStopsFittingEndsWithTheReason(t *testing.T) {
 func TestAFinishedLadderIsWaitedOnIfItIsSaidToBeLive(t *testing.T) {
 	t.Parallel()
 	master := recipe{video: "-g 50", hls: "-hls_time 2"}.make(t)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer stop()
 		if _, err := Open(ctx, Config{Input: master, Live: true}, slog.New(slog.DiscardHandler)); ctx.Err() == nil {

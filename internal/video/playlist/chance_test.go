@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // unlucky is a ladder on two servers that number it apart, with sessions. Up to half of all answers are faulty, and each server has outages.
@@ -51,7 +52,7 @@ func TestUnderRandomFaultsNothingComesTwiceAndNothingIsLostInSilence(t *testing.
 		for name, mode := range modes {
 			t.Run(fmt.Sprint(seed, " ", name), func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					s := &site{stream: unlucky(seed)}
 					err := s.play(t, mode)
 					numbers := make([]int, len(s.out["seen"]))

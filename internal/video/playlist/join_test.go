@@ -10,8 +10,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 // site serves the list that a function gives. Each segment holds its own name.
@@ -53,7 +54,7 @@ func TestWhatAStoppedPackagerLeftIsNotTakenForLive(t *testing.T) {
 			"90 91 92": {listOf(90, 91, ""), listOf(90, 93, ended)},
 			"0 1 2":    {listOf(18, 22, ""), listOf(0, 3, ended)},
 		} {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				f := followTimed(func(s int) string { return until(s, 5, listOf(20, 24, end), until(s, 6, then[0], then[1])) })
 				f.ladder.options.Live = true
 				if got := rest(t, f); got != want {
@@ -72,7 +73,7 @@ func TestAnUndatedListIsJoinedOnceItGrows(t *testing.T) {
 		"2 3 4 5":     {listOf(0, 4, slow), listOf(0, 5, slow), listOf(0, 6, ended)},
 		"| 24":        {listOf(20, 24, ""), listOf(20, 24, appended), listOf(20, 24, appended+ended)},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			if got := rest(t, followTimed(func(s int) string { return lists[min(s, 2)] })); got != want {
 				t.Errorf("got %q, want %q", got, want)
 			}
@@ -81,7 +82,7 @@ func TestAnUndatedListIsJoinedOnceItGrows(t *testing.T) {
 }
 
 func TestAListBesideOneThatACacheHasRefreshedIsNotWaitedOnToo(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cached := func(s int) string { return listOf(s/20*20, s/20*20+6, "") }
 		pictures, sound := followTimed(cached), followTimed(cached)
 		seen, _ := pictures.Next(t.Context())
@@ -100,7 +101,7 @@ func TestOnlyABacklogThatWouldStandIsSkipped(t *testing.T) {
 		"a stale list, that ends": {func(s int) string { return until(s, 21, listOf(0, 4, ""), listOf(0, 3+s, "")) }, 22},
 		"an outage":               {func(s int) string { return until(s, 2, listOf(0, 4, ""), until(s, 21, "<html>", listOf(0, 3+s, ""))) }, 21},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			f := followTimed(func(s int) string { return until(s, 1, listOf(0, 3, ""), c.list(s)) })
 			ctx, stop := context.WithTimeout(t.Context(), 10*time.Second)
 			defer stop()
@@ -115,7 +116,7 @@ func TestOnlyABacklogThatWouldStandIsSkipped(t *testing.T) {
 }
 
 func TestASegmentIsAsOldAsAllThatIsListedAfterIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		began, f := time.Now(), followTimed(func(s int) string { return listOf(0, 10+s/4*4, "") })
 		for range 20 {
 			s, _ := f.Next(t.Context())
@@ -127,7 +128,7 @@ func TestASegmentIsAsOldAsAllThatIsListedAfterIt(t *testing.T) {
 }
 
 func TestOnlyFollowersOfTheSameBytesShareAClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		clock := func(path string, ahead int) []string {
 			f := followTimed(func(s int) string { return listOf(0, ahead+s, "") })
 			f.route.address.Host, f.route.address.Path = fmt.Sprint("mirror", ahead), path
@@ -161,7 +162,7 @@ func TestOnlyItsDateShowsThatWhatPrecedesADiscontinuityIsNoRehearsal(t *testing.
 
 func TestEveryEncoderOfAListIsAboutAsFarBehind(t *testing.T) {
 	for phase := range 6 {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began := time.Now()
 			f := followTimed(func(s int) string {
 				long := strings.NewReplacer("ION:0", "ION:6", "INF:1", "INF:6").Replace(listOf(0, 3+s/6, ""))
@@ -176,7 +177,7 @@ func TestEveryEncoderOfAListIsAboutAsFarBehind(t *testing.T) {
 }
 
 func TestACachedListIsJoinedWithEnoughToLastUntilItsNextBurst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		cached := func(s int) string { return listOf(0, s/20*20+6, "") }
 		pictures, sound := followTimed(cached), followTimed(cached)
 		seen, _ := pictures.Resume(t.Context())

@@ -7,8 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
@@ -34,7 +35,7 @@ func TestAFewOldCopiesInARowAreIgnored(t *testing.T) {
 }
 
 func TestAPackagerThatPlaysTheSameFilmAgainIsFollowed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := follow(nil, listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 1, ""), listOf(0, 2, ""), listOf(0, 3, ended))
 		if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2" {
 			t.Errorf("got %q", got)
@@ -43,7 +44,7 @@ func TestAPackagerThatPlaysTheSameFilmAgainIsFollowed(t *testing.T) {
 }
 
 func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := follow(nil, slices.Concat([]string{listOf(20, 23, "")}, slices.Repeat([]string{listOf(0, 2, ended)}, 8), []string{listOf(21, 24, ended)})...)
 		if got := rest(t, f); got != "20 21 22 23" {
 			t.Errorf("got %q", got)
@@ -52,7 +53,7 @@ func TestAnOldFinishedListIsIgnoredThoughACacheKeepsGivingIt(t *testing.T) {
 }
 
 func TestTheSameFilmIsFollowedThoughItsRestartIsSeenLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := follow(nil, slices.Concat([]string{listOf(0, 3, ""), listOf(3, 8, ""), listOf(0, 3, "")}, slices.Repeat([]string{listOf(0, 4, "")}, 8), []string{listOf(4, 9, ended)})...)
 		if got := rest(t, f); got != "0 1 2 3 4 5 6 7 | 0 1 2 3 4 5 6 7 8" {
 			t.Errorf("got %q", got)
@@ -89,7 +90,7 @@ func TestAListIsJudgedByWhenItCanHaveBeenMade(t *testing.T) {
 }
 
 func TestAListThatComesBackGoesOnFromWhereItWasLeft(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := follow(nil, slices.Concat([]string{listOf(20, 23, ""), listOf(0, 1, "")}, slices.Repeat([]string{listOf(0, 2, "")}, 6),
 			[]string{listOf(20, 24, ""), listOf(20, 28, ended)})...)
 		if got := rest(t, f); got != "20 21 22 | 0 1 | 23 24 25 26 27" {
@@ -99,7 +100,7 @@ func TestAListThatComesBackGoesOnFromWhereItWasLeft(t *testing.T) {
 }
 
 func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var refused atomic.Int32
 		f := follow(func(name string) int {
 			if (name == "1" || refused.Load() > 0) && refused.Add(1) < 4*tries {
@@ -114,7 +115,7 @@ func TestALiveListLosesNothingThatOutlastsAnOutage(t *testing.T) {
 }
 
 func TestAnOldCopyWhoseSegmentsAreDeletedIsNamedAsOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var asked atomic.Int32
 		f := follow(func(name string) int {
 			if name == "22" && asked.Add(1) > 1 {

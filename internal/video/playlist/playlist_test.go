@@ -16,9 +16,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/media/mediatest"
 )
 
@@ -53,7 +53,7 @@ func followAt(input string, network http.RoundTripper) *Follower {
 
 // inBubble runs a subtest in time of its own.
 func inBubble(t *testing.T, name string, test func(*testing.T)) {
-	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
+	t.Run(name, func(t *testing.T) { bubble.Test(t, test) })
 }
 
 // follow serves these lists in turn, and then the last for ever. Each segment holds its own name, unless fail gives a status for it.

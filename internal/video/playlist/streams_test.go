@@ -12,9 +12,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/feed/source"
 )
 
@@ -44,7 +44,7 @@ func TestStreams(t *testing.T) {
 		for mode, read := range modes {
 			t.Run(name+"/"+mode, func(t *testing.T) {
 				t.Parallel()
-				synctest.Test(t, func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
 					s := &site{stream: c}
 					s.judge(t, s.play(t, read))
 				})

@@ -2,15 +2,15 @@ package demux
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/timed"
 )
 
 // The line stalls for 3 s, and meanwhile the feed's clock wraps, and then jumps.
 func TestABacklogKeepsItsAge(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const step = 40 * time.Millisecond
 		var a Arrivals
 		began := time.Now()

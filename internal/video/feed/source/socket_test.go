@@ -5,11 +5,11 @@ import (
 	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/ports"
 )
 
@@ -40,7 +40,7 @@ func TestAGroupIsHeardAloneOnAPortThatOthersShare(t *testing.T) {
 }
 
 func TestASecondSenderOnUDPWaitsForTheFirstToStop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		own, err := listenUDP(t.Context(), "127.0.0.1:0", "", "", "")
 		if err != nil {
 			t.Fatal(err)
