@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/httpd"
@@ -57,6 +58,7 @@ type Segment struct {
 	Ready  time.Time
 	Layers [][]byte
 	Source ledger.Source
+	Ladder []int // the rates at which it was made, if they are not [Client.Ladder]
 }
 
 func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }
@@ -75,6 +77,7 @@ type Client struct {
 	members []string     // the address of each one's ingest
 	current atomic.Int32 // the one that is asked first
 	token   string
+	advice  atomic.Pointer[ladder.Rates]
 }
 
 // NewClient returns a client of the origin at an address like [DefaultURL], or of the members at several, with commas between.
@@ -185,10 +188,14 @@ func (c *Client) put(ctx context.Context, s Segment, receipt string, more extras
 }
 
 func (c *Client) putting(s Segment, receipt string, more extras) request {
+	rates := s.Ladder
+	if rates == nil {
+		rates = c.Ladder
+	}
 	header := func() http.Header {
 		header := more.header(receipt)
 		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
-		header.Set(ladderHeader, join(c.Ladder, func(kbps int) int { return kbps }))
+		header.Set(ladderHeader, join(rates, func(kbps int) int { return kbps }))
 		header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
 		if s.Source.Name != "" {
 			header.Set(sourceHeader, fmt.Sprint(s.Source.Ticks, " ", s.Source.Name))
@@ -224,6 +231,7 @@ func (c *Client) ask(ctx context.Context, member int, r request, into any) error
 		return fmt.Errorf("cannot reach the origin: %w", err)
 	}
 	defer resp.Body.Close()
+	c.heed(resp.Header)
 	data, err := io.ReadAll(io.LimitReader(resp.Body, longestReply))
 	if err != nil {
 		return fmt.Errorf("the origin's answer was cut short: %w", err)

@@ -76,8 +76,14 @@ func (f *Feed) Add(layers [][]byte) { f.AddFrom(layers, ledger.Source{}) }
 
 // AddFrom is Add for a segment whose place in its source is known. A standby that reads the same source then takes over exactly.
 func (f *Feed) AddFrom(layers [][]byte, source ledger.Source) {
+	f.AddSegment(Segment{Layers: layers, Source: source})
+}
+
+// AddSegment is Add for a segment of which more is known than its layers. The feed names it, and notes the time.
+func (f *Feed) AddSegment(s Segment) {
 	f.update(func() {
-		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], Segment{f.name, f.next, time.Now(), layers, source})
+		s.Feed, s.Index, s.Ready = f.name, f.next, time.Now()
+		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], s)
 		f.next++
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
@@ -48,6 +49,8 @@ type Handler struct {
 	// Secret, if set, reports whether the disk keeps the link secret. Receipts say so, and WasPublic, if set, is called when one says otherwise.
 	Secret    func() bool
 	WasPublic func()
+	// Advice, if set, returns the rates that encoders should make, unless the ladder is fixed.
+	Advice func() (ladder.Rates, bool)
 
 	mu    sync.Mutex
 	heard mesh.Time // when a segment last arrived here
@@ -78,6 +81,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "use GET "+Path+" or PUT "+Path+"FEED/INDEX", http.StatusNotFound)
 		return
 	}
+	h.advise(w.Header())
 	if err != nil {
 		http.Error(w, strings.ReplaceAll(err.Error(), "\n", "; "), status(err))
 		return

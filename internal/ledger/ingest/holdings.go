@@ -48,6 +48,7 @@ func (h *holdings) acknowledged(s Segment, next string) {
 // keep holds on to a segment that has a receipt until it is due.
 func (h *holdings) keep(k kept) {
 	if r, ok := parseReceipt(k.receipt); ok {
+		k.Ladder = r.format.Ladder // an earlier run may have made it, at other rates
 		k.until = time.Now().Add(r.format.Delay + r.format.Segment)
 		h.kept = append(h.kept[max(len(h.kept)-r.format.Window()-1, 0):], k)
 	}
