@@ -5,7 +5,7 @@
 // asks for a turn, in one small packet each way. It sends nothing more until then.
 //
 // Only a source whose call was refused may ask. A call proves its address, so a forged one books nothing and draws no answer.
-// The door does not know how a call is made, or what the visit is.
+// The door does not know how a call is made. Of a visit it knows only the [Way].
 package door
 
 import (
@@ -228,8 +228,8 @@ func (d *Door) Spent(bytes int) { d.pace.spent += float64(bytes) }
 
 // Began takes a visit as it begins, and how long it was kept waiting inside. If that is longer
 // than the door meant, its host is short of something, such as CPU, and the queue is made to run late.
-func (d *Door) Began(now mesh.Time, waited time.Duration) {
-	d.pace.visits++
+func (d *Door) Began(now mesh.Time, waited time.Duration, way Way) {
+	d.pace.begin(way)
 	if waited > max(d.busy-now, 0)+UsualPatience/2 {
 		d.busy = now + min(waited, mostBehind)
 	}

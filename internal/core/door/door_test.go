@@ -14,7 +14,7 @@ const (
 	s      = time.Second
 	upload = 600_000
 	// capacity is how many visits a second that upload could carry with nothing else to send.
-	capacity = float64(upload) / visitBytes
+	capacity = float64(upload) / socketBytes
 )
 
 // caller is one viewer, or a pest that never comes when it is told.
@@ -41,6 +41,7 @@ func (a *agenda) Pop() (c any) {
 type street struct {
 	*Door
 	agenda
+	way     Way
 	cost    int         // of a visit
 	entered map[int]int // in each second
 	longest map[mesh.Source]time.Duration
@@ -52,7 +53,7 @@ type street struct {
 
 func newStreet(cfg Config) *street {
 	cfg.Upload, cfg.Patience = upload, UsualPatience
-	return &street{Door: New(0, cfg), cost: visitBytes, entered: map[int]int{}, longest: map[mesh.Source]time.Duration{}}
+	return &street{Door: New(0, cfg), cost: socketBytes, entered: map[int]int{}, longest: map[mesh.Source]time.Duration{}}
 }
 
 // send has callers come at a rate, each made from its number.
@@ -70,7 +71,7 @@ func (st *street) run() {
 	for st.Len() > 0 {
 		c := heap.Pop(&st.agenda).(caller)
 		if c.inside {
-			st.Began(c.at, c.at-c.came)
+			st.Began(c.at, c.at-c.came, st.way)
 			st.Spent(st.cost)
 			st.entered[int(c.at/s)]++
 			st.late = max(st.late, c.at-cmp.Or(c.told, c.came))
@@ -145,7 +146,7 @@ func TestNobodyWaitsWhileThereIsRoom(t *testing.T) {
 
 func TestTheRateFollowsWhatVisitsReallyCostAndTheCPU(t *testing.T) {
 	st := newStreet(Config{})
-	st.cost = 2 * visitBytes
+	st.cost = 2 * socketBytes
 	st.send(0, 60*s, capacity, apart)
 	st.run()
 	if least, most := st.rates(60, 100); least < 0.38*capacity || most > 0.55*capacity {
@@ -153,16 +154,27 @@ func TestTheRateFollowsWhatVisitsReallyCostAndTheCPU(t *testing.T) {
 	}
 
 	d := New(0, Config{Upload: 1e9, Cores: 2, Patience: UsualPatience})
-	if got := d.pace.each(); got != visitCPU/2 {
+	if got := d.pace.each(); got != socketCPU/2 {
 		t.Errorf("with two cores and no end of upload, a visit takes %v", got)
 	}
 
 	st = newStreet(Config{})
-	st.slow = 2 * visitBytes * s / upload
+	st.slow = 2 * socketBytes * s / upload
 	st.send(0, 60*s, capacity, apart)
 	st.run()
 	if least, _ := st.rates(2, 110); least < 0.33*capacity || st.late > 20*s {
 		t.Errorf("with CPU for half as many, it let in %.0f a second, up to %v late", least, st.late)
+	}
+}
+
+func TestACheaperWayLetsMoreIn(t *testing.T) {
+	const capacity = float64(upload) / directBytes
+	st := newStreet(Config{})
+	st.way, st.cost = Direct, directBytes
+	st.send(0, 30*s, 1.5*capacity, apart)
+	st.run()
+	if least, most := st.rates(2, 40); least < 0.75*capacity || most > capacity {
+		t.Errorf("of %.0f a second, it let in from %.0f to %.0f", capacity, least, most)
 	}
 }
 

@@ -7,10 +7,29 @@ import (
 	"layermesh/internal/core/mesh"
 )
 
+// Way is how a visit is carried.
+type Way uint8
+
+// The ways.
 const (
-	// A visit in a crowd takes visitBytes of its host's upload, and visitCPU of a core, with some to spare.
-	visitBytes = 4700
-	visitCPU   = 3 * time.Millisecond
+	Socket Way = iota // a WebSocket, with TLS
+	Direct            // a data channel straight to the tracker's UDP port
+)
+
+// cost is what a visit in a crowd takes of its host's upload, and of a core.
+type cost struct {
+	bytes float64
+	cpu   time.Duration
+}
+
+// costs has that for each way, with some to spare.
+var costs = [...]cost{Socket: {socketBytes, socketCPU}, Direct: {directBytes, directCPU}}
+
+const (
+	socketBytes, socketCPU = 4700, 3 * time.Millisecond
+	directBytes, directCPU = 1650, 1200 * time.Microsecond
+	// The next visits are taken to come by the same ways as the last mixMemory.
+	mixMemory = 200
 	// A refusal and its answer take refusalBytes. If those take over lastingRefusals of the upload, that is a stampede,
 	// which will be over before the turns that it books. They are spaced as if it were, the more so the larger it is.
 	refusalBytes    = 172
@@ -34,20 +53,31 @@ type pace struct {
 	offered  float64 // the upload, as it stands
 	upload   float64 // and on average
 	used     float64 // bytes a second that the port sends
-	other    float64 // and of those, beyond visitBytes for each visit
+	other    float64 // and of those, beyond the cost of the visits
 	refusing float64 // and of those, for refusals, which other leaves out
 	speed    float64 // the part of its rate that the host has kept up with
+	usual    cost    // of recent visits
+	begun    int     // how many those are, up to mixMemory
 
 	// Since the last review:
 	reviewed mesh.Time
 	spent    float64
 	refusals float64
-	visits   float64
+	visits   float64 // bytes, by their costs
 	lagged   bool
 }
 
 func newPace(now mesh.Time, cfg Config) pace {
-	return pace{cores: cfg.Cores, offered: cfg.Upload, upload: cfg.Upload, speed: 1, reviewed: now}
+	return pace{cores: cfg.Cores, offered: cfg.Upload, upload: cfg.Upload, speed: 1, usual: costs[Socket], reviewed: now}
+}
+
+// begin counts a visit.
+func (p *pace) begin(way Way) {
+	c := costs[way]
+	p.visits += c.bytes
+	p.begun = min(p.begun+1, mixMemory)
+	p.usual.bytes += (c.bytes - p.usual.bytes) / float64(p.begun)
+	p.usual.cpu += (c.cpu - p.usual.cpu) / time.Duration(p.begun)
 }
 
 // advance renews the estimates, if it is time to.
@@ -59,7 +89,7 @@ func (p *pace) advance(now mesh.Time) {
 	weight := 1 - math.Exp(-float64(span)/float64(memory))
 	p.upload += weight * (p.offered - p.upload)
 	p.refusing += weight * (p.lasting(p.refusals*refusalBytes/span.Seconds()) - p.refusing)
-	p.other += weight * ((p.spent-p.visits*visitBytes-p.refusals*refusalBytes)/span.Seconds() - p.other)
+	p.other += weight * ((p.spent-p.visits-p.refusals*refusalBytes)/span.Seconds() - p.other)
 	p.used += weight * (p.spent/span.Seconds() - p.used)
 	p.speed = min(p.speed+speedUp*span.Seconds(), 1)
 	if p.lagged && max(p.used, p.spent/span.Seconds()) < slowDown*p.offered {
@@ -79,9 +109,9 @@ func (p *pace) lasting(refusing float64) float64 {
 // each returns the time from one visit to the next.
 func (p *pace) each() time.Duration {
 	other := min(max(p.other/p.upload, leastOther)+p.refusing/p.upload, mostOther)
-	each := p.span(visitBytes / (fill - other))
+	each := p.span(p.usual.bytes / (fill - other))
 	if p.cores > 0 {
-		each = max(each, visitCPU/time.Duration(p.cores))
+		each = max(each, p.usual.cpu/time.Duration(p.cores))
 	}
 	return time.Duration(float64(each) / p.speed)
 }

@@ -185,7 +185,7 @@ func (t *trackerServer) admitNext() {
 func (t *trackerServer) admit(s *socket) {
 	now, greeting := t.link.now, welcome
 	if t.door != nil && !s.told {
-		t.door.Began(now, now-s.heard)
+		t.door.Began(now, now-s.heard, door.Socket)
 	}
 	if s.ticket == t.ticket {
 		greeting = welcomeBack

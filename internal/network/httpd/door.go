@@ -31,7 +31,7 @@ func (g *Gate) begin(c *conn) {
 	if !c.proxied && g.lanes.of(now, c.source) == &g.lanes.light {
 		waited = now - c.moved
 	}
-	g.door.Began(now, waited)
+	g.door.Began(now, waited, door.Socket)
 }
 
 // Ask is the gate's [knock.Door].
