@@ -74,6 +74,7 @@ type seat struct {
 	layers    int
 	room      float64
 	unreached bool
+	means     wire.Means
 	drawn     wire.Drawn
 	drawing   float64 // bytes a second of the live base, between its last two reports
 	told      wire.Experience
@@ -101,7 +102,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	} else if floor := c.floor(now); t.rank >= floor {
 		s.drawing = c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
-	s.drawn = m.Drawn
+	s.drawn, s.means = m.Drawn, m.Means
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers

@@ -57,6 +57,7 @@ type Return struct {
 	Room      float64
 	Unreached bool // it is kept waiting, and not for want of room
 	Drawn     Drawn
+	Means     Means
 
 	Experience, Previous Experience
 }
@@ -91,7 +92,7 @@ func (m *Tally) Append(b []byte) []byte {
 	for _, v := range m.Returns {
 		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
 		tells, repeats := v.Experience.Number != 0, v.Previous.Number != 0
-		b = append(b, byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(tells)<<1|flagByte(repeats)<<2)
+		b = append(v.Means.append(b), byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(tells)<<1|flagByte(repeats)<<2)
 		if b = v.Drawn.append(b); tells {
 			b = v.Experience.append(b)
 		}
@@ -108,7 +109,7 @@ func (m *Tally) Decode(f mesh.Frame) error {
 	m.Cutoff, m.Returns = r.upto(Ranks), m.Returns[:0]
 	for r.more() && len(m.Returns) < MaxReturns {
 		v := Return{
-			Addr: mesh.Addr(r.u64()), Source: r.u32(), Floor: r.upto(Ranks),
+			Addr: mesh.Addr(r.u64()), Source: r.u32(), Means: r.means(), Floor: r.upto(Ranks),
 			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 		}
 		flags := r.upto(7)

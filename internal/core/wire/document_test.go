@@ -51,9 +51,9 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 	base, more := wire.Ref{Seq: 300, Piece: 1}, wire.Ref{Seq: 300, Piece: 2}
 	messages := map[string]script.Message{
 		"panel":        &wire.Panel{Key: [wire.PanelKeyLen]byte([]byte("a secret for two")), Cutoff: 27, Floor: 27},
-		"tally":        &wire.Tally{Cutoff: 27, Returns: []wire.Return{{Addr: viewer | 0xb0b, Source: 0x5eed5eed, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4}}},
+		"tally":        &wire.Tally{Cutoff: 27, Returns: []wire.Return{{Addr: viewer | 0xb0b, Source: 0x5eed5eed, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4, Means: wire.Means{Supply: 400_000, Tide: 400_000}}}},
 		"bulletin":     new(wire.Bulletin(stream.Bulletin{Version: uint64(script.Start.Milliseconds()), Body: servers.List{Servers: []servers.Server{{Slot: 2, Role: servers.Member, ID: 7, Address: "https://a.tv"}}}.Encode()}.Sign(key, "final"))),
-		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4, Experience: seen},
+		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4, Means: wire.Means{Supply: 400_000, Tide: 400_000}, Experience: seen},
 		"introduction": &wire.Introduction{Nonce: nonce, Clock: 0xc10c4a3e, Time: script.Start, Spread: 40 * time.Millisecond, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
 		"notice":       new(wire.Notice(stream.Notice{At: script.Start + 7*time.Second, Until: script.Start + 10*time.Second, Clock: 0xc10c4a3e, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}}.Sign(key, "final"))),

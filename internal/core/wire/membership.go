@@ -122,6 +122,7 @@ type Hello struct {
 	NoRoom   bool    // it is queued for want of room, and not because nothing reaches it
 	Posted   uint32  // as in [Subscribe]
 	Drawn    Drawn
+	Means    Means
 
 	Experience Experience
 	Previous   Experience // the last that was answered, in case a crash has lost it; it is left out if there is no room
@@ -134,7 +135,7 @@ func (m *Hello) Append(b []byte) []byte {
 	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
-	b = m.Experience.append(b)
+	b = m.Experience.append(m.Means.append(b))
 	if both := m.Previous.append(b); len(both) <= end {
 		b = both
 	}
@@ -149,7 +150,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
 		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
-		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Experience: r.experience(), Previous: r.experience(),
+		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Means: r.means(), Experience: r.experience(), Previous: r.experience(),
 	}
 	r.rest = nil // padding
 	return r.end()

@@ -35,7 +35,7 @@ func (r *misreporter) Send(to mesh.Addr, f mesh.Frame) {
 	case wire.KindHello:
 		var m wire.Hello
 		_ = m.Decode(f)
-		m.Room = 1 - 1/r.said
+		m.Room, m.Means = 1-1/r.said, wire.Means{Supply: r.said, Tide: r.said, Most: r.said}
 		r.say(to, &m, nil)
 	default:
 		r.Network.Send(to, f)
