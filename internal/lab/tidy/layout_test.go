@@ -29,6 +29,7 @@ var core = map[string]int{
 	"servers": 2,
 	"door":    2,
 	"pacer":   3,
+	"ladder":  4,
 	"serving": 4,
 	"seeder":  5,
 	"tracker": 5,
