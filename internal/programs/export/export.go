@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 // syncEvery is how many bytes are written between syncs. Gigabytes written back at once would hold up a ledger on the same disk.
@@ -45,10 +46,11 @@ const (
 	NotVideo Cause = "not video"
 	Pause    Cause = "the feed paused"
 	LeftOut  Cause = "left out by the encoder, or as another took over"
+	Frozen   Cause = "the feed lost pictures, so the last one stands still"
 	Unknown  Cause = "lost with a disk, or never made"
 )
 
-// Hole is a stretch that the file leaves out.
+// Hole is a stretch that the file leaves out, or fills with one picture.
 type Hole struct {
 	At       time.Duration // in the file
 	Length   time.Duration
@@ -325,9 +327,24 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	} else if err != nil {
 		return err
 	}
+	w.noteGaps(seg)
 	w.next, w.Span, w.Length = seg.Seq+1, archive.Span{First: cmp.Or(w.Span.First, seg.Seq), Last: seg.Seq}, w.movie.Length()
 	w.Segments++
 	return nil
+}
+
+// noteGaps lists where the encoder repeated a picture, in a segment that begins at the file's length so far.
+func (w *writer) noteGaps(seg stream.Segment) {
+	const rounding = 5 * time.Millisecond
+	for _, gap := range timed.Gaps(media.Layers(seg, 1)[0]) {
+		end := w.Length + gap.End
+		at := max(end-gap.Length, 0)
+		if n := len(w.Holes) - 1; n >= 0 && w.Holes[n].Cause == Frozen && at <= w.Holes[n].At+w.Holes[n].Length+rounding {
+			w.Holes[n].Length = end - w.Holes[n].At
+		} else if end > at {
+			w.Holes = append(w.Holes, Hole{At: at, Length: end - at, Cause: Frozen})
+		}
+	}
 }
 
 // explainGap accounts for the numbers and the time between two segments that could be read.

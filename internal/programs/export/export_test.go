@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/timed"
 )
 
 var (
@@ -117,6 +119,26 @@ func TestEveryHoleIsNamedWithItsCause(t *testing.T) {
 	if n := pictures(t, path); got.Segments != 7 || n == 0 || n != 7*pictures(t, one) {
 		t.Errorf("it has %d segments, and %d pictures", got.Segments, n)
 	}
+}
+
+func TestPicturesThatTheFeedLostAreAHole(t *testing.T) {
+	t.Parallel()
+	part := func(end, length time.Duration) timed.Event {
+		e := timed.GapEvent(length * time.Millisecond)
+		e.At = end * time.Millisecond
+		return e
+	}
+	gaps := map[int][]timed.Event{1: {part(500, 250), part(900, 400)}, 2: {part(750, 850)}, 3: {part(400, 200)}}
+	a := broadcast(t, "vvvv", func(n int) [][]byte {
+		layers := theClip(n)
+		layers[0] = timed.Append(slices.Clone(layers[0]), gaps[n], slog.Default())
+		return layers
+	})
+	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 4}), 1)
+	wantHoles(t, got,
+		"at 0:00:01, 1.5s is missing (the feed lost pictures, so the last one stands still)",
+		"at 0:00:03, 200ms is missing (the feed lost pictures, so the last one stands still)",
+	)
 }
 
 func TestAPauseThatIsShorterThanASegmentIsAHole(t *testing.T) {

@@ -33,6 +33,13 @@ const (
 	mostPadding = media.SampleRate / 4
 )
 
+const (
+	// A picture that stands for up to steadyShowings frames is only a feed whose rate has changed.
+	steadyShowings = 3
+	// A long gap is told of in parts of gapPart, since the match or the feed may end before it does.
+	gapPart = 250 * time.Millisecond
+)
+
 // block is a picture or some sound, as a decoder gave it. Sound with no data says only whether any is to be expected.
 type block struct {
 	at             int64
@@ -92,6 +99,7 @@ type pacer struct {
 	waiting  []block
 	shown    []byte
 	showings int    // of that picture
+	stoodIn  int64  // frames of a gap, which no event has yet told of
 	clock    string // as in its moment
 
 	ctx      context.Context
@@ -257,6 +265,21 @@ func (p *pacer) frame() {
 	if p.next++; p.clock != "" {
 		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)
 	}
-	// A picture that stands for up to three frames is only a feed whose rate has changed.
-	p.emit(f, p.showings > 3 && !p.stored, silent)
+	repeated := p.showings > steadyShowings && !p.stored
+	f.Events = append(f.Events, p.noteGap(repeated)...)
+	p.emit(f, repeated, silent)
+}
+
+// noteGap counts the frames that stand in for lost pictures, and returns any event that tells of those before the next frame.
+func (p *pacer) noteGap(repeated bool) (events []timed.Event) {
+	length := time.Duration(p.cadence.Ticks(p.stoodIn, int64(time.Second)))
+	if p.stoodIn > 0 && (!repeated || length >= gapPart) {
+		events, p.stoodIn = []timed.Event{timed.GapEvent(length)}, 0
+	}
+	if repeated && p.showings == steadyShowings+1 {
+		p.stoodIn = steadyShowings
+	} else if repeated {
+		p.stoodIn++
+	}
+	return events
 }

@@ -2,11 +2,13 @@ package feed
 
 import (
 	"fmt"
+	"log/slog"
 	"testing"
 	"time"
 
 	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
 )
 
 // paced returns the rate and the pictures of the frames that are made of pictures at these times, which are in slots, and how many were counted as repeats.
@@ -47,6 +49,30 @@ func TestPicturesAreDroppedOrRepeatedOnlyWhenTheyMustBe(t *testing.T) {
 	} {
 		if fps, shown, repeats := paced(t, 50, c.slots); fmt.Sprint(fps, " ", string(shown), " ", repeats) != c.want {
 			t.Errorf("%s: got %v %s %d, want %s", name, fps, shown, repeats, c.want)
+		}
+	}
+}
+
+func TestTheFramesTellOfEveryPictureThatALiveFeedLost(t *testing.T) {
+	for stored, want := range map[bool]time.Duration{false: 1480 * time.Millisecond, true: 0} {
+		pictures := make(chan block, 100)
+		for slot := range int64(100) {
+			if slot != 15 && (slot < 20 || slot >= 57) { // one picture alone is no gap
+				pictures <- block{at: slot * media.SampleRate / 25, data: []byte{1}, rate: 50}
+			}
+		}
+		close(pictures)
+		var base []byte
+		p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, stored: stored, emit: func(f media.Frame, _, _ bool) {
+			base = timed.Append(base, f.Events, slog.Default())
+		}}
+		p.play(t.Context(), pictures, nil)
+		var told time.Duration
+		for _, gap := range timed.Gaps(base) {
+			told += gap.Length
+		}
+		if told != want || len(timed.Events(base)) > 0 {
+			t.Errorf("stored %t: they tell of %v, not %v, and give players %v", stored, told, want, timed.Events(base))
 		}
 	}
 }

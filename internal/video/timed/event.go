@@ -34,6 +34,7 @@ var schemes = map[Kind][]string{
 	SCTE35:    {"urn:scte:scte35:2013:bin"},
 	ID3:       {"https://aomedia.org/emsg/ID3", "https://developer.apple.com/streaming/emsg-id3"},
 	DateRange: {"urn:layermesh:daterange"},
+	gap:       {"urn:layermesh:gap"},
 }
 
 // Event is one piece of timed data.
@@ -93,12 +94,18 @@ func (e Event) box() []byte {
 func Events(base []byte) (events []Event) {
 	room := MostBytes
 	eachBox(base, func(kind Kind, box *mp4.Emsg) {
-		if room -= len(box.SchemeIdUri) + len(box.MessageData); box.GetVersion() == 0 && room >= 0 {
-			events = append(events, Event{kind, time.Duration(box.PresentationTimeDelta) * time.Second / time.Duration(box.Timescale), box.MessageData})
+		room -= len(box.SchemeIdUri) + len(box.MessageData)
+		if box.GetVersion() == 0 && room >= 0 && kind != gap {
+			events = append(events, Event{kind, delta(box), box.MessageData})
 		}
 	})
 	slices.SortStableFunc(events, func(a, b Event) int { return int(a.At - b.At) })
 	return events
+}
+
+// delta returns the time of a box of version 0, from its segment's first picture.
+func delta(box *mp4.Emsg) time.Duration {
+	return time.Duration(box.PresentationTimeDelta) * time.Second / time.Duration(box.Timescale)
 }
 
 // eachBox finds the emsg boxes of known kinds.
