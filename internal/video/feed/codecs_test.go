@@ -139,6 +139,8 @@ func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
 	}
 	fields, whole := hevc(",setfield=tff,separatefields", ":interlace=tff"), hevc("", "")
 	inMatroska := mediatest.FFmpeg(t, fields, "-i", "-", "-c", "copy", "-f", "matroska", "-")
+	inMP4 := filepath.Join(t.TempDir(), "a.mp4")
+	mediatest.FFmpeg(t, fields, "-i", "-", "-c", "copy", inMP4)
 	piped := config(serve(t, func(w http.ResponseWriter, _ *http.Request) { w.Write(inMatroska) }))
 	piped.Film = true
 	for name, c := range map[string]struct {
@@ -150,6 +152,8 @@ func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
 		"fields, joined late":         {config(written(t, "a.ts", slices.Concat(fields[:3*188], fields[4*188:]))), 40, 50},
 		"fields, then whole frames":   {config(written(t, "a.ts", slices.Concat(fields, whole))), 98, 100},
 		"whole frames":                {config(written(t, "a.ts", whole)), 25, 25},
+		"fields in a Matroska file":   {config(written(t, "a.mkv", inMatroska)), 50, 50},
+		"fields in an MP4 file":       {config(inMP4), 50, 50},
 		"fields in Matroska, as sent": {piped, 50, 50},
 	} {
 		t.Run(name, func(t *testing.T) {

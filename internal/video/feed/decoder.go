@@ -127,6 +127,7 @@ func (r *run) decode(p *pacer) error {
 		})
 	default:
 		stream, colours := r.list()
+		pictures := r.pictureOptions("V:0", r.storedFieldHeight())
 		sound := r.Opening
 		if i := r.choose(r.Tracks); i >= 0 {
 			sound, stream = r.Sounds[i], "a:0"
@@ -136,7 +137,7 @@ func (r *run) decode(p *pacer) error {
 			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
 		})
 		start(demux.Picture, func() error {
-			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, r.pictureOptions("V:0", 0)), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, pictures), nil, tell(r.Opening))
 		})
 	}
 	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
@@ -402,6 +403,20 @@ func (r *run) list() (stream string, colours []string) {
 		stream = fmt.Sprint("a:", i)
 	}
 	return stream, colours
+}
+
+// storedFieldHeight is [run.fieldHeight] for an input that ffmpeg opens. It has that write the first picture, which it refuses unless that is HEVC.
+func (r *run) storedFieldHeight() int {
+	probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args, strings.Fields("-map 0:V:0 -c copy -frames:v 1 -f hevc pipe:1"))...)
+	if err != nil {
+		return 0
+	}
+	defer probe.Wait()
+	go func() { tell(r.Opening)(r.ctx, probe.In); probe.In.Close() }()
+	picture, _ := io.ReadAll(probe.Out)
+	var seeker demux.FieldSeeker
+	seeker.Add(new(demux.Coding), picture)
+	return seeker.Height
 }
 
 // choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.
