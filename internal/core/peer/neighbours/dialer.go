@@ -175,7 +175,7 @@ func (d *dialer) ready(now mesh.Time) bool {
 	if d.Congestion.Suspected(now) {
 		return len(d.dials) == 0 && d.Parents.NearlyAlone(now)
 	}
-	if !d.budgeted(now, 1) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try
+	if !d.budgeted(now, d.spareDials()) && (len(d.dials) > 0 || d.Parents.Len() > 0) { // with nobody at all, it has to try
 		return false
 	}
 	recently := now - dialTimeout/2
@@ -183,6 +183,14 @@ func (d *dialer) ready(now mesh.Time) bool {
 		return false
 	}
 	return d.credit > 0 || d.Parents.Len() < parents.Few && d.credit > -dialDebt
+}
+
+// spareDials returns how many handshakes it must have the budget for, to begin one. With a few parents, the base comes before more.
+func (d *dialer) spareDials() int {
+	if d.Parents.Len() > parents.Few {
+		return parents.Few
+	}
+	return 1
 }
 
 // inFunds reports whether it has saved enough to look for a whole set of parents.

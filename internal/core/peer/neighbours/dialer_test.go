@@ -86,7 +86,7 @@ func TestAChokedViewerAbandonsItsHandshakesUnlessItIsNearlyAlone(t *testing.T) {
 		v.meet()
 		v.choke()
 		v.Relieve(v.Now)
-		if v.HungUp(v.Dialled[0]) != abandons || v.Dialling(v.Now) == abandons {
+		if v.HungUp(v.Dialled[0]) != abandons || (v.Dials(v.Now) > 0) == abandons {
 			t.Errorf("with %d parents, it dialled %v and hung up on %v", good, v.Dialled, v.Left)
 		}
 	}

@@ -22,6 +22,10 @@ const (
 	reserve = 10_000
 	// Asking for video and acknowledging it takes under askingShare of its rate, plus flatRate.
 	askingShare = 0.06
+	// A short block that is asked for by itself costs up to blockShare of its length.
+	blockShare = 0.08
+	// unforeseen is kept back from that, for acknowledging adverts and for a visit to a tracker.
+	unforeseen = 3000
 )
 
 // Uplink is the viewer's. Rates are in bytes a second.
@@ -41,6 +45,7 @@ type Budget struct {
 	since      mesh.Time // when it chose so
 	sentBefore int64
 	played     int64 // bytes, since
+	awaited    int   // bytes of blocks that have been asked for, and have yet to be acknowledged
 	saved      int   // the layers that it has saved for since it last ran short, or 0 if it never has
 }
 
@@ -89,6 +94,9 @@ func (b *Budget) Layers(f stream.Format) int {
 // Play notes bytes of video that have been played.
 func (b *Budget) Play(bytes int64) { b.played += bytes }
 
+// Await notes how many bytes of blocks are on their way. What they will cost is as good as spent.
+func (b *Budget) Await(bytes int) { b.awaited = bytes }
+
 // Affords reports whether so many bytes may be spent on handshakes.
 func (b *Budget) Affords(now mesh.Time, bytes int) bool {
 	return !b.nothing || b.balance(now, dialShare) >= float64(bytes)
@@ -97,6 +105,13 @@ func (b *Budget) Affords(now mesh.Time, bytes int) bool {
 // Strained reports whether the viewer should fetch only the base. Video costs as it comes and earns
 // only when it is played, so a newcomer that filled its buffer with every layer might leave in debt.
 func (b *Budget) Strained(now mesh.Time) bool { return b.nothing && b.balance(now, 1) < reserve }
+
+// Purse returns the bytes of blocks that the viewer can pay to ask for and acknowledge. They cost as they come,
+// so one that filled even its buffer of the base at once would be in debt until it had played much of that.
+// Handshakes in progress will yet cost up to so many bytes. One who shares is not bound by it.
+func (b *Budget) Purse(now mesh.Time, handshakes int) (bytes float64, binds bool) {
+	return (b.balance(now, 1) - unforeseen - float64(handshakes)) / blockShare, b.nothing
+}
 
 // Review returns the most layers to aim for, given how many are being played. A layer earns only if it is
 // finished. So one that has run short takes them again one at a time, when it can pay for a delay of the next.
@@ -115,5 +130,5 @@ func (b *Budget) Review(now mesh.Time, f stream.Format, playing int) int {
 // balance returns what is unspent of the advance and a share of the promise.
 func (b *Budget) balance(now mesh.Time, share float64) float64 {
 	earned := flatRate*(now-b.since).Seconds() + playedShare*float64(b.played)
-	return advance + share*earned - float64(b.up.Sent()-b.sentBefore)
+	return advance + share*earned - float64(b.up.Sent()-b.sentBefore) - blockShare*float64(b.awaited)
 }

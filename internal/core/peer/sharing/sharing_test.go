@@ -64,3 +64,15 @@ func TestHandshakesStrainOnlyANewcomer(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksAndHandshakesCannotSpendTheSameBytes(t *testing.T) {
+	b := New(0, new(uplink), -1)
+	purse, binds := b.Purse(0, 0)
+	if dialling, _ := b.Purse(0, advance); !binds || purse <= 0 || dialling > 0 {
+		t.Errorf("it may ask for %.0f bytes, and for %.0f with its advance promised to handshakes", purse, dialling)
+	}
+	b.Await(int(purse))
+	if b.Affords(0, advance/2) {
+		t.Error("it may shake hands with what it has promised to blocks")
+	}
+}
