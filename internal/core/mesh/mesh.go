@@ -107,6 +107,18 @@ func Bars(m Machine, now Time, from Addr) bool {
 	return ok && d.Bars(now, from)
 }
 
+// Visitor is a [Machine] that times a tracker's answers. A driver whose frames must wait for a socket tells it when they leave.
+type Visitor interface {
+	Opened(now Time, tracker Addr)
+}
+
+// Opened tells m, if it is a [Visitor], that what was waiting for a tracker's socket is about to leave.
+func Opened(m Machine, now Time, tracker Addr) {
+	if v, ok := m.(Visitor); ok {
+		v.Opened(now, tracker)
+	}
+}
+
 // Network is how a [Machine] reaches other nodes. No call blocks or fails.
 type Network interface {
 	// Dial opens a connection. Via is the tracker or neighbour that gave the

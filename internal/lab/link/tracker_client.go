@@ -31,6 +31,7 @@ const (
 	turnTimeout     = 8 * time.Second
 	lineTimeout     = 4 * time.Second
 	viewerPing      = 25 * time.Second
+	answerTime      = time.Second
 	visitorSilence  = 2*viewerPing + lineTimeout
 	backlogTimeout  = 3 * time.Second
 	handshakeCost   = 3500
@@ -72,8 +73,10 @@ type trackerClient struct {
 	association
 	addr           mesh.Addr
 	state          socketState
-	member         uint8      // that sent the latest signal through it
-	asked, retryAt mesh.Time  // when it was opened or last pinged; when to knock again
+	member         uint8     // that sent the latest signal through it
+	asked, retryAt mesh.Time // when it was opened or last pinged; when to knock again
+	heard          mesh.Time
+	unpinged       bool       // what is awaited is the answer to another message
 	ticket         mesh.Addr  // with which to resume TLS
 	held           []outgoing // while it opens
 }
@@ -83,7 +86,7 @@ func (c *trackerClient) open() bool { return c.state >= socketOpen }
 func (c *trackerClient) send(o *outgoing) {
 	if c.open() {
 		c.sctp.post(&c.association, o)
-		c.pingIfQuiet(lineTimeout)
+		c.expect()
 		return
 	}
 	if c.state == socketClosed {
@@ -119,9 +122,16 @@ func (c *trackerClient) askTurn() {
 	}
 }
 
+// expect awaits an answer to a message, unless the tracker has been heard lately.
+func (c *trackerClient) expect() {
+	if c.state == socketOpen && c.link.now >= c.heard+lineTimeout {
+		c.state, c.asked, c.unpinged = socketPinged, c.link.now, true
+	}
+}
+
 func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
 	if c.state == socketOpen && c.link.now >= c.asked+quiet {
-		c.state, c.asked = socketPinged, c.link.now
+		c.state, c.asked, c.unpinged = socketPinged, c.link.now, false
 		c.sctp.signal(&c.association, c.link.self, c.addr, ping, 0)
 	}
 }
@@ -132,6 +142,9 @@ func (c *trackerClient) sweep(now mesh.Time) {
 		c.close()
 	case c.state == socketOpening && now >= c.retryAt:
 		c.knock(knockAgain)
+	case c.state == socketPinged && c.unpinged && now >= c.asked+answerTime:
+		c.unpinged = false
+		c.sctp.signal(&c.association, c.link.self, c.addr, ping, 0)
 	default:
 		c.pingIfQuiet(viewerPing)
 	}
@@ -152,23 +165,31 @@ func (c *trackerClient) quit() {
 	}
 }
 
-func (c *trackerClient) receive(p *Packet) {
-	switch s := p.Signal; {
-	case s == welcome || s == welcomeBack:
-		if held := c.held; c.state == socketOpening {
-			c.state, c.ticket, c.held = socketOpen, p.named(), nil
-			for i := range held {
-				c.sctp.post(&c.association, &held[i])
-			}
-		}
-	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
-		c.close()
-	case s == yourTurn:
-		turn := wire.Turn{Wait: time.Duration(p.named())}
-		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, mesh.Frame{Head: turn.Append(nil)})
-	case !c.open():
-	case s == pong:
+// hangUp closes the socket at the machine's wish.
+func (c *trackerClient) hangUp() {
+	c.quit()
+	c.state, c.held = socketClosed, nil
+}
+
+// opened sends what was waiting, and keeps a ticket for the next socket.
+func (c *trackerClient) opened(ticket mesh.Addr) {
+	if c.state != socketOpening {
+		return
+	}
+	held := c.held
+	c.state, c.ticket, c.held, c.heard = socketOpen, ticket, nil, c.link.now
+	for i := range held {
+		c.sctp.post(&c.association, &held[i])
+	}
+	mesh.Opened(c.link.machine, c.link.Clock(c.link.now), c.addr)
+}
+
+// hear takes a message on an open socket. Any will do for a pong.
+func (c *trackerClient) hear(p *Packet) {
+	if c.heard = c.link.now; c.state == socketPinged {
 		c.state = socketOpen
+	}
+	switch s := p.Signal; {
 	case s == Data:
 		c.sctp.acknowledge(&c.association, 1)
 		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, p.Frame())
@@ -176,5 +197,19 @@ func (c *trackerClient) receive(p *Packet) {
 		c.sctp.acknowledge(&c.association, 1)
 		c.member = p.Member
 		c.peers.negotiate(p.From, p.named(), s&^relayed)
+	}
+}
+
+func (c *trackerClient) receive(p *Packet) {
+	switch s := p.Signal; {
+	case s == welcome || s == welcomeBack:
+		c.opened(p.named())
+	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
+		c.close()
+	case s == yourTurn:
+		turn := wire.Turn{Wait: time.Duration(p.named())}
+		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, mesh.Frame{Head: turn.Append(nil)})
+	case c.open():
+		c.hear(p)
 	}
 }

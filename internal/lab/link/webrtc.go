@@ -268,6 +268,9 @@ func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
 
 // Hangup implements [mesh.Network].
 func (w *webrtc) Hangup(to mesh.Addr) {
+	if to.IsTracker() {
+		w.client(to).hangUp()
+	}
 	if c := w.conns[to]; c != nil {
 		if c.dialled = false; c.phase == established {
 			w.part(c)

@@ -435,7 +435,7 @@ func TestAVisitCostsTheOriginWhatTheKernelCounted(t *testing.T) {
 			t.Errorf("%s cost %d bytes, not %d", what, spent(), want)
 		}
 	}
-	const introduction, pong = 100 + 76, 1 + 76
+	const introduction = 100 + 76
 	costs("a first visit", 3190+introduction, func() { w.hello(ann, ann) })
 	if !slices.Equal(w.diary, []string{"160 ann 100"}) { // three round trips, and one for the latest Hello
 		t.Error(w.diary)
@@ -446,7 +446,7 @@ func TestAVisitCostsTheOriginWhatTheKernelCounted(t *testing.T) {
 	costs("a return", 930+introduction, func() { w.hello(ann) })
 
 	w.run(5 * time.Second)
-	costs("a Hello after a while", introduction+pong, func() { w.hello(ann) })
+	costs("a Hello after a while", introduction, func() { w.hello(ann) })
 	w.restart()
 	w.hello(ann) // finds the socket dead
 	w.run(time.Second)
