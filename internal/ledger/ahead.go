@@ -62,7 +62,7 @@ func (l *Ledger) extend(now mesh.Time, r *request) (*entry, error) {
 		return nil, errWait
 	}
 	s := m.book.tip()
-	f, err := agree(s.Format, h)
+	f, err := l.agree(s.Format, h)
 	if err != nil || h.Again || h.Leftover || !s.isUnderway() || !m.clock.set || l.strange(evidence{Receipt: h.Receipt}) {
 		return nil, errOutOfTurn
 	}

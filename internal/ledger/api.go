@@ -127,6 +127,7 @@ type Handover struct {
 	Length      time.Duration // of the segment, if it says
 	Noise       bool          `json:",omitzero"` // it is the origin's own, and shows nothing
 	Long        bool          // as in [stream.Run]
+	Coding      stream.Coding `json:",omitzero"`
 	Age         time.Duration // how long ago the segment was ready
 	Source      Source        `json:",omitzero"`
 	Ahead       bool          `json:",omitzero"` // it is sent before the one before it has an answer; see ahead.go

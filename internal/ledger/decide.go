@@ -75,7 +75,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	} else if s.Programme.Held && len(h.Ladder) > 0 { // it may be of a match that the log has not heard of
 		f.Ladder = h.Ladder
 	}
-	f, err := agree(f, h)
+	f, err := l.agree(f, h)
 	if err != nil {
 		return Receipt{}, nil, err
 	}
@@ -226,7 +226,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	f.Began, f.Clock = began(f, at.Mark), m.clock.name()
 	made := r.record
 	made.Ahead = h.Ahead
-	s.fill(&made, at, f, h.Long)
+	s.fill(&made, at, f, h, next.Index)
 	made.Filing = s.filing(f, at.Due, next, h.Skipped)
 	e := &entry{Format: f, Segment: &made, Turn: &next}
 	if s.Programme.IsTurning() {

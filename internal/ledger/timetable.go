@@ -59,13 +59,13 @@ func WithLadder(f stream.Format) stream.Format {
 }
 
 // agree returns the format that a broadcast has once it takes a segment, or says why it cannot take it.
-// One with no ladder takes that of its first segment, and keeps it, since viewers plan by it.
-func agree(f stream.Format, h *Handover) (stream.Format, error) {
-	if len(f.Ladder) == 0 {
+// One with no ladder takes that of its first segment. Unless the settings fix it, the rates above the base may then change.
+func (l *Ledger) agree(f stream.Format, h *Handover) (stream.Format, error) {
+	if len(f.Ladder) == 0 || len(l.cfg.Format.Ladder) == 0 && f.MayBecome(h.Ladder) {
 		f.Ladder = h.Ladder
 	}
 	f = WithLadder(f)
-	err := cmp.Or(f.Validate(), f.Fits(h.Layers))
+	err := cmp.Or(f.Validate(), f.Fits(h.Layers), f.Allows(h.Coding))
 	switch {
 	case len(h.Ladder) > 0 && !slices.Equal(h.Ladder, f.Ladder):
 		err = fmt.Errorf("its ladder is %v kbit/s, but this broadcast's is %v; encode to that, or begin another broadcast", h.Ladder, f.Ladder)
@@ -124,7 +124,8 @@ func (s *state) jump(opened, natural mesh.Time) (slot, error) {
 }
 
 // fill completes the record of a new segment, in a slot and a format.
-func (s *state) fill(r *record, at slot, f stream.Format, long bool) {
+func (s *state) fill(r *record, at slot, f stream.Format, h *Handover, index int64) {
+	at.broke = at.broke || h.Coding.Group.Place > 0 && (index != s.Turn.Index+1 || s.Programme.Opens()) // its group began in video that was dropped, or in another match
 	before := Receipt{Mark: s.Last, Format: stream.Format{Clock: s.Format.Clock}, Breaks: s.Breaks, Run: s.Run}
 	last := before.heading()
 	if s.Doubt {
@@ -132,5 +133,5 @@ func (s *state) fill(r *record, at slot, f stream.Format, long bool) {
 	} else if voids := before.voids(f, at.Seq); len(voids) > 0 {
 		r.After, last = &before, voids[len(voids)-1]
 	}
-	r.place(stream.Heading{Seq: at.Seq, Due: at.Due, Format: f}.After(last, stream.Contents{Long: long, Breaks: at.broke}))
+	r.place(stream.Heading{Seq: at.Seq, Due: at.Due, Format: f}.After(last, stream.Contents{Long: h.Long, Breaks: at.broke, Coding: h.Coding}))
 }

@@ -112,10 +112,11 @@ type DeadlineWatcher interface {
 // Play is a segment that has fallen due.
 type Play struct {
 	Seq    uint32
-	Layers int // 0 for a skip
+	Layers int // to be shown, or 0 for a skip. The highest is not empty, and can follow what was shown last.
+	Held   int // that are whole, which may be more
 	// Left is how long it surely is until the segment is due. In a skip it may be 0.
 	Left time.Duration
-	// Segment is whole up to Layers. Its blocks may be kept, but the slice that
+	// Segment is whole up to Held. Its blocks may be kept, but the slice that
 	// holds them is only lent. In a skip it may be empty.
 	Segment stream.Segment
 }

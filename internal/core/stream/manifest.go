@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// A manifest of filedVersion has a match and an omission too. One that has neither is plain, and spares every viewer those bytes.
-	plainVersion, filedVersion = 3, 4
-	signingContext             = "layermesh manifest\x00"
+	// A manifest's version is plainVersion, plus a flag for each optional part that it has. Without one, it spares every viewer those bytes.
+	plainVersion   = 3
+	filed, coded   = 1, 2
+	signingContext = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
 	// broadcaster chooses the blocks, so a forger needs a second preimage, not
@@ -29,6 +30,7 @@ const (
 	fixedLen  = 1 + 8 + 4 + 6 + 5 + 2 + 3 + 1 + 4 + 4 + runLen + 2 // version, tag, number, due, age, length, delay, layers, clock, breaks, run, extras
 	runLen    = 4 + 4 + 5 + 1                                      // count, vacant, age, long
 	filingLen = 4 + 2                                              // match, omission
+	codingLen = 4 + 4                                              // joined; group, place, layers that continue, layers that add
 	layerLen  = 4 + 4 + 2                                          // rate, size, packets in a block
 
 	// MaxOmitted is the longest omission that a manifest can tell of.
@@ -38,7 +40,7 @@ const (
 	MaxExtrasLen = 1024
 
 	// MaxManifestLen and MaxBlockLen bound the length of a piece.
-	MaxManifestLen = fixedLen + filingLen + MaxExtrasLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
+	MaxManifestLen = fixedLen + filingLen + codingLen + MaxExtrasLen + MaxLayers*layerLen + (MaxPieces-1)*DigestLen + ed25519.SignatureSize
 	MaxBlockLen    = 1 << 20
 )
 
@@ -71,25 +73,40 @@ type Filing struct {
 	Omitted time.Duration `json:",omitzero"`
 }
 
-// encode returns the version of a manifest with this filing, and the bytes that come before its extras.
-func (f Filing) encode() (version byte, raw []byte) {
-	if f == (Filing{}) {
-		return plainVersion, nil
+// options returns the version of the heading's manifest, and the bytes that come before its extras.
+func (h Heading) options() (version byte, raw []byte) {
+	version = plainVersion
+	if h.Filing != (Filing{}) {
+		version, raw = version+filed, appendMs(binary.BigEndian.AppendUint32(raw, h.Match), h.Omitted, 2)
 	}
-	return filedVersion, appendMs(binary.BigEndian.AppendUint32(nil, f.Match), f.Omitted, 2)
+	if r := h.Run; r.Joined > 0 || r.Coding != (Coding{}) {
+		version, raw = version+coded, append(binary.BigEndian.AppendUint32(raw, r.Joined), r.Group.Length, r.Group.Place, byte(r.Continues), byte(r.Adds))
+	}
+	return version, raw
 }
 
-// decodeFiling returns a manifest's, and what follows it. It reports false if the manifest is too short, or of an unknown version.
-func decodeFiling(raw []byte) (f Filing, rest []byte, ok bool) {
-	if len(raw) < fixedLen+filingLen {
-		return f, nil, false
+// readOptions takes in those of a manifest, and returns what follows them. It reports false if the manifest is too short, or of an unknown version.
+func (h *Heading) readOptions(raw []byte) (rest []byte, ok bool) {
+	if len(raw) < fixedLen+filingLen+codingLen || raw[0]-plainVersion > filed+coded {
+		return nil, false
 	}
-	rest = raw[fixedLen:]
-	if raw[0] != filedVersion {
-		return f, rest, raw[0] == plainVersion
+	parts, rest := raw[0]-plainVersion, raw[fixedLen:]
+	if parts&filed != 0 {
+		h.Filing = Filing{binary.BigEndian.Uint32(rest), time.Duration(readUint(rest[4:filingLen])) * time.Millisecond}
+		rest = rest[filingLen:]
 	}
-	f = Filing{binary.BigEndian.Uint32(rest), time.Duration(readUint(rest[4:filingLen])) * time.Millisecond}
-	return f, rest[filingLen:], true
+	if parts&coded != 0 {
+		h.Run.Joined, h.Run.Coding = binary.BigEndian.Uint32(rest), Coding{Group{rest[4], rest[5]}, Layers(rest[6]), Layers(rest[7])}
+		rest = rest[codingLen:]
+	}
+	return rest, true
+}
+
+// valid reports whether a heading that was read is a possible one.
+func (h Heading) valid() bool {
+	r := h.Run
+	counted := uint64(max(r.Count, r.Joined)) + uint64(r.Vacant)
+	return h.Seq <= MaxSeq && counted <= uint64(h.Seq) && h.Format.Validate() == nil && h.Format.Allows(r.Coding) == nil
 }
 
 // Manifest is the broadcaster's word on one segment. It never changes once made.
@@ -162,7 +179,7 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 
 	be := binary.BigEndian
 	id := Identity{key.Public().(ed25519.PublicKey), name}
-	version, filing := h.Filing.encode()
+	version, options := h.options()
 	raw := be.AppendUint64([]byte{version}, id.Tag())
 	raw = be.AppendUint32(raw, seq)
 	raw = appendMs(raw, due, 6)
@@ -175,7 +192,7 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 	if h.Run.Long {
 		raw[len(raw)-1] = 1
 	}
-	raw = slices.Concat(be.AppendUint16(raw, uint16(len(h.Extras))), filing, h.Extras)
+	raw = slices.Concat(be.AppendUint16(raw, uint16(len(h.Extras))), options, h.Extras)
 	pieces := [][]byte{nil}
 	for j, packets := range cut(f, sizes) {
 		raw = be.AppendUint32(raw, uint32(f.Ladder[j]))
@@ -221,7 +238,8 @@ func (Identity) Check(m *Manifest, piece int, data []byte) bool {
 
 // decode reads a manifest without checking who made it.
 func decode(raw []byte) (*Manifest, error) {
-	filing, rest, ok := decodeFiling(raw)
+	m := &Manifest{Raw: raw}
+	rest, ok := m.readOptions(raw)
 	if !ok {
 		return nil, ErrMalformed
 	}
@@ -230,9 +248,9 @@ func decode(raw []byte) (*Manifest, error) {
 	if dueMs > math.MaxInt64/2/uint64(time.Millisecond) || layers > MaxLayers || extras > MaxExtrasLen || len(rest) < extras+layers*layerLen {
 		return nil, ErrMalformed
 	}
-	m := &Manifest{Heading: Heading{Filing: filing}, Raw: raw}
 	m.Seq, m.Due, m.Breaks = be.Uint32(raw[9:]), mesh.Time(dueMs)*time.Millisecond, be.Uint32(raw[34:])
-	m.Run = Run{be.Uint32(raw[38:]), be.Uint32(raw[42:]), m.Due - time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51] == 1}
+	m.Run.Count, m.Run.Vacant = be.Uint32(raw[38:]), be.Uint32(raw[42:])
+	m.Run.Due, m.Run.Long = m.Due-time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51] == 1
 	m.Extras, rest = rest[:extras:extras], rest[extras:]
 	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
 	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
@@ -256,7 +274,7 @@ func decode(raw []byte) (*Manifest, error) {
 		rest = rest[layerLen:]
 	}
 	m.first[layers] = uint8(piece)
-	if m.Seq > MaxSeq || uint64(m.Run.Count)+uint64(m.Run.Vacant) > uint64(m.Seq) || raw[51] > 1 || m.Format.Validate() != nil || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
+	if !m.valid() || raw[51] > 1 || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
 		return nil, ErrMalformed
 	}
 	m.digests = rest[:(piece-1)*DigestLen]

@@ -16,15 +16,15 @@ func TestARunEndsAtEachKindOfBreak(t *testing.T) {
 		breaks   uint32
 		run      Run
 	}{
-		{1, Contents{Breaks: true}, 0, Run{1, 0, 1 * s, false}},
-		{2, Contents{}, 0, Run{2, 0, 1 * s, false}},
-		{3, Contents{Breaks: true}, 1, Run{1, 0, 3 * s, false}},
-		{4, Contents{Empty: true}, 1, Run{0, 1, 4 * s, false}},
-		{5, Contents{Empty: true}, 1, Run{0, 2, 5 * s, false}},
-		{6, Contents{}, 2, Run{1, 2, 6 * s, false}},
-		{7, Contents{Long: true}, 3, Run{1, 2, 7 * s, true}},
-		{8, Contents{Long: true}, 3, Run{2, 2, 7 * s, true}},
-		{20, Contents{Long: true}, 4, Run{1, 13, 20 * s, true}},
+		{1, Contents{Breaks: true}, 0, Run{Count: 1, Vacant: 0, Due: 1 * s}},
+		{2, Contents{}, 0, Run{Count: 2, Vacant: 0, Due: 1 * s}},
+		{3, Contents{Breaks: true}, 1, Run{Count: 1, Vacant: 0, Due: 3 * s}},
+		{4, Contents{Empty: true}, 1, Run{Count: 0, Vacant: 1, Due: 4 * s}},
+		{5, Contents{Empty: true}, 1, Run{Count: 0, Vacant: 2, Due: 5 * s}},
+		{6, Contents{}, 2, Run{Count: 1, Vacant: 2, Due: 6 * s}},
+		{7, Contents{Long: true}, 3, Run{Count: 1, Vacant: 2, Due: 7 * s, Long: true}},
+		{8, Contents{Long: true}, 3, Run{Count: 2, Vacant: 2, Due: 7 * s, Long: true}},
+		{20, Contents{Long: true}, 4, Run{Count: 1, Vacant: 13, Due: 20 * s, Long: true}},
 	} {
 		signed, err := Heading{Seq: c.seq, Due: time.Duration(c.seq) * s, Format: f}.After(last, c.contents).Sign(key, "final", [][]byte{nil})
 		if err != nil {

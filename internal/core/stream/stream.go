@@ -39,7 +39,7 @@ func (id Identity) Tag() uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// Format is what stays the same for a whole broadcast, unless its clock is changed.
+// Format is what stays the same for a whole broadcast, but for its ladder and its clock's name.
 type Format struct {
 	Segment time.Duration // the length of a segment, in whole milliseconds
 	Delay   time.Duration // from the origin being handed a segment to its being due
@@ -136,6 +136,15 @@ type Verifier interface {
 
 // Join implements [Verifier].
 func (Identity) Join(_ *Manifest, _ int, parts [][]byte) []byte { return slices.Concat(parts...) }
+
+// Omits reports whether the ladder only keeps a layer's place, for a rendition that may come later in the match. Such a layer is empty.
+func (f Format) Omits(layer int) bool { return layer > 0 && f.Ladder[layer] == 1 }
+
+// MayBecome reports whether a match of this format can go on with a ladder. It must have as many
+// layers, so that their numbers keep their meaning, and the same base, by which viewers have been given their places.
+func (f Format) MayBecome(ladder []int) bool {
+	return len(ladder) > 0 && len(ladder) == len(f.Ladder) && ladder[0] == f.Ladder[0]
+}
 
 // Equal reports whether two formats have the same settings, whenever they began.
 func (f Format) Equal(g Format) bool {

@@ -172,8 +172,12 @@ func TestAReceiptCarriesAllThatSigningAgainNeeds(t *testing.T) {
 	f.Began, f.Clock = time.Hour, 0xfedcba98
 	for long, filing := range map[bool]stream.Filing{false: {}, true: {Match: 3, Omitted: time.Second}} {
 		want := receipt{1 << 63, stream.Mark{Seq: 9, Due: 3 * time.Hour}, f, 4, stream.Run{Count: 2, Vacant: 3, Due: 2 * time.Hour, Long: long}, 77, filing, long}
-		if got, ok := parseReceipt(want.String()); !ok || !reflect.DeepEqual(got, want) {
-			t.Errorf("%s was read as %+v", want, got)
+		coded := want
+		coded.run.Joined, coded.run.Group = 1, stream.Group{Length: 1}
+		for _, want := range []receipt{want, coded} {
+			if got, ok := parseReceipt(want.String()); !ok || !reflect.DeepEqual(got, want) {
+				t.Errorf("%s was read as %+v", want, got)
+			}
 		}
 	}
 }

@@ -35,6 +35,8 @@ const (
 	receiptFormat = "%x.%d.%d.%d.%d.%d.%x.%x.%d.%d.%d.%d.%t.%s"
 	// Any filing follows. What comes before the space is a receipt too. Release 0.4 put there a match that it had not signed, and its first segment in place of the 0.
 	filingFormat = " %d-0-%d"
+	// Then comes any coding: the segments joined, the group's length, the place, and the layers that continue and that add.
+	codingMark, codingFormat = " coded:", "%d-%d-%d-%d-%d"
 	// That may be followed by this.
 	secretMark = " unlisted"
 	// Those of release 0.2, which encoders have on their disks, have two other digests in place of the clock, the breaks and the run.
@@ -48,6 +50,9 @@ func (r receipt) String() string {
 	if r.filing != (stream.Filing{}) {
 		text += fmt.Sprintf(filingFormat, r.filing.Match, r.filing.Omitted.Milliseconds())
 	}
+	if c := r.run.Coding; r.run.Joined > 0 || c != (stream.Coding{}) {
+		text += codingMark + fmt.Sprintf(codingFormat, r.run.Joined, c.Group.Length, c.Group.Place, c.Continues, c.Adds)
+	}
 	if r.secret {
 		text += secretMark
 	}
@@ -60,6 +65,7 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	var ladder string
 	var err error
 	text, r.secret = strings.CutSuffix(text, secretMark)
+	text, r.run = cutCoding(text)
 	text, r.filing = cutFiling(text)
 	head := []any{&r.tag, &r.place.Seq, &dueMs, &beganMs, &segmentMs, &delayMs, &r.own}
 	if strings.Count(text, ".") == strings.Count(receiptFormat02, ".") {
@@ -72,7 +78,16 @@ func parseReceipt(text string) (r receipt, ok bool) {
 	f := &r.format
 	f.Segment, f.Delay, f.Began, f.Ladder = time.Duration(segmentMs)*time.Millisecond, time.Duration(delayMs)*time.Millisecond, time.Duration(beganMs)*time.Millisecond, split(ladder)
 	inOrder := -stream.MaxAge.Milliseconds() <= beganMs && beganMs <= dueMs && 0 <= runMs && runMs <= dueMs && dueMs <= mesh.Never.Milliseconds()/2
-	return r, err == nil && inOrder && f.Validate() == nil
+	return r, err == nil && inOrder && f.Validate() == nil && f.Allows(r.run.Coding) == nil
+}
+
+// cutCoding returns a run that has nothing else.
+func cutCoding(text string) (head string, r stream.Run) {
+	head, tail, _ := strings.Cut(text, codingMark)
+	if _, err := fmt.Sscanf(tail, codingFormat, &r.Joined, &r.Group.Length, &r.Group.Place, &r.Continues, &r.Adds); err != nil {
+		return head, stream.Run{}
+	}
+	return head, r
 }
 
 func cutFiling(text string) (string, stream.Filing) {

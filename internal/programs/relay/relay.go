@@ -261,8 +261,8 @@ func (r *Relay) packageHLS(ctx context.Context) {
 	for {
 		select {
 		case play := <-r.plays:
-			r.memory.add(play.Segment, play.Layers)
-			if err := r.hls.Add(play.Segment, play.Layers); err != nil {
+			r.memory.add(play.Segment, play.Held)
+			if err := r.hls.Add(play.Segment, play.Held); err != nil {
 				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })
 			}
 		case <-ctx.Done():

@@ -53,13 +53,38 @@ func isDelimiter(t h264.NALUType) bool { return t == h264.NALUTypeAccessUnitDeli
 
 func precedesSlices(t h264.NALUType) bool { return t > h264.NALUTypeIDR }
 
+// IsReferenced reports whether other pictures may refer to one. It is true of whatever cannot be read.
+func IsReferenced(picture []byte) bool {
+	const importance = 0x60
+	head, found := firstSlice(picture)
+	return !found || head&importance != 0
+}
+
+// firstSlice returns the first byte of a picture's first slice.
+func firstSlice(picture []byte) (head byte, found bool) {
+	rest := skip(picture, precedesSlices)
+	if len(rest) <= lengthLen {
+		return 0, false
+	}
+	return rest[lengthLen], true
+}
+
+// lengthLen is that of the length before each unit.
+const lengthLen = 4
+
+func typeOf(head byte) h264.NALUType { return h264.NALUType(head & 0x1f) }
+
+// skip returns a picture without its first units, for as long as they are of some types.
+func skip(picture []byte, ahead func(h264.NALUType) bool) []byte {
+	for len(picture) > lengthLen && ahead(typeOf(picture[lengthLen])) {
+		picture = picture[min(lengthLen+int64(binary.BigEndian.Uint32(picture)), int64(len(picture))):]
+	}
+	return picture
+}
+
 // insert returns a copy of a picture, with more units after those of its first that must stay ahead.
 func insert(picture []byte, ahead func(h264.NALUType) bool, units ...[]byte) []byte {
-	const lengthLen, typeMask = 4, 0x1f
-	rest := picture
-	for len(rest) > lengthLen && ahead(h264.NALUType(rest[lengthLen]&typeMask)) {
-		rest = rest[min(lengthLen+int64(binary.BigEndian.Uint32(rest)), int64(len(rest))):]
-	}
+	rest := skip(picture, ahead)
 	out := bytes.Clone(picture[:len(picture)-len(rest)])
 	for _, unit := range units {
 		out = append(binary.BigEndian.AppendUint32(out, uint32(len(unit))), unit...)

@@ -1,9 +1,9 @@
 // Package media says what is inside a segment's layers, and turns the layers
 // that a viewer holds into video that an ordinary player accepts.
 //
-// Each layer is a whole H.264 rendition of the segment, as a CMAF track, and
-// the base has a second track, of AAC. A viewer shows the highest rendition that
-// it holds. docs/video.md gives the format for other encoders.
+// Each layer is a CMAF track of H.264: a rendition of the segment, or more pictures for
+// the rendition below it. The base has a second track, of AAC. A viewer shows the highest
+// rendition that it can decode. docs/video.md gives the format for other encoders.
 package media
 
 import (

@@ -77,10 +77,7 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 		s := video.Samples[i]
 		decoded := start + rescale(at, video.Scale) - rescale(decodeLead, VideoScale)
 		shown := start + rescale(at+int64(s.PTSOffset), video.Scale)
-		if i == 0 {
-			s.Payload = insert(s.Payload, isDelimiter, sets.SPS, sets.PPS)
-		}
-		err = w.picture(s.Payload, decoded, shown, i == 0)
+		err = w.picture(s.Payload, decoded, shown, i == 0 && !s.IsNonSyncSample)
 		for ; len(tags) > 0 && err == nil; tags = tags[1:] {
 			err = w.tag(tags[0].Data, start+min(tags[0].At, length).Microseconds()*9/100)
 		}
@@ -135,7 +132,7 @@ func stamp(ticks int64) *astits.ClockReference {
 	return &astits.ClockReference{Base: ticks & (1<<33 - 1)}
 }
 
-func (w *transportWriter) picture(sample []byte, decoded, shown int64, first bool) error {
+func (w *transportWriter) picture(sample []byte, decoded, shown int64, key bool) error {
 	var units h264.AVCC
 	if err := units.Unmarshal(sample); err != nil {
 		return err
@@ -147,7 +144,7 @@ func (w *transportWriter) picture(sample []byte, decoded, shown int64, first boo
 	if err != nil {
 		return err
 	}
-	field := astits.PacketAdaptationField{HasPCR: true, PCR: stamp(decoded - clockLead), RandomAccessIndicator: first}
+	field := astits.PacketAdaptationField{HasPCR: true, PCR: stamp(decoded - clockLead), RandomAccessIndicator: key}
 	return w.write(videoPID, videoStream, &field, data,
 		astits.PESOptionalHeader{PTSDTSIndicator: astits.PTSDTSIndicatorBothPresent, DTS: stamp(decoded), PTS: stamp(shown)})
 }

@@ -65,6 +65,7 @@ type Cut struct {
 // segment or a new encoder, and the pictures keep their place beside it: players
 // stall or lose sync at a hole, but all of them can wait for data. A change of
 // rendition needs no new header, since each key frame is given its parameter sets.
+// The caller must keep to the layers that a [stream.Playhead] allows.
 type Muxer struct {
 	// OneHeader says that only the first fragment's header will be used, as in a file. Once the sound has had another format, each packet then
 	// names its own, as in ADTS. MP4 has ways to change a header, but ffmpeg's reader, which most players use, heeds none between fragments.
@@ -98,8 +99,6 @@ func (m *Muxer) prepare(layers [][]byte) (video, sound Track, length time.Durati
 	}
 	m.rate = cmp.Or(m.rate, sound.Scale)
 	until := retime(video, m.sounded()-convert(int64(sound.Start), int64(sound.Scale), VideoScale), m.decoded)
-	sets, key := video.Codec.(*codecs.H264), video.Samples[0]
-	key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
 	return video, sound, time.Duration(until-m.decoded) * time.Second / VideoScale, nil
 }
 
@@ -192,7 +191,7 @@ func IsVideo(layers [][]byte) bool {
 	return err == nil
 }
 
-// choose returns the two tracks that are to be played.
+// choose returns the two tracks that are to be played. A key frame at the start is given its parameter sets.
 func choose(layers [][]byte) (video, sound Track, err error) {
 	if len(layers) == 0 {
 		return video, sound, ErrNotVideo
@@ -202,12 +201,15 @@ func choose(layers [][]byte) (video, sound Track, err error) {
 		sound, err = base.Next()
 	}
 	if err == nil && len(layers) > 1 {
-		video, err = NewReader(bytes.NewReader(layers[len(layers)-1])).Next()
+		video, err = topPictures(layers)
 	}
-	_, isH264 := video.Codec.(*codecs.H264)
+	sets, isH264 := video.Codec.(*codecs.H264)
 	_, isAAC := sound.Codec.(*codecs.MPEG4Audio)
 	if err != nil || !isH264 || !isAAC || !IsSampleRate(int(sound.Scale)) {
 		return video, sound, ErrNotVideo
+	}
+	if key := video.Samples[0]; !key.IsNonSyncSample {
+		key.Payload = insert(key.Payload, isDelimiter, sets.SPS, sets.PPS)
 	}
 	return video, sound, nil
 }

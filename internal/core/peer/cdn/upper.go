@@ -64,9 +64,10 @@ func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 
 // askUpper asks for the other layers, oldest first.
 func (p *Parent) askUpper(now mesh.Time, v Viewer) {
-	for slot := range p.Window.All() {
+	for slot, before := range p.Window.Playheads(p.Coming) {
 		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot.Seq)
 		goal, paid := p.goal(v, slot)
+		goal, _ = before.Could(slot.Manifest, goal)
 		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
 			missing := p.missing(slot, layer)
 			if missing == 0 || layer <= aim && age < upperAge {

@@ -127,7 +127,9 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		}
 		p.window.SetAim(slot.Seq, aim)
 	}
+	p.window.Trim()
 	p.shed(now)
+	p.window.Trim()
 }
 
 // Starved notes that the next manifest is overdue. If a parent offers it, the fault is in the viewer's own links, and haste would only fill them.

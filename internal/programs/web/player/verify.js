@@ -5,7 +5,7 @@
 
 // Each version has so many bytes before its extras.
 /** @type {Record<number, number>} */
-const FIXED = { 3: 54, 4: 60 };
+const FIXED = { 3: 54, 4: 60, 5: 62, 6: 68 };
 const PER_LAYER = 10, DIGEST = 16, SIGNATURE = 64;
 const MAX_LAYERS = 8, MAX_BLOCKS = 63;
 // A block fills so many packets, but for some room.
