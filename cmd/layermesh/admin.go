@@ -3,7 +3,8 @@ package main
 import (
 	"os"
 
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // originFlags say which origin a command is for.
@@ -13,19 +14,19 @@ type originFlags struct {
 	Origin string  `placeholder:"URL" help:"Its admin address (default: as in the settings)."`
 }
 
-func (f *originFlags) settings() (origin.Config, error) {
+func (f *originFlags) settings() (settings.Config, error) {
 	if _, err := os.Stat(packagedConfig); err == nil && f.Config == "" && f.Data == nil {
 		f.Config = packagedConfig
 	}
-	cfg, err := origin.LoadConfig(f.Config, os.Environ())
+	cfg, err := settings.Load(f.Config, os.Environ())
 	override(&cfg.Data, f.Data)
 	return cfg, err
 }
 
-func (f *originFlags) client() (*origin.Client, error) {
+func (f *originFlags) client() (*control.Client, error) {
 	cfg, err := f.settings()
 	if err != nil {
 		return nil, err
 	}
-	return origin.NewClient(cfg, f.Origin)
+	return control.NewClient(cfg, f.Origin)
 }

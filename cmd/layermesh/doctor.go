@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/doctor"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/ffmpeg"
 )
 
@@ -55,7 +55,7 @@ func (c *doctorCmd) checks(ctx context.Context) ([]doctor.Check, error) {
 	if _, err := os.Stat(packagedConfig); err == nil && c.Config == "" {
 		c.Config = packagedConfig
 	}
-	cfg, err := origin.LoadConfig(c.Config, os.Environ())
+	cfg, err := settings.Load(c.Config, os.Environ())
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,8 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/export"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
 )
 
 type exportCmd struct {
@@ -35,7 +36,7 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if _, err := os.Lstat(c.Out); err == nil || c.Out == "-" {
 		return fmt.Errorf("%s already exists or is not a file, and is left as it is; choose another --out", c.Out)
 	}
-	kept, err := origin.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
+	kept, err := library.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
 	if err != nil {
 		return err
 	}
@@ -59,7 +60,7 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 }
 
 // verdict says whether the file and its holes are all that there was. It is empty if they are, and there are holes.
-func (c *exportCmd) verdict(kept origin.Kept, result export.Result) string {
+func (c *exportCmd) verdict(kept library.Kept, result export.Result) string {
 	settled := kept.Fresh || c.Match != 0 && result.Unproved == nil
 	switch {
 	case kept.Partial != nil && (result.Lacks() || !settled):
@@ -75,7 +76,7 @@ func (c *exportCmd) verdict(kept origin.Kept, result export.Result) string {
 }
 
 // export writes the file.
-func (c *exportCmd) export(ctx context.Context, cfg origin.Config, kept origin.Kept) (result export.Result, err error) {
+func (c *exportCmd) export(ctx context.Context, cfg settings.Config, kept library.Kept) (result export.Result, err error) {
 	var m programme.Match
 	if !c.All {
 		if m, err = kept.Match(c.Match); err != nil {
@@ -95,7 +96,7 @@ func (c *exportCmd) export(ctx context.Context, cfg origin.Config, kept origin.K
 	return c.write(ctx, part, layer, cfg)
 }
 
-func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, m programme.Match) (*export.Selection, error) {
+func (c *exportCmd) choose(ctx context.Context, kept library.Kept, m programme.Match) (*export.Selection, error) {
 	part, err := export.Select(ctx, kept.Stock, kept.Read, m)
 	if err != nil && kept.Last.Seq == 0 {
 		return nil, errors.New("the archive has no video of this broadcast yet")
@@ -108,10 +109,10 @@ func (c *exportCmd) choose(ctx context.Context, kept origin.Kept, m programme.Ma
 }
 
 // roomIn is replaced by a test, which cannot fill a disk.
-var roomIn = origin.RoomIn
+var roomIn = library.RoomIn
 
 // checkRoom refuses so many more bytes if they would not fit, or would leave the origin too little of the same disk to record on.
-func (c *exportCmd) checkRoom(size float64, cfg origin.Config) error {
+func (c *exportCmd) checkRoom(size float64, cfg settings.Config) error {
 	free, err := roomIn(filepath.Dir(c.Out), cfg)
 	if err != nil {
 		return fmt.Errorf("cannot write in %s: %w", filepath.Dir(c.Out), err)
@@ -132,7 +133,7 @@ type watchedFile struct {
 func (f watchedFile) Sync() error { return cmp.Or(f.File.Sync(), f.check()) }
 
 // write leaves no file unless it is whole.
-func (c *exportCmd) write(ctx context.Context, part *export.Selection, layer int, cfg origin.Config) (export.Result, error) {
+func (c *exportCmd) write(ctx context.Context, part *export.Selection, layer int, cfg settings.Config) (export.Result, error) {
 	file, err := os.OpenFile(c.Out, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return export.Result{}, err

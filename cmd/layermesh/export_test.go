@@ -14,13 +14,15 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/clip"
 )
 
 func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 	data, out := t.TempDir(), t.TempDir()
-	key, err := origin.CreateKey(filepath.Join(data, "origin.key"))
+	key, err := folder.CreateKey(filepath.Join(data, "origin.key"))
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -37,16 +39,16 @@ func TestAnExportReplacesNothingAndLeavesNothingUnfinished(t *testing.T) {
 	check(os.WriteFile(filepath.Join(out, "own.mp4"), []byte("the only copy"), 0o600))
 	free, err := store.Free(out)
 	check(err)
-	if err := (&exportCmd{Out: filepath.Join(out, "new.mp4")}).checkRoom(max(free-1e6, 1), origin.Config{Data: data}); err == nil || !strings.Contains(err.Error(), "can spare") {
+	if err := (&exportCmd{Out: filepath.Join(out, "new.mp4")}).checkRoom(max(free-1e6, 1), settings.Config{Data: data}); err == nil || !strings.Contains(err.Error(), "can spare") {
 		t.Errorf("a file that would leave the origin no room is answered with %v", err)
 	}
 	check(os.WriteFile(filepath.Join(data, "full.toml"), []byte("archive_gb = 1"), 0o600))
-	defer func() { roomIn = origin.RoomIn }()
-	roomIn = func(dir string, cfg origin.Config) (float64, error) {
+	defer func() { roomIn = library.RoomIn }()
+	roomIn = func(dir string, cfg settings.Config) (float64, error) {
 		if cfg.ArchiveGB == 1 {
 			return 0, nil
 		}
-		return origin.RoomIn(dir, cfg)
+		return library.RoomIn(dir, cfg)
 	}
 
 	for args, want := range map[string]string{

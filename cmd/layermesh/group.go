@@ -9,7 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
 )
 
 // groupCmd acts on the origin of this machine. Its subcommands are given it, for the settings.
@@ -27,12 +28,12 @@ type groupCmd struct {
 }
 
 // ask makes a change, unless that is nil, and prints the servers as they then are.
-func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *origin.Change) error {
+func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *control.Change) error {
 	client, err := c.client()
 	if err != nil {
 		return err
 	}
-	var g origin.Group
+	var g control.Group
 	if change == nil {
 		g, err = client.Group(ctx)
 	} else {
@@ -49,16 +50,16 @@ func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *origin.Cha
 		} else if m.Why != "" {
 			m.State += ": " + m.Why
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", origin.RoleMember, cmp.Or(m.Address, "-"), cmp.Or(m.URL, "-"), m.State)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", control.RoleMember, cmp.Or(m.Address, "-"), cmp.Or(m.URL, "-"), m.State)
 	}
 	for _, address := range g.Trackers {
-		fmt.Fprintf(table, "%s\t%s\n", origin.RoleTracker, address)
+		fmt.Fprintf(table, "%s\t%s\n", control.RoleTracker, address)
 	}
 	for _, address := range g.Relays {
-		fmt.Fprintf(table, "%s\t%s\n", origin.RoleRelay, address)
+		fmt.Fprintf(table, "%s\t%s\n", control.RoleRelay, address)
 	}
 	for _, address := range g.Withheld {
-		fmt.Fprintf(table, "%s\t%s\t\tnot listed since the restore: add it again, or retire it\n", origin.RoleRelay, address)
+		fmt.Fprintf(table, "%s\t%s\t\tnot listed since the restore: add it again, or retire it\n", control.RoleRelay, address)
 	}
 	if g.Link != "" {
 		fmt.Fprintf(table, "\n%s\n", g.Link)
@@ -79,7 +80,7 @@ func (c *groupNewCmd) Run(group *groupCmd, stdout io.Writer) error {
 		return fmt.Errorf("the settings name the broadcast %q; take the name out of them", cfg.Name)
 	}
 	override(&cfg.Name, c.Name)
-	name, err := origin.NewGroup(cfg)
+	name, err := folder.NewGroup(cfg)
 	if err == nil {
 		fmt.Fprintf(stdout, "%s is ready to begin the broadcast %q.\nGive each other member what `layermesh group export` prints, with `layermesh group import`. Then start them all.\n", cfg.Data, name)
 	}
@@ -93,7 +94,7 @@ func (groupExportCmd) Run(group *groupCmd, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return origin.Export(cfg, stdout)
+	return folder.Export(cfg, stdout)
 }
 
 type groupImportCmd struct{}
@@ -103,7 +104,7 @@ func (groupImportCmd) Run(group *groupCmd, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	name, err := origin.Import(cfg, os.Stdin)
+	name, err := folder.Import(cfg, os.Stdin)
 	if err == nil {
 		fmt.Fprintf(stdout, "%s has the key and tokens of the broadcast %q.\n", cfg.Data, name)
 	}
@@ -125,13 +126,13 @@ type groupServer struct {
 type groupAddCmd groupServer
 
 func (c *groupAddCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &origin.Change{Role: c.Role, Add: c.Address})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Add: c.Address})
 }
 
 type groupRetireCmd groupServer
 
 func (c *groupRetireCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &origin.Change{Role: c.Role, Retire: c.Address})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Retire: c.Address})
 }
 
 type groupReplaceCmd struct {
@@ -140,7 +141,7 @@ type groupReplaceCmd struct {
 }
 
 func (c *groupReplaceCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &origin.Change{Role: c.Old.Role, Retire: c.Old.Address, Add: c.New})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Old.Role, Retire: c.Old.Address, Add: c.New})
 }
 
 type groupAloneCmd struct {
@@ -148,5 +149,5 @@ type groupAloneCmd struct {
 }
 
 func (c *groupAloneCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &origin.Change{Alone: c.Gone})
+	return group.ask(ctx, stdout, &control.Change{Alone: c.Gone})
 }

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 // The first segment fixes the ladder for good, so an encoder that is left from the last broadcast must not be heard.
@@ -32,7 +32,7 @@ func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
 	config, data := filepath.Join(t.TempDir(), "origin.toml"), t.TempDir()
 	keepFile(t, config, fmt.Appendf(nil, "data = %q\nadmin = %q\n", data, ingest.Addr()))
 	_, said := runFor(t, time.Second, append([]string{"origin", "--config", config}, strings.Fields(steps[2])...)...)
-	if _, err := origin.ReadLink(data); err != nil {
+	if _, err := folder.ReadLink(data); err != nil {
 		t.Errorf("it made no link: %s", said)
 	}
 }

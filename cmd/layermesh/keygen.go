@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"layermesh/internal/network/ticket"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 type keygenCmd struct {
@@ -19,9 +19,9 @@ type keygenCmd struct {
 
 func (c *keygenCmd) Run(stdout io.Writer) error {
 	file, use := "origin.key", "Links will show its public half: key=%[2]s\nBroadcast with: layermesh origin --key %[1]s\n"
-	create := origin.CreateSigningKey
+	create := folder.CreateSigningKey
 	if c.Tickets {
-		create = origin.CreateKey
+		create = folder.CreateKey
 		file, use = "tickets.key", "Give %[1]s to your site, and the origin only its public half: layermesh origin --ticket-issuer=%[2]s\n"
 	}
 	file = cmp.Or(c.File, file)

@@ -13,7 +13,7 @@ import (
 
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/when"
 )
 
@@ -30,7 +30,7 @@ type matchCmd struct {
 }
 
 // order has one carried out, and prints the programme from the last match that has ended.
-func (c *matchCmd) order(ctx context.Context, stdout io.Writer, o origin.Order) error {
+func (c *matchCmd) order(ctx context.Context, stdout io.Writer, o control.Order) error {
 	client, err := c.client()
 	if err != nil {
 		return err
@@ -152,7 +152,7 @@ func (c *matchScheduleCmd) Run(ctx context.Context, match *matchCmd, stdout io.W
 	if err != nil || planned.IsZero() {
 		return cmp.Or(err, errors.New("say when it starts, with --at or --in"))
 	}
-	return match.order(ctx, stdout, origin.Order{Action: programme.Schedule, Title: c.Title, Planned: planned})
+	return match.order(ctx, stdout, control.Order{Action: programme.Schedule, Title: c.Title, Planned: planned})
 }
 
 // errNoMatchZero is for the number that in an order stands for none.
@@ -166,9 +166,9 @@ func (c *matchStartCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writ
 	if number, err := strconv.ParseUint(c.Which, 10, 32); err == nil && number == 0 {
 		return errNoMatchZero
 	} else if err == nil {
-		return match.order(ctx, stdout, origin.Order{Action: programme.Start, Match: uint32(number)})
+		return match.order(ctx, stdout, control.Order{Action: programme.Start, Match: uint32(number)})
 	}
-	return match.order(ctx, stdout, origin.Order{Action: programme.Start, Title: c.Which})
+	return match.order(ctx, stdout, control.Order{Action: programme.Start, Title: c.Which})
 }
 
 type matchEndCmd struct {
@@ -176,7 +176,7 @@ type matchEndCmd struct {
 }
 
 func (c *matchEndCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
-	o := origin.Order{Action: programme.End}
+	o := control.Order{Action: programme.End}
 	if override(&o.Match, c.Number); c.Number != nil && o.Match == 0 {
 		return errNoMatchZero
 	}
@@ -194,7 +194,7 @@ func (c *matchChangeCmd) Run(ctx context.Context, match *matchCmd, stdout io.Wri
 	if err != nil {
 		return err
 	}
-	return match.order(ctx, stdout, origin.Order{Action: programme.Change, Match: c.Number, Title: c.Title, Planned: planned})
+	return match.order(ctx, stdout, control.Order{Action: programme.Change, Match: c.Number, Title: c.Title, Planned: planned})
 }
 
 type matchCancelCmd struct {
@@ -202,5 +202,5 @@ type matchCancelCmd struct {
 }
 
 func (c *matchCancelCmd) Run(ctx context.Context, match *matchCmd, stdout io.Writer) error {
-	return match.order(ctx, stdout, origin.Order{Action: programme.Cancel, Match: c.Number})
+	return match.order(ctx, stdout, control.Order{Action: programme.Cancel, Match: c.Number})
 }

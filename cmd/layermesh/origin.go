@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // originCmd has flags for the settings that are often changed by hand. Those
@@ -22,7 +24,7 @@ type originCmd struct {
 	// journal/one-rule-for-signing.md and journal/bugs/num-7.md.
 	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
 
-	// These override the settings of the same names. [origin.Config] says why Synthetic, Host and tickets are off by default.
+	// These override the settings of the same names. [settings.Config] says why Synthetic, Host and tickets are off by default.
 	Data       *string  `placeholder:"DIR" help:"The folder for segments, secrets and the link (default: layermesh-data)."`
 	Key        *string  `placeholder:"FILE" help:"The signing key (default: one kept in the folder)."`
 	Name       *string  `placeholder:"NAME" help:"The broadcast's name (default: the folder's last, or a new one)."`
@@ -43,10 +45,10 @@ type originCmd struct {
 
 func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.SampleConfig {
-		_, err := io.WriteString(stdout, origin.SampleConfig)
+		_, err := io.WriteString(stdout, settings.Sample)
 		return err
 	}
-	cfg, err := origin.LoadConfig(c.Config, os.Environ())
+	cfg, err := settings.Load(c.Config, os.Environ())
 	if err != nil {
 		return err
 	}
@@ -77,7 +79,7 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 			fmt.Fprintln(stdout, s.Link())
 		case <-s.Done():
 		}
-		if err := s.Wait(); !errors.Is(err, origin.ErrGoAlone) {
+		if err := s.Wait(); !errors.Is(err, control.ErrGoAlone) {
 			return err
 		}
 	}

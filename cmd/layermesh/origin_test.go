@@ -25,7 +25,7 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/store"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 // originLives runs one origin after another on a folder, and reads their logs.
@@ -206,7 +206,7 @@ func TestOriginKilledAtRandomHasNoGapReuseOrLoss(t *testing.T) {
 }
 
 func (o *originLives) broadcast() ledger.Config {
-	key, err := origin.ReadKey(filepath.Join(o.data, "origin.key"))
+	key, err := folder.ReadKey(filepath.Join(o.data, "origin.key"))
 	if err != nil {
 		o.t.Fatal(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 func TestAServerAnswersOnlyToItsOwnAddressInTheLink(t *testing.T) {
@@ -54,7 +55,7 @@ func TestTheOnlyLoneTrackerNeedsNoAddress(t *testing.T) {
 }
 
 func TestOneOfTwoLoneTrackersDoesNotTakeTheOtherForItself(t *testing.T) {
-	cfg := origin.DefaultConfig()
+	cfg := settings.Default()
 	cfg.Data, cfg.Listen, cfg.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
 	cfg.OwnTracker, cfg.Trackers = false, []string{"http://localhost:1", "http://localhost:2"}
 	ctx, stop := context.WithCancel(t.Context())

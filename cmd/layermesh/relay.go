@@ -15,7 +15,7 @@ import (
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/relay"
 )
 
@@ -68,10 +68,10 @@ func (c *relayCmd) Run(ctx context.Context) error {
 func relayKey(data string, log *slog.Logger) (ed25519.PrivateKey, error) {
 	path := filepath.Join(data, "relay.key")
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 { // an empty one is being made by another relay
-		return origin.ReadKey(path)
+		return folder.ReadKey(path)
 	}
 	os.MkdirAll(data, 0o700) // if this fails, so does the next step
-	key, err := origin.CreateKey(path)
+	key, err := folder.CreateKey(path)
 	if err != nil {
 		log.Warn("cannot keep a key, so this relay has a new one at each start; give --data a folder that it can write", "file", path)
 	}

@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/programs/summary"
 	"layermesh/internal/video/output"
 )
@@ -28,7 +28,7 @@ func (c *summaryCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	sum, err := origin.Summarise(ctx, cfg, c.Broadcast, c.Origin, c.Match)
+	sum, err := tally.Summarise(ctx, cfg, c.Broadcast, c.Origin, c.Match)
 	if err == nil && c.Out != "" {
 		err = c.save(sum)
 	}

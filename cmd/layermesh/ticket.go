@@ -13,7 +13,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/textfile"
 	"layermesh/internal/network/ticket"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 type ticketCmd struct {
@@ -76,7 +76,7 @@ func (c *ticketCmd) check(rule ticket.Rule, holder ed25519.PublicKey, stdout io.
 }
 
 func readIssuer(file string, link streamlink.Link) (ticket.Issuer, error) {
-	key, err := origin.ReadKey(file)
+	key, err := folder.ReadKey(file)
 	if err == nil && !link.Issuer.Equal(key.Public()) {
 		err = fmt.Errorf("%s is not the key of the link's issuer; use the one from `layermesh keygen --tickets`", file)
 	}

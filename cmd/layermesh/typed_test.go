@@ -11,7 +11,8 @@ import (
 
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/feed/source"
 )
@@ -36,7 +37,7 @@ func TestTypedFilesWorkAsEveryEditorSavesThem(t *testing.T) {
 				keepFile(t, filepath.Join(dir, name), save(text))
 				return filepath.Join(dir, name)
 			}
-			if cfg, err := origin.LoadConfig(typed("o.toml", "# für the final\nname = \"final\"\n"), nil); cfg.Name != "final" {
+			if cfg, err := settings.Load(typed("o.toml", "# für the final\nname = \"final\"\n"), nil); cfg.Name != "final" {
 				t.Errorf("the settings give the name %q, %v", cfg.Name, err)
 			}
 			if token, err := ingest.ReadToken(typed("ingest.token", "sixteen-letters-or-more\n")); token != "sixteen-letters-or-more" {
@@ -46,14 +47,14 @@ func TestTypedFilesWorkAsEveryEditorSavesThem(t *testing.T) {
 			if source, err := encoder.source(encode.Config{}); source.Passphrase != "a-long-secret-1" {
 				t.Errorf("the passphrase is %q, %v", source.Passphrase, err)
 			}
-			key, _ := origin.CreateKey(filepath.Join(dir, "made.key"))
+			key, _ := folder.CreateKey(filepath.Join(dir, "made.key"))
 			pem, _ := os.ReadFile(filepath.Join(dir, "made.key"))
-			if again, err := origin.ReadKey(typed("pasted.key", string(pem))); err != nil || !again.Equal(key) {
+			if again, err := folder.ReadKey(typed("pasted.key", string(pem))); err != nil || !again.Equal(key) {
 				t.Errorf("the key is not the same: %v", err)
 			}
 			typed("link", deadLink+"\n")
 			want, _ := streamlink.Parse(deadLink)
-			if link, err := origin.ReadLink(dir); err != nil || link.String() != want.String() {
+			if link, err := folder.ReadLink(dir); err != nil || link.String() != want.String() {
 				t.Errorf("the link is not the same: %v", err)
 			}
 			if status, said := runFor(t, time.Minute, "sim", typed("small.toml", notedScenario), "--quiet"); status != 0 {

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/clip"
 )
@@ -26,14 +27,14 @@ func broadcastClip(t *testing.T, alter func(n int, layers [][]byte)) string {
 	return link
 }
 
-func broadcastClipWithConfig(t *testing.T, alter func(n int, layers [][]byte)) (string, origin.Config) {
+func broadcastClipWithConfig(t *testing.T, alter func(n int, layers [][]byte)) (string, settings.Config) {
 	t.Parallel()
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	c, quiet, ctx := origin.DefaultConfig(), slog.New(slog.DiscardHandler), t.Context()
+	c, quiet, ctx := settings.Default(), slog.New(slog.DiscardHandler), t.Context()
 	c.Data, c.Listen, c.Admin, c.LayersKbps, c.DelayMs = t.TempDir(), "127.0.0.1:0", ports.Loopback(), clip.Ladder(), 3000
 	o, err := origin.Start(ctx, c, origin.Options{Log: quiet})
 	check(err)

@@ -18,7 +18,7 @@ import (
 
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/web"
 )
 
@@ -189,7 +189,7 @@ func (s *siege) get(path string) string {
 	client := http.Client{Timeout: mostLate, Transport: &http.Transport{DisableKeepAlives: true}}
 	user := ""
 	if path == "/metrics" {
-		user = "test:" + origin.ReadAdminToken(s.command[slices.Index(s.command, "--data")+1]) + "@"
+		user = "test:" + folder.ReadAdminToken(s.command[slices.Index(s.command, "--data")+1]) + "@"
 	}
 	reply, err := client.Get("http://" + user + s.admin + path)
 	if err != nil {

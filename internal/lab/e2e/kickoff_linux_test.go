@@ -29,7 +29,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"layermesh/internal/network/ticket"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 var (
@@ -78,7 +78,7 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	ticketKey := ""
 	if *ticketed {
 		ticketKey = filepath.Join(t.TempDir(), "tickets.key")
-		s.command = append(s.command, "--ticket-issuer="+ticket.KeyText(must(origin.CreateKey(ticketKey)).Public().(ed25519.PublicKey)))
+		s.command = append(s.command, "--ticket-issuer="+ticket.KeyText(must(folder.CreateKey(ticketKey)).Public().(ed25519.PublicKey)))
 	}
 	s.start()
 	for range *watching {

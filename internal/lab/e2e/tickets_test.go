@@ -25,7 +25,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
 )
 
 // ticketLife is so short that a test sees several renewals.
@@ -89,7 +89,7 @@ func eventually(t *testing.T, what string, done func() bool) {
 
 func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 	t.Parallel()
-	key, err := origin.CreateKey(filepath.Join(t.TempDir(), "tickets.key"))
+	key, err := folder.CreateKey(filepath.Join(t.TempDir(), "tickets.key"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -25,7 +25,9 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/clip"
 )
@@ -56,7 +58,7 @@ type Config struct {
 // member is one origin, through all its processes.
 type member struct {
 	name    string
-	cfg     origin.Config
+	cfg     settings.Config
 	process atomic.Pointer[os.Process] // nil while it is dead
 }
 
@@ -121,7 +123,7 @@ func (d *demo) setUp(data string) error {
 	}
 	var group []string
 	for i := range d.Members {
-		m := &member{name: fmt.Sprint("Member ", i+1), cfg: origin.DefaultConfig()}
+		m := &member{name: fmt.Sprint("Member ", i+1), cfg: settings.Default()}
 		m.cfg.Data, m.cfg.Listen, m.cfg.Admin, m.cfg.Member = filepath.Join(data, fmt.Sprint(i+1)), net.JoinHostPort(host, "0"), "127.0.0.1:0", "127.0.0.1:0"
 		m.cfg.ArchiveGB = 0 // its folders are temporary
 		if i == 0 {
@@ -139,13 +141,13 @@ func (d *demo) setUp(data string) error {
 		m.cfg.Members = group
 	}
 	var secrets bytes.Buffer
-	if _, err := origin.NewGroup(d.members[0].cfg); err != nil {
+	if _, err := folder.NewGroup(d.members[0].cfg); err != nil {
 		return err
-	} else if err := origin.Export(d.members[0].cfg, &secrets); err != nil {
+	} else if err := folder.Export(d.members[0].cfg, &secrets); err != nil {
 		return err
 	}
 	for _, m := range d.members[1:] {
-		if _, err := origin.Import(m.cfg, bytes.NewReader(secrets.Bytes())); err != nil {
+		if _, err := folder.Import(m.cfg, bytes.NewReader(secrets.Bytes())); err != nil {
 			return err
 		}
 	}
@@ -220,7 +222,7 @@ func (d *demo) feed(ctx context.Context) error {
 
 // dashboard needs no password, so it passes on only requests that change nothing.
 func (d *demo) dashboard() http.Handler {
-	token, mux := origin.ReadAdminToken(d.members[0].cfg.Data), http.NewServeMux()
+	token, mux := folder.ReadAdminToken(d.members[0].cfg.Data), http.NewServeMux()
 	mux.Handle("GET /", &httputil.ReverseProxy{ErrorLog: slog.NewLogLogger(slog.DiscardHandler, 0), Rewrite: func(r *httputil.ProxyRequest) {
 		alive := max(slices.IndexFunc(d.members, func(m *member) bool { return m.process.Load() != nil }), 0)
 		r.Out.URL.Scheme, r.Out.URL.Host = "http", d.members[alive].cfg.Admin
@@ -231,7 +233,7 @@ func (d *demo) dashboard() http.Handler {
 
 func (d *demo) awaitLink(ctx context.Context) (streamlink.Link, error) {
 	for ; ctx.Err() == nil; sleep(ctx, lookEvery) {
-		if link, err := origin.ReadLink(d.members[0].cfg.Data); err == nil {
+		if link, err := folder.ReadLink(d.members[0].cfg.Data); err == nil {
 			return link, nil
 		}
 	}
@@ -261,13 +263,13 @@ func (d *demo) follow(ctx context.Context) error {
 // leader returns the member that says it leads, and its process, or nil.
 func (d *demo) leader(ctx context.Context) (*member, *os.Process) {
 	for _, m := range d.members {
-		client, err := origin.NewClient(m.cfg, "")
+		client, err := control.NewClient(m.cfg, "")
 		if err != nil {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, 2*lookEvery) // it may have been frozen
 		g, _ := client.Group(asking)
-		if cancel(); slices.ContainsFunc(g.Members, func(one origin.Member) bool { return one.Self && one.State == "leading" }) {
+		if cancel(); slices.ContainsFunc(g.Members, func(one control.Member) bool { return one.Self && one.State == "leading" }) {
 			return m, m.process.Load()
 		}
 	}

@@ -31,6 +31,7 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/chore"
 )
 
 // Interval is how often Record should be called.
@@ -190,23 +191,12 @@ func (d *Dashboard) Refresh(refresh func(*Snapshot)) {
 // if there is a group, asks the other members through its client.
 func (d *Dashboard) Run(ctx context.Context, members *http.Client) {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { every(ctx, visitEvery, func() { d.visitRelays(ctx) }) })
-	tasks.Go(func() { every(ctx, visitEvery, func() { d.visitTrackers(ctx) }) })
+	tasks.Go(func() { chore.Every(ctx, visitEvery, func() { d.visitRelays(ctx) }) })
+	tasks.Go(func() { chore.Every(ctx, visitEvery, func() { d.visitTrackers(ctx) }) })
 	if members != nil {
-		tasks.Go(func() { every(ctx, Interval, func() { d.askMembers(ctx, members, &tasks) }) })
+		tasks.Go(func() { chore.Every(ctx, Interval, func() { d.askMembers(ctx, members, &tasks) }) })
 	}
 	tasks.Wait()
-}
-
-// every calls f now, and then at each interval until the context ends.
-func every(ctx context.Context, interval time.Duration, f func()) {
-	for ticks := time.Tick(interval); ctx.Err() == nil; {
-		f()
-		select {
-		case <-ticks:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // ListedKeys returns the keys of the relays that have answered at a listed address.

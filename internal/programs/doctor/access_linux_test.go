@@ -8,7 +8,7 @@ import (
 
 func TestAKeyThatOnlyAnotherGroupMayReadIsFound(t *testing.T) {
 	const nobody = 65534
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	key := filepath.Join(cfg.Data, "origin.key")
 	if err := os.Chmod(key, 0o640); err != nil {

@@ -14,7 +14,7 @@ import (
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/textfile"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 const (
@@ -42,7 +42,7 @@ func checkServed(ctx context.Context, u *url.URL, roots *x509.CertPool) Finding 
 }
 
 // checkSaved judges the certificate that an origin would serve, or else whether it could order one.
-func checkSaved(ctx context.Context, cfg origin.Config, roots *x509.CertPool, client *http.Client) Finding {
+func checkSaved(ctx context.Context, cfg settings.Config, roots *x509.CertPool, client *http.Client) Finding {
 	load := func() (tls.Certificate, error) {
 		chain, chainErr := os.ReadFile(cfg.TLSCert)
 		key, keyErr := os.ReadFile(cfg.TLSKey)

@@ -20,7 +20,7 @@ import (
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // issue returns the PEM of a key and its certificate of 90 days for 127.0.0.1, and roots that trust it.
@@ -61,11 +61,11 @@ func TestSavedCertificate(t *testing.T) {
 	text, roots := issue(p256, 60)
 	authority := httptest.NewTLSServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	defer authority.Close()
-	check := func(cfg origin.Config) Finding {
+	check := func(cfg settings.Config) Finding {
 		return checkSaved(t.Context(), cfg.Resolved(), roots, authority.Client())
 	}
 
-	managed := origin.Config{Host: "live.example.org", Data: t.TempDir(), ACMEDirectory: authority.URL}
+	managed := settings.Config{Host: "live.example.org", Data: t.TempDir(), ACMEDirectory: authority.URL}
 	want(t, check(managed), OK, "will order one")
 	managed.ACMEDirectory = "https://" + ports.Loopback()
 	want(t, check(managed), Fail, "acme_directory")
@@ -74,9 +74,9 @@ func TestSavedCertificate(t *testing.T) {
 	os.WriteFile(file, text, 0o600)
 	want(t, check(managed), OK, "good until")
 
-	want(t, check(origin.Config{URL: "https://live.example.org", TLSCert: file, TLSKey: file}), OK, "good until")
-	want(t, check(origin.Config{URL: "https://other.example.org", TLSCert: file, TLSKey: file}), Fail, "not other.example.org")
-	want(t, check(origin.Config{TLSCert: file, TLSKey: os.DevNull}), Fail, "matching pair")
-	want(t, check(origin.Config{Proxies: []httpd.Proxy{{}}}), OK, "proxy")
-	want(t, check(origin.Config{}), Warn, "Set host")
+	want(t, check(settings.Config{URL: "https://live.example.org", TLSCert: file, TLSKey: file}), OK, "good until")
+	want(t, check(settings.Config{URL: "https://other.example.org", TLSCert: file, TLSKey: file}), Fail, "not other.example.org")
+	want(t, check(settings.Config{TLSCert: file, TLSKey: os.DevNull}), Fail, "matching pair")
+	want(t, check(settings.Config{Proxies: []httpd.Proxy{{}}}), OK, "proxy")
+	want(t, check(settings.Config{}), Warn, "Set host")
 }

@@ -15,6 +15,8 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 func TestEachFaultOfAGroupIsNamed(t *testing.T) {
@@ -56,7 +58,7 @@ func TestEachFaultOfAGroupIsNamed(t *testing.T) {
 }
 
 // awaitFinding runs the checks of an origin's machine until one on the topic comes out as wanted.
-func awaitFinding(t *testing.T, cfg origin.Config, topic string, verdict Verdict, text string) {
+func awaitFinding(t *testing.T, cfg settings.Config, topic string, verdict Verdict, text string) {
 	t.Helper()
 	var found []Finding
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(200 * time.Millisecond) {
@@ -69,24 +71,24 @@ func awaitFinding(t *testing.T, cfg origin.Config, topic string, verdict Verdict
 }
 
 func TestARealGroupBeforeAndAfterItStarts(t *testing.T) {
-	base := settings(t)
+	base := someSettings(t)
 	base.Members = []string{ports.Loopback(), ports.Loopback(), ports.Loopback()}
-	var members []origin.Config
+	var members []settings.Config
 	var secrets bytes.Buffer
 	for i, address := range base.Members {
 		cfg := base
 		if cfg.Member, cfg.Data, cfg.Admin = address, t.TempDir(), ports.Loopback(); i == 0 {
-			must(origin.NewGroup(cfg))
-			origin.Export(cfg, &secrets)
+			must(folder.NewGroup(cfg))
+			folder.Export(cfg, &secrets)
 		} else {
-			must(origin.Import(cfg, bytes.NewReader(secrets.Bytes())))
+			must(folder.Import(cfg, bytes.NewReader(secrets.Bytes())))
 		}
 		members = append(members, cfg)
 	}
 	a, b, c := members[0], members[1], members[2]
 	awaitFinding(t, a, "group", Fail, b.Member+" cannot be reached")
 
-	start := func(cfg origin.Config) context.CancelFunc {
+	start := func(cfg settings.Config) context.CancelFunc {
 		ctx, stop := context.WithCancel(t.Context())
 		o, stopped := must(origin.Start(ctx, cfg, origin.Options{Log: quiet})), make(chan error)
 		go func() { stopped <- o.Wait() }()

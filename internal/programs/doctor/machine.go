@@ -21,6 +21,8 @@ import (
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/node"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
@@ -71,7 +73,7 @@ func nearest(dir string) string {
 	return dir
 }
 
-func formatOf(cfg origin.Config, saved origin.Saved) stream.Format {
+func formatOf(cfg settings.Config, saved origin.Saved) stream.Format {
 	if len(saved.Ladder) > 0 {
 		cfg.LayersKbps = saved.Ladder
 	}
@@ -79,8 +81,8 @@ func formatOf(cfg origin.Config, saved origin.Saved) stream.Format {
 }
 
 // checkArchive sees whether the archive's disk, which may not be the ledger's, has room for a match.
-func checkArchive(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
-	root, spare := cfg.Archive()
+func checkArchive(cfg settings.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
+	root, spare := library.Place(cfg)
 	space, err := free(nearest(root))
 	rate := formatOf(cfg, saved).Rate(stream.MaxLayers)
 	const remedy = "Free %.1f GB more there, or set archive_gb = 0 to keep no video."
@@ -109,7 +111,7 @@ func judgeArchiveLimit(root string, limitGB, room, rate float64) Finding {
 }
 
 // checkDisk saves what the origin would, in its data folder or where that will be.
-func checkDisk(cfg origin.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
+func checkDisk(cfg settings.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
 	dir, format := nearest(cfg.Data), formatOf(cfg, saved)
 	history := max(time.Duration(cfg.HistoryS)*time.Second, time.Duration(ledger.LeastKept(format))*format.Segment)
 	space, err := free(dir)
@@ -136,7 +138,7 @@ func sizeOf(dir string) (size float64) {
 
 // checkOwners looks for what root, who runs this, can use and the origin cannot. That is taken to run as its folder's owner.
 // What a group may use passes if the user may be in it.
-func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
+func checkOwners(cfg settings.Config, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
 	dir, err := filepath.EvalSymlinks(cfg.Data)
 	user, known := ownerOf(dir)
 	if err != nil || !known {
@@ -184,7 +186,7 @@ func checkOwners(cfg origin.Config, ownerOf func(path string) (user uint32, know
 }
 
 // judgeOwners only warns of a group beside a running origin, whose service may have given it one that its user is not listed in.
-func judgeOwners(cfg origin.Config, running bool, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
+func judgeOwners(cfg settings.Config, running bool, ownerOf func(path string) (user uint32, known bool), inGroup func(user uint32, path string) bool) (f Finding, found bool) {
 	if running {
 		if f, found = checkOwners(cfg, ownerOf, anyGroup); found {
 			return excuseRoot(f, cfg, ownerOf), true
@@ -210,7 +212,7 @@ func foldersAbove(path string) (folders []string) {
 }
 
 // excuseRoot takes what checkOwners found beside a running origin. The newest ledger shows who runs that.
-func excuseRoot(f Finding, cfg origin.Config, ownerOf func(path string) (user uint32, known bool)) Finding {
+func excuseRoot(f Finding, cfg settings.Config, ownerOf func(path string) (user uint32, known bool)) Finding {
 	var newest string
 	var saved time.Time
 	names, _ := fs.Glob(os.DirFS(cfg.Data), "broadcasts/*/"+ledger.HeadFile) // which is well formed

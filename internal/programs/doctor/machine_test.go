@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/ffmpeg"
 )
 
@@ -31,7 +32,7 @@ func TestPorts(t *testing.T) {
 
 func TestAddress(t *testing.T) {
 	own, nat, stale := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2"), netip.MustParseAddr("2001:db8::1")
-	check := func(cfg origin.Config, records ...netip.Addr) Finding {
+	check := func(cfg settings.Config, records ...netip.Addr) Finding {
 		return checkAddress(t.Context(), cfg.Resolved(), []netip.Addr{own}, func(context.Context, string, string) ([]netip.Addr, error) {
 			if len(records) == 0 {
 				return nil, errors.New("no such host")
@@ -40,13 +41,13 @@ func TestAddress(t *testing.T) {
 		})
 	}
 	const host = "live.example.org"
-	want(t, check(origin.Config{Host: host}, own), OK, "leads to 192.0.2.1")
-	want(t, check(origin.Config{Host: host}), Fail, "Add a DNS record")
-	want(t, check(origin.Config{Host: host}, own, stale), Fail, "2001:db8::1")
-	want(t, check(origin.Config{Host: host}, nat), Fail, `public_ips = ["192.0.2.2"]`)
-	want(t, check(origin.Config{Host: host, PublicIPs: []netip.Addr{nat}}, nat), OK, "")
-	want(t, check(origin.Config{Host: host, Proxies: []httpd.Proxy{{}}}, nat), OK, "")
-	want(t, check(origin.Config{}), Warn, "Set host")
+	want(t, check(settings.Config{Host: host}, own), OK, "leads to 192.0.2.1")
+	want(t, check(settings.Config{Host: host}), Fail, "Add a DNS record")
+	want(t, check(settings.Config{Host: host}, own, stale), Fail, "2001:db8::1")
+	want(t, check(settings.Config{Host: host}, nat), Fail, `public_ips = ["192.0.2.2"]`)
+	want(t, check(settings.Config{Host: host, PublicIPs: []netip.Addr{nat}}, nat), OK, "")
+	want(t, check(settings.Config{Host: host, Proxies: []httpd.Proxy{{}}}, nat), OK, "")
+	want(t, check(settings.Config{}), Warn, "Set host")
 }
 
 func TestThisMachinesClock(t *testing.T) {
@@ -62,7 +63,7 @@ func TestFiles(t *testing.T) {
 }
 
 func TestDisk(t *testing.T) {
-	dir, cfg := t.TempDir(), origin.DefaultConfig()
+	dir, cfg := t.TempDir(), settings.Default()
 	if space, err := store.Free(dir); space <= 0 || err != nil {
 		t.Errorf("%v bytes are free (%v)", space, err)
 	}
@@ -81,7 +82,7 @@ func TestDisk(t *testing.T) {
 }
 
 func TestTheDiskIsSizedForTheLadderThatTheEncoderChose(t *testing.T) {
-	cfg := origin.DefaultConfig()
+	cfg := settings.Default()
 	cfg.Data = t.TempDir()
 	saved, free := origin.Saved{Folder: cfg.Data, Ladder: []int{2000, 48_000}}, func(string) (float64, error) { return 6e8, nil }
 	want(t, checkDisk(cfg, saved, free), Fail, "Make that 1250 MB")
@@ -112,7 +113,7 @@ func (d *slowDisk) Create(name string) (store.File, error) {
 
 func TestADiskIsTimedOverEverySyncOfASave(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		format := ledger.WithLadder(origin.DefaultConfig().Format())
+		format := ledger.WithLadder(settings.Default().Format())
 		want(t, judgeSaving("it", 1e9, must(timeSaving(&slowDisk{}, format)), format.Segment), Fail, "takes 800ms")
 	})
 }
@@ -132,7 +133,7 @@ func TestFFmpeg(t *testing.T) {
 }
 
 func TestTheArchivesDiskMustHaveRoomForAMatch(t *testing.T) {
-	cfg := origin.DefaultConfig()
+	cfg := settings.Default()
 	cfg.Data = t.TempDir()
 	for space, verdict := range map[float64]Verdict{9e8: Fail, 2e9: Warn, 1e10: OK} {
 		want(t, checkArchive(cfg, origin.Saved{}, func(string) (float64, error) { return space, nil }), verdict, "video")
@@ -140,7 +141,7 @@ func TestTheArchivesDiskMustHaveRoomForAMatch(t *testing.T) {
 }
 
 func TestTheArchiveIsPromisedNoMoreThanItsLimitKeeps(t *testing.T) {
-	cfg := origin.DefaultConfig()
+	cfg := settings.Default()
 	cfg.Data = t.TempDir()
 	for _, c := range []struct {
 		gb      float64

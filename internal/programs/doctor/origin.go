@@ -18,7 +18,8 @@ import (
 	"time"
 
 	"layermesh/internal/programs/dashboard"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // localPatience is ample for a server on this machine.
@@ -41,7 +42,7 @@ type localOrigin struct {
 }
 
 // findOrigin reads the metrics at the admin address.
-func findOrigin(ctx context.Context, cfg origin.Config) (o localOrigin, running bool) {
+func findOrigin(ctx context.Context, cfg settings.Config) (o localOrigin, running bool) {
 	metrics, status := askAdmin(ctx, cfg, "/metrics")
 	if files := filesMetric.FindSubmatch(metrics); files != nil {
 		limit, _ := strconv.ParseFloat(string(files[1]), 64)
@@ -90,7 +91,7 @@ func (o localOrigin) checks() (checks []Check) {
 }
 
 // askAdmin returns a status of 0 if nothing answers.
-func askAdmin(ctx context.Context, cfg origin.Config, path string) (text []byte, status int) {
+func askAdmin(ctx context.Context, cfg settings.Config, path string) (text []byte, status int) {
 	at, err := net.ResolveTCPAddr("tcp", cfg.Admin)
 	if err != nil {
 		return nil, 0
@@ -105,7 +106,7 @@ func askAdmin(ctx context.Context, cfg origin.Config, path string) (text []byte,
 	if !at.IP.IsLoopback() && !slices.Contains(ownAddresses(), at.AddrPort().Addr().Unmap()) {
 		return nil, 0 // the token stays on this machine
 	}
-	u.Host, u.User = at.String(), url.UserPassword("doctor", origin.ReadAdminToken(cfg.Data))
+	u.Host, u.User = at.String(), url.UserPassword("doctor", folder.ReadAdminToken(cfg.Data))
 	// The certificate is for the public name, and has a check of its own.
 	client := &http.Client{Timeout: localPatience, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	reply, text, err := get(ctx, client, u.String())
@@ -142,7 +143,7 @@ func judgePort(port, setting string, err error) Finding {
 
 // checkAddress sees whether the name in the link leads to this machine. Every address must:
 // an authority, like a browser, tries a forgotten IPv6 record first.
-func checkAddress(ctx context.Context, cfg origin.Config, own []netip.Addr, lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)) Finding {
+func checkAddress(ctx context.Context, cfg settings.Config, own []netip.Addr, lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)) Finding {
 	u, err := url.Parse(cfg.URL)
 	if err != nil || u.Hostname() == "" {
 		return warn("the origin has no name, so its link may work only on this machine").so("Set host to a name that leads here.")

@@ -17,18 +17,21 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/ffmpeg"
 )
 
 // ForOrigin returns the checks of this machine, for an origin with these settings. If that
 // is running, they include those that forLink gives for its link.
-func ForOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
+func ForOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return inTime(ctx, func() []Check { return forOrigin(ctx, cfg, encoder, forLink) }, []Check{known("disk", unfinished)})
 }
 
-func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
+func forOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program, forLink func(streamlink.Link) []Check) []Check {
 	resumed, refusal := origin.Check(cfg)
 	if refusal != nil && !errors.Is(refusal, os.ErrPermission) {
 		return []Check{known("origin", fail("%v", refusal).so("Correct the settings; `layermesh origin --sample-config` explains them."))}
@@ -44,7 +47,7 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	}
 	o, running := findOrigin(ctx, cfg)
 	checks = append(checks, o.checks()...)
-	if root, _ := cfg.Archive(); root != "" {
+	if root, _ := library.Place(cfg); root != "" {
 		checks = append(checks, Check{"disk", func(context.Context) Finding { return checkArchive(cfg, resumed, store.Free) }})
 	}
 	if resumed.Lost && !running {
@@ -84,7 +87,7 @@ func forOrigin(ctx context.Context, cfg origin.Config, encoder ffmpeg.Program, f
 	checks = append(checks,
 		known("ports", ok("the origin has TCP %s and UDP %s", cfg.Listen, cfg.UDP)),
 		known("files", checkFiles("the origin", o.files)))
-	link, err := origin.ReadLink(cfg.Data)
+	link, err := folder.ReadLink(cfg.Data)
 	if err != nil {
 		return append(checks, known("tracker", fail("cannot read the link: %v", err).so("Run this with sudo, and give --config the origin's own settings.")))
 	}

@@ -21,18 +21,19 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/replica"
 )
 
-func settings(t *testing.T) origin.Config {
+func someSettings(t *testing.T) settings.Config {
 	t.Parallel()
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), []int{40}
 	return c
 }
 
-func broadcast(t *testing.T, cfg origin.Config) streamlink.Link {
+func broadcast(t *testing.T, cfg settings.Config) streamlink.Link {
 	o := must(origin.Start(t.Context(), cfg, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })
 	return o.Link()
@@ -52,7 +53,7 @@ func within(t *testing.T, d time.Duration) context.Context {
 }
 
 func TestAnOriginBeforeAndAfterItStarts(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	topic := func(topic string) []Finding {
 		return answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", func(l streamlink.Link) []Check { return ForLink(l, nil) }), topic)
 	}
@@ -74,24 +75,24 @@ func TestAnOriginBeforeAndAfterItStarts(t *testing.T) {
 }
 
 func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
-	good := settings(t)
+	good := someSettings(t)
 	ctx, stop := context.WithCancel(t.Context())
 	good.Synthetic = true // until its first segment, a broadcast may change its delay
 	o := must(origin.Start(ctx, good, origin.Options{Log: quiet}))
 	awaitFinding(t, good, "origin", OK, "on air")
 	stop()
 	o.Wait()
-	verdict := func(cfg origin.Config) Finding {
+	verdict := func(cfg settings.Config) Finding {
 		return answers(t, ForOrigin(t.Context(), cfg, "ffmpeg", nil), "origin")[0]
 	}
 	want(t, verdict(good), Warn, "not running")
-	for words, spoil := range map[string]func(*origin.Config){
-		"check url":     func(c *origin.Config) { c.URL = "live.example.org" },
-		"trackers":      func(c *origin.Config) { c.Trackers = []string{"tracker1.example.org"} },
-		"check relays":  func(c *origin.Config) { c.Relays = []string{"relay1.example.org"} },
-		"ticket_issuer": func(c *origin.Config) { c.TicketIssuer = "cut-short" },
-		"no-such.key":   func(c *origin.Config) { c.Key = "no-such.key" },
-		"must be 8000":  func(c *origin.Config) { c.DelayMs = 6000 },
+	for words, spoil := range map[string]func(*settings.Config){
+		"check url":     func(c *settings.Config) { c.URL = "live.example.org" },
+		"trackers":      func(c *settings.Config) { c.Trackers = []string{"tracker1.example.org"} },
+		"check relays":  func(c *settings.Config) { c.Relays = []string{"relay1.example.org"} },
+		"ticket_issuer": func(c *settings.Config) { c.TicketIssuer = "cut-short" },
+		"no-such.key":   func(c *settings.Config) { c.Key = "no-such.key" },
+		"must be 8000":  func(c *settings.Config) { c.DelayMs = 6000 },
 	} {
 		cfg := good
 		spoil(&cfg)
@@ -102,7 +103,7 @@ func TestAnOriginThatCannotStartIsFailed(t *testing.T) {
 }
 
 func TestARunningOriginWhoseCertificatesFilesAreBrokenIsFailed(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	cfg.TLSCert = filepath.Join(t.TempDir(), "renewed.pem")
 	cfg.TLSKey = cfg.TLSCert
@@ -115,7 +116,7 @@ func TestARunningOriginWhoseCertificatesFilesAreBrokenIsFailed(t *testing.T) {
 }
 
 func TestWhatOnlyRootMayUseIsFound(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	rootOwns := func(name string) (Finding, bool) {
 		return checkOwners(cfg, func(path string) (uint32, bool) {
@@ -142,7 +143,7 @@ func TestWhatOnlyRootMayUseIsFound(t *testing.T) {
 func TestWhatAnOriginSaysOfItself(t *testing.T) {
 	ask := func(status int, metrics string) localOrigin {
 		address := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, metrics, status) }))
-		o, _ := findOrigin(t.Context(), origin.Config{Admin: address[len("http://"):]})
+		o, _ := findOrigin(t.Context(), settings.Config{Admin: address[len("http://"):]})
 		return o
 	}
 	o := ask(200, "layermesh_status{status=\"failing\"} 0\nlayermesh_status{status=\"on_air\"} 1\nprocess_max_fds 1.048576e+06")
@@ -155,7 +156,7 @@ func TestWhatAnOriginSaysOfItself(t *testing.T) {
 }
 
 func TestTrackers(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	link := broadcast(t, cfg)
 	unlisted := replica.New(link, mesh.Mbps, quiet)
 	defer unlisted.Close()
@@ -182,7 +183,7 @@ func TestAParentWithNothingIsNoSignOfTheOrigin(t *testing.T) {
 }
 
 func TestATrackerThatWantsATicket(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	cfg.TicketIssuer = ticket.KeyText(public)
 	link := broadcast(t, cfg)
@@ -194,7 +195,7 @@ func TestATrackerThatWantsATicket(t *testing.T) {
 }
 
 func TestRelays(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	cfg.Synthetic = true
 	link := broadcast(t, cfg)
 	start := func(link streamlink.Link) *relay.Relay {
@@ -248,7 +249,7 @@ func TestPage(t *testing.T) {
 }
 
 func TestACertificateInAFolderThatOnlyRootMayEnterIsFound(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	archive, live := filepath.Join(t.TempDir(), "archive"), t.TempDir()
 	cfg.TLSCert = filepath.Join(live, "cert.pem")
@@ -267,7 +268,7 @@ func TestACertificateInAFolderThatOnlyRootMayEnterIsFound(t *testing.T) {
 }
 
 func TestAnOriginThatRootRunsInAnothersFolderIsNotFailed(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	f, _ := checkOwners(cfg, func(path string) (uint32, bool) {
 		if filepath.Base(path) == "origin.key" {

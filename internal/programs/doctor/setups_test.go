@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/dashboard"
-	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/web"
 )
@@ -20,11 +20,11 @@ func TestACertificateWithAByteOrderMarkPasses(t *testing.T) {
 	text, roots := issue(p256, 60)
 	file := filepath.Join(t.TempDir(), "cert.pem")
 	os.WriteFile(file, append([]byte("\ufeff"), text...), 0o600)
-	want(t, checkSaved(t.Context(), origin.Config{URL: "https://live.example.org", TLSCert: file, TLSKey: file}, roots, nil), OK, "good until")
+	want(t, checkSaved(t.Context(), settings.Config{URL: "https://live.example.org", TLSCert: file, TLSKey: file}, roots, nil), OK, "good until")
 }
 
 func TestAnArchiveOnRootsDiskIsFound(t *testing.T) {
-	cfg := settings(t)
+	cfg := someSettings(t)
 	broadcast(t, cfg)
 	os.MkdirAll(filepath.Join(cfg.Data, "archive"), 0o755)
 	f, _ := checkOwners(cfg, func(path string) (uint32, bool) {

@@ -12,44 +12,47 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/ledger/upgrade"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/roster"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // Check says why [Start] would refuse these settings, with the data folder as it is. It changes
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
-func Check(cfg Config) (saved Saved, err error) {
+func Check(cfg settings.Config) (saved Saved, err error) {
 	if err := cfg.Validate(); err != nil {
 		return saved, err
 	}
-	s, f := &Server{cfg: cfg.Resolved()}, folder{store.Peek(cfg.Data), cfg.Data}
-	if f.needsKey(cfg) && len(cfg.Members) < 2 {
-		s.broadcast = ledger.Config{Name: "new", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
-	} else if s.broadcast, err = f.choose(cfg, false); err != nil {
+	c, f := &Channel{cfg: cfg.Resolved()}, folder.Peek(cfg.Data)
+	if f.NeedsKey(cfg) && len(cfg.Members) < 2 {
+		c.broadcast = ledger.Config{Name: "new", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
+	} else if c.broadcast, err = f.Choose(cfg, false); err != nil {
 		return saved, err
 	}
-	name := filepath.Join(broadcastsDir, s.broadcast.Name)
-	s.saved.path = filepath.Join(cfg.Data, name)
-	s.saved.Dir = store.Peek(s.saved.path)
-	if _, err := newRoster(cfg, s.broadcast, cmp.Or(s.cfg.URL, "http://localhost"), s.saved); err != nil {
+	name := filepath.Join(folder.BroadcastsDir, c.broadcast.Name)
+	c.saved.Path = filepath.Join(cfg.Data, name)
+	c.saved.Dir = store.Peek(c.saved.Path)
+	if _, err := roster.New(cfg, c.broadcast, cmp.Or(c.cfg.URL, "http://localhost"), c.saved); err != nil {
 		return saved, err
 	}
-	history, unread := ledger.PeekHistory(s.saved, s.broadcast.Identity(), nil)
+	history, unread := ledger.PeekHistory(c.saved, c.broadcast.Identity(), nil)
 	if members := history.Members(); len(members) > 1 && cfg.Member == "" {
-		return saved, notAMember(s.saved.path, members)
+		return saved, notAMember(c.saved.Path, members)
 	} else if len(members) > 1 {
-		s.broadcast.Format.Ladder = nil // the group may have changed it since
+		c.broadcast.Format.Ladder = nil // the group may have changed it since
 	}
-	saved.Lost = !s.broadcast.New && len(cfg.Members) < 2 && errors.Is(unread, os.ErrNotExist)
-	if !s.broadcast.New && f.has(name) {
-		format, last, err := upgrade.Peek(s.saved, s.broadcast)
+	saved.Lost = !c.broadcast.New && len(cfg.Members) < 2 && errors.Is(unread, os.ErrNotExist)
+	if !c.broadcast.New && f.Has(name) {
+		format, last, err := upgrade.Peek(c.saved, c.broadcast)
 		if err != nil {
-			return saved, s.unusable(err)
-		} else if err := cfg.carries(format); err != nil {
+			return saved, c.unusable(err)
+		} else if err := cfg.Carries(format); err != nil {
 			return saved, err
 		}
-		saved = Saved{Folder: s.saved.path, Ladder: format.Ladder, Lost: saved.Lost && last.Seq == 0}
+		saved = Saved{Folder: c.saved.Path, Ladder: format.Ladder, Lost: saved.Lost && last.Seq == 0}
 	}
-	for _, name := range []string{ingestTokenFile, adminTokenFile} {
-		if _, err := ingest.ReadToken(filepath.Join(cfg.Data, name)); err != nil && f.has(name) {
+	for _, name := range []string{folder.IngestTokenFile, folder.AdminTokenFile} {
+		if _, err := ingest.ReadToken(filepath.Join(cfg.Data, name)); err != nil && f.Has(name) {
 			return saved, err
 		}
 	}
@@ -65,12 +68,4 @@ type Saved struct {
 
 func notAMember(path string, members []string) error {
 	return fmt.Errorf("%s belongs to a member of the group %v; set member to this one's address", path, members)
-}
-
-// Archive returns where the origin keeps video, or "" if it keeps none, and the bytes that it leaves free there.
-func (c Config) Archive() (root string, spare float64) {
-	if c.Synthetic || c.ArchiveGB == 0 {
-		return "", 0
-	}
-	return c.archiveRoot(), spareDisk
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"layermesh/internal/lab/memnet"
+	"layermesh/internal/programs/origin/folder"
 )
 
 func TestCheckRefusesAnEmptyToken(t *testing.T) {
@@ -17,7 +18,7 @@ func TestCheckRefusesAnEmptyToken(t *testing.T) {
 func testCheckRefusesAnEmptyToken(t *testing.T) {
 	cfg := testConfig(t)
 	start(t, cfg, false).stop()
-	for _, name := range []string{ingestTokenFile, adminTokenFile} {
+	for _, name := range []string{folder.IngestTokenFile, folder.AdminTokenFile} {
 		path := filepath.Join(cfg.Data, name)
 		os.WriteFile(path, nil, 0o600)
 		refused(t, cfg, false, name)
@@ -68,7 +69,7 @@ func testCheckKnowsAFolderWithNoTraceOfItsBroadcast(t *testing.T) {
 			s.insist(t, 0)
 			s.stop()
 		} else {
-			os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))
+			os.RemoveAll(filepath.Join(cfg.Data, folder.BroadcastsDir))
 		}
 	}
 }

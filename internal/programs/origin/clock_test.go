@@ -17,13 +17,16 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/ticket"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/roster"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // nearly is what a busy machine may add to a reading of another's clock. Every step in these tests is far more.
 const nearly = time.Second
 
 // onMachine starts an origin in a boot of the given name, with its wall clock so far out.
-func onMachine(t *testing.T, cfg Config, boot string, step time.Duration) running {
+func onMachine(t *testing.T, cfg settings.Config, boot string, step time.Duration) running {
 	t.Helper()
 	return startWith(t, cfg, Options{machine: func(c *ledger.Config) { c.Boot, c.Wall = boot, c.Wall+step }})
 }
@@ -31,17 +34,19 @@ func onMachine(t *testing.T, cfg Config, boot string, step time.Duration) runnin
 // moved returns how far the time that the origin gives viewers is from the true one, and that clock's name.
 func (r running) moved(t *testing.T) (by time.Duration, name uint32) {
 	t.Helper()
-	await(t, "it has the time", func() bool { return r.keeper.Status().Timed })
+	await(t, "it has the time", func() bool { return r.seat.Status().Timed })
 	await(t, "its mesh has that too", func() bool {
-		r.inMesh(t, func(g *seeding) { by, name = g.loop.Now()-node.Now(), g.loop.ClockName() })
-		st := r.keeper.Status()
-		return name == st.Clock && (st.Time-node.Now()-by).Abs() < clockNoise
+		var now time.Duration
+		name, now, _, _ = r.seeding.Clock()
+		by = now - node.Now()
+		st := r.seat.Status()
+		return name == st.Clock && (st.Time-node.Now()-by).Abs() < 20*time.Millisecond
 	})
 	return by, name
 }
 
 // clockConfig begins a broadcast on a machine whose clock is right, and stops it.
-func clockConfig(t *testing.T) (cfg Config, first running, last ingest.Ack) {
+func clockConfig(t *testing.T) (cfg settings.Config, first running, last ingest.Ack) {
 	cfg = testConfig(t)
 	cfg.SegmentMs, cfg.DelayMs = 1000, 8000
 	first = onMachine(t, cfg, "first", 0)
@@ -58,7 +63,7 @@ func testARestartAfterAStepOfTheClockKeepsTheBroadcastsTime(t *testing.T) {
 	cfg, first, _ := clockConfig(t)
 	for _, step := range []time.Duration{3 * time.Second, 14 * time.Second, time.Hour, -3 * time.Second, -time.Hour} {
 		s := onMachine(t, cfg, "first", step)
-		if by, name := s.moved(t); by.Abs() > 2*clockNoise || name != first.keeper.Status().Clock {
+		if by, name := s.moved(t); by.Abs() > 2*20*time.Millisecond || name != first.seat.Status().Clock {
 			t.Fatalf("after a step of %v, the broadcast has moved by %v, to clock %x", step, by, name)
 		}
 		s.stop()
@@ -83,7 +88,7 @@ func TestARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) 
 
 func testARebootOntoAWrongClockWithNoOtherSourceNamesAnotherClock(t *testing.T) {
 	cfg, first, _ := clockConfig(t)
-	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); (by-time.Minute).Abs() > nearly || name == first.keeper.Status().Clock {
+	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); (by-time.Minute).Abs() > nearly || name == first.seat.Status().Clock {
 		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)
 	}
 }
@@ -94,17 +99,17 @@ func TestAnotherMachineTakesTheBroadcastsTimeFromTheEncoder(t *testing.T) {
 			memnet.Run(t, fmt.Sprint(step, ", with a lost disk: ", lost), func(t *testing.T) {
 				cfg, first, last := clockConfig(t)
 				if lost {
-					os.RemoveAll(first.saved.path)
+					os.RemoveAll(first.saved.Path)
 				}
 				second := onMachine(t, cfg, "second", step)
-				r := must(http.NewRequest("PUT", second.admin.url+ingest.Path+"test/1", nil))
-				r.Header.Set("Authorization", "Bearer "+must(second.folder.token(ingestTokenFile)))
+				r := must(http.NewRequest("PUT", second.admin.URL+ingest.Path+"test/1", nil))
+				r.Header.Set("Authorization", "Bearer "+must(second.folder.Token(folder.IngestTokenFile)))
 				r.Header.Set("Layermesh-Layers", "0,0")
 				r.Header.Set("Layermesh-Receipt", last.Receipt)
 				await(t, "it has the time", func() bool {
 					r.Header.Set("Layermesh-Clock-Ms", fmt.Sprint(node.Now().Milliseconds()))
 					must(http.DefaultClient.Do(r)).Body.Close()
-					return second.keeper.Status().Timed
+					return second.seat.Status().Timed
 				})
 				if by, _ := second.moved(t); by.Abs() > nearly {
 					t.Fatalf("the broadcast has moved by %v", by)
@@ -151,13 +156,13 @@ func TestALoneTrackerGivesTheTimeAfterAReboot(t *testing.T) {
 				cfg.Trackers = append(cfg.Trackers, keptTime(t, cmp.Or(c.tag, first.Link().TagText()), lie))
 			}
 			if c.paid {
-				cfg.TicketIssuer = ticket.KeyText(must(CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
+				cfg.TicketIssuer = ticket.KeyText(must(folder.CreateKey(filepath.Join(t.TempDir(), "issuer"))).Public().(ed25519.PublicKey))
 			}
 			if c.copied {
 				cfg.Data = filepath.Join(t.TempDir(), "copy")
 				must(0, os.CopyFS(cfg.Data, os.DirFS(first.cfg.Data)))
 			}
-			if by := onMachine(t, cfg, "second", step+c.more).keeper.Status().Time - node.Now(); (by - c.moved).Abs() > nearly {
+			if by := onMachine(t, cfg, "second", step+c.more).seat.Status().Time - node.Now(); (by - c.moved).Abs() > nearly {
 				t.Fatalf("the broadcast has moved by %v, not %v", by, c.moved)
 			}
 		})
@@ -173,9 +178,9 @@ func testARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
 	first := start(t, cfg, true)
 	must(first.put(t, 0))
 	begin(first)
-	await(t, "the tracker has the time", func() bool { return first.askTime(t.Context(), cfg.Trackers[0]) != nil })
+	await(t, "the tracker has the time", func() bool { return roster.AskTime(t.Context(), first.broadcast.Identity(), cfg.Trackers[0]) != nil })
 	first.stop()
-	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); by.Abs() > nearly || name != first.keeper.Status().Clock {
+	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); by.Abs() > nearly || name != first.seat.Status().Clock {
 		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)
 	}
 }
@@ -188,8 +193,8 @@ func testAClockThatHasStoodStillIsGivenAnotherName(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Synthetic = true
 	s := start(t, cfg, false)
-	await(t, "it is on air", func() bool { return s.condition().seq > 0 })
+	await(t, "it is on air", func() bool { return s.judge.Now().Seq > 0 })
 	_, was := s.moved(t)
-	s.inMesh(t, func(g *seeding) { g.stoodStill.Store(true) })
-	await(t, "a manifest names another clock", func() bool { return s.keeper.Status().Format.Clock != was })
+	s.seeding.StoodStill()
+	await(t, "a manifest names another clock", func() bool { return s.seat.Status().Format.Clock != was })
 }

@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/folder"
 )
 
 var anIssuer = dashboard.KeyText(bytes.Repeat([]byte{1}, 32))
@@ -49,7 +50,7 @@ func testAPaidBroadcastIsNotOpenedByARestartWithoutItsIssuer(t *testing.T) {
 		t.Cleanup(func() { s.Wait() })
 		t.Fatal("it has started for anyone")
 	}
-	must(0, os.Remove(filepath.Join(cfg.Data, linkFile)))
+	must(0, os.Remove(filepath.Join(cfg.Data, folder.LinkFile)))
 	start(t, cfg, false)
 }
 
@@ -62,14 +63,14 @@ func testAMemberWithoutTheIssuerIsGivenNoPaidVideo(t *testing.T) {
 	paid.Member, paid.TicketIssuer = ports.Loopback(), anIssuer
 	first := start(t, paid, true)
 	var secrets bytes.Buffer
-	must(0, Export(paid, &secrets))
+	must(0, folder.Export(paid, &secrets))
 	open := paid
 	open.Data, open.Member, open.TicketIssuer = t.TempDir(), ports.Loopback(), ""
 	open.Members = []string{paid.Member, open.Member, ports.Loopback()}
-	must(Import(open, &secrets))
+	must(folder.Import(open, &secrets))
 	start(t, open, false)
 	await(t, "it has answered", func() bool {
-		err := first.group.Reach(t.Context(), open.Member)
+		err := first.seat.Reach(t.Context(), open.Member)
 		if err == nil {
 			t.Fatal("it was taken for a member")
 		}
@@ -86,16 +87,16 @@ func testSecretsCarryALongHistoryAndKeepTheLinkUnlisted(t *testing.T) {
 	to := from
 	from.Unlisted, to.Data = true, t.TempDir()
 	start(t, from, true).stop()
-	used := must(os.ReadFile(filepath.Join(from.Data, usedFile)))
+	used := must(os.ReadFile(filepath.Join(from.Data, folder.UsedFile)))
 	for i := range 1000 {
 		used = fmt.Appendf(used, "%016x match-%[1]d\n", i)
 	}
-	must(0, os.WriteFile(filepath.Join(from.Data, usedFile), used, 0o600))
+	must(0, os.WriteFile(filepath.Join(from.Data, folder.UsedFile), used, 0o600))
 	var secrets bytes.Buffer
-	must(0, Export(from, &secrets))
-	if _, err := Import(to, &secrets); err != nil {
+	must(0, folder.Export(from, &secrets))
+	if _, err := folder.Import(to, &secrets); err != nil {
 		t.Fatal(err)
-	} else if !start(t, to, false).Server.cfg.Unlisted {
+	} else if !start(t, to, false).cfg.Unlisted {
 		t.Error("the new machine gives the link to anyone")
 	}
 }
@@ -127,6 +128,6 @@ func testTicketsAreTurnedOnOneMemberAtATime(t *testing.T) {
 		g.crash(i)
 		g.cfgs[i].TicketIssuer = anIssuer
 		g.start(i)
-		await(t, "it serves again", g.members[i].serving.Load)
+		await(t, "it serves again", func() bool { return g.members[i].seeding.Unfit() == nil })
 	}
 }

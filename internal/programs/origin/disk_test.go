@@ -23,16 +23,16 @@ func testAnOnlyViewerSkipsNothingWhenItsMembersDiskFails(t *testing.T) {
 	viewer, done := newAudience(1), make(chan struct{})
 	go func() {
 		defer close(done)
-		watch.Run(t.Context(), watch.Config{Link: g.members[0].Link(), Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{viewer, 0}}})
+		watch.Run(t.Context(), watch.Config{Link: g.members[0].Link(), Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{armchair{viewer, 0}}})
 	}()
 	t.Cleanup(func() { <-done })
 	viewer.reach(t, 1)
 	i := slices.IndexFunc(g.members, func(m running) (has bool) {
-		m.inMesh(t, func(s *seeding) { has = s.Seeder.Stats().Children > 0 })
+		has = m.seeding.Measure().Children > 0
 		return has
 	})
 	// No file can be made in the place of a folder that is not empty.
-	obstacle := filepath.Join(g.members[i].saved.path, "ledger.draft")
+	obstacle := filepath.Join(g.members[i].saved.Path, "ledger.draft")
 	await(t, "the obstacle is in place", func() bool {
 		return os.Mkdir(obstacle, 0o700) == nil && os.Mkdir(filepath.Join(obstacle, "x"), 0o700) == nil
 	})

@@ -13,6 +13,9 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/tally"
 )
 
 func TestAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
@@ -25,7 +28,7 @@ func testAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
 	play := func(name string) running {
 		cfg.Name = name
 		s := start(t, cfg, true)
-		must(must(NewClient(cfg, "")).Order(t.Context(), Order{Action: programme.Start, Title: name}))
+		must(must(control.NewClient(cfg, "")).Order(t.Context(), control.Order{Action: programme.Start, Title: name}))
 		handInRun(t, s, name, 0, 2)
 		return s
 	}
@@ -34,10 +37,10 @@ func testAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
 	backup.Data = t.TempDir()
 	must(0, os.CopyFS(backup.Data, os.DirFS(cfg.Data)))
 	play("autumn")
-	if sum := must(Summarise(t.Context(), backup, "spring", "", 1)); sum.Title != "spring" {
+	if sum := must(tally.Summarise(t.Context(), backup, "spring", "", 1)); sum.Title != "spring" {
 		t.Errorf("the backup's match is summed up as %q", sum.Title)
 	}
-	if sum := must(Summarise(t.Context(), cfg, "spring", "", 1)); sum.Title != "spring" || sum.Live {
+	if sum := must(tally.Summarise(t.Context(), cfg, "spring", "", 1)); sum.Title != "spring" || sum.Live {
 		t.Errorf("the earlier match is %q, and is live: %v", sum.Title, sum.Live)
 	}
 }
@@ -45,8 +48,8 @@ func testAnEarlierBroadcastsSummaryIsItsOwnAndIsOver(t *testing.T) {
 // doubtsOf returns those of the summary of an archive that has a catalogue, a first segment, and one from after a lost disk.
 func doubtsOf(t *testing.T, c archive.Catalogue) []string {
 	cfg := testConfig(t)
-	key := must(CreateKey(filepath.Join(cfg.Data, "origin.key")))
-	a, label := archive.New(archive.Config{Root: cfg.archiveRoot(), Limit: 1e9}), archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"})
+	key := must(folder.CreateKey(filepath.Join(cfg.Data, "origin.key")))
+	a, label := archive.New(archive.Config{Root: cfg.ArchiveRoot(), Limit: 1e9}), archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: "final"})
 	c.Format = cfg.Format()
 	must(0, a.Learn(archive.Inventory{label: {Catalogue: c}}))
 	for _, h := range []stream.Heading{{Seq: 1}, {Seq: 100, Breaks: 100}} {
@@ -54,7 +57,7 @@ func doubtsOf(t *testing.T, c archive.Catalogue) []string {
 		h.Run = stream.Run{Count: 1, Due: h.Due}
 		must(0, a.Put(label, must(h.Sign(key, "final", [][]byte{{1}, {2}}))))
 	}
-	return must(Summarise(t.Context(), cfg, "final", "", 0)).Doubts
+	return must(tally.Summarise(t.Context(), cfg, "final", "", 0)).Doubts
 }
 
 func TestASummaryIsDoubtedIfTheListOfMatchesIsLost(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/programs/origin/folder"
 )
 
 // encoder is a live feed of noise, which runs until the test ends.
@@ -62,7 +63,7 @@ func (e *encoder) more(t *testing.T, n int) {
 type sender struct{ *ingest.Client }
 
 func (r running) encoder(ladder ...int) sender {
-	c := must(ingest.NewClient(r.admin.url, must(r.folder.token(ingestTokenFile))))
+	c := must(ingest.NewClient(r.admin.URL, must(r.folder.Token(folder.IngestTokenFile))))
 	c.Ladder = ladder
 	return sender{c}
 }

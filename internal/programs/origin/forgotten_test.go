@@ -10,32 +10,34 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
-	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // hear gives a relay the origin's list as it now is.
 func (r *tenant) hear(t *testing.T, o running) {
 	await(t, "the relay has the list", func() bool {
-		code, body := get(http.DefaultClient, o.public.url+o.objects.Folder()+objects.NowName)
+		code, body := get(http.DefaultClient, o.public.URL+o.shelf.Folder()+objects.NowName)
 		r.now.Store(body)
 		return code == http.StatusOK
 	})
 }
 
-func forget(cfg Config) {
-	must(0, errors.Join(os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir)), os.RemoveAll(filepath.Join(cfg.Data, commandedFile))))
+func forget(cfg settings.Config) {
+	must(0, errors.Join(os.RemoveAll(filepath.Join(cfg.Data, folder.BroadcastsDir)), os.RemoveAll(filepath.Join(cfg.Data, folder.CommandedFile))))
 }
 
 func (r running) wantRelays(t *testing.T, listed, withheld []string) {
 	t.Helper()
 	await(t, "it knows which relays wait for a command", func() bool {
-		d := r.roster.draft()
-		if got := d.list.Addresses(servers.Relay); !slices.Equal(got, listed) {
+		st := r.seat.Status()
+		if got := r.roster.Wanted(st).Addresses(servers.Relay); !slices.Equal(got, listed) {
 			t.Fatalf("it lists %v, want %v", got, listed)
 		}
-		return slices.Equal(d.memo.Withheld.Addresses(servers.Relay), withheld)
+		return slices.Equal(r.roster.Withheld(st), withheld)
 	})
 }
 
@@ -52,9 +54,9 @@ func TestARestoreUndoesNoRetire(t *testing.T) {
 		memnet.Run(t, name, func(t *testing.T) {
 			cfg, old, added, backup := testConfig(t), newTenant(t), newTenant(t).URL, t.TempDir()
 			cfg.Relays = []string{old.URL}
-			ledgers := filepath.Join(cfg.Data, broadcastsDir)
+			ledgers := filepath.Join(cfg.Data, folder.BroadcastsDir)
 			o := start(t, cfg, true)
-			await(t, "the settings are noted", o.hasNotedSettings)
+			await(t, "the settings are noted", o.roster.IsSettled)
 			if c.stale {
 				old.hear(t, o)
 			}
@@ -85,25 +87,25 @@ func testAfterARestoreEachRelayWaitsForOneCommand(t *testing.T) {
 	cfg, gone, staying, backup := testConfig(t), newTenant(t).URL, newTenant(t).URL, t.TempDir()
 	cfg.Synthetic, cfg.Relays = true, []string{gone, staying}
 	o := start(t, cfg, true)
-	await(t, "it has been on air", func() bool { return o.hasNotedSettings() && o.keeper.Status().Last.Seq > 0 })
-	had := o.access()
+	await(t, "it has been on air", func() bool { return o.roster.IsSettled() && o.seat.Status().Last.Seq > 0 })
+	had := o.shelf.Access()
 	o.stop()
-	ledgers := filepath.Join(cfg.Data, broadcastsDir)
+	ledgers := filepath.Join(cfg.Data, folder.BroadcastsDir)
 	must(0, errors.Join(os.CopyFS(backup, os.DirFS(ledgers)), os.RemoveAll(ledgers), os.CopyFS(ledgers, os.DirFS(backup))))
 
 	o = start(t, cfg, false)
 	o.wantRelays(t, nil, []string{gone, staying})
-	if told := o.describe(); !slices.Equal(told.Withheld, []string{gone, staying}) || strings.Contains(told.Link, "relay") {
+	if told := o.desk.Describe(); !slices.Equal(told.Withheld, []string{gone, staying}) || strings.Contains(told.Link, "relay") {
 		t.Errorf("the operator is told %+v", told)
 	}
 	o.changeRelays(t, "", staying)
-	await(t, "the secrets change", func() bool { return o.access().Pull != had.Pull })
+	await(t, "the secrets change", func() bool { return o.shelf.Access().Pull != had.Pull })
 	o.stop()
 	o = start(t, cfg, false)
 	o.wantRelays(t, []string{staying}, []string{gone})
 	await(t, "the other is retired", func() bool {
-		_ = orders{o.Server}.change(t.Context(), Change{Role: RoleRelay, Retire: gone}) // one that times out may have been done
-		return len(o.describe().Withheld) == 0
+		_ = o.desk.Change(t.Context(), control.Change{Role: control.RoleRelay, Retire: gone}) // one that times out may have been done
+		return len(o.desk.Describe().Withheld) == 0
 	})
 	o.wantRelays(t, []string{staying}, nil)
 }
@@ -126,23 +128,7 @@ func testAGroupThatLosesEveryDiskUndoesNoRetire(t *testing.T) {
 		g.start(i)
 	}
 	for _, m := range g.members {
-		await(t, "it has caught up", func() bool { return m.hasCaughtUp(m.keeper.Status()) })
+		await(t, "it has caught up", func() bool { return m.seat.HasCaughtUp(m.seat.Status()) })
 		m.wantRelays(t, nil, []string{added})
 	}
-}
-
-func TestACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
-	memnet.Test(t, testACommandOutranksAListThatIsShownAfterIt)
-}
-
-func testACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
-	cfg, dead, lost, added := testConfig(t), newTenant(t).URL, newTenant(t).URL, newTenant(t).URL
-	cfg.Relays = []string{dead}
-	o := start(t, cfg, true)
-	await(t, "the settings are noted", o.hasNotedSettings)
-	found := o.roster.draft()
-	list := must(found.list.Revise(with(found.list, servers.Server{Role: servers.Relay, Address: lost})))
-	o.changeRelays(t, dead, added)
-	o.roster.adopt(stream.Bulletin{Version: found.from.Version + 1, Body: list.Encode()}, found, quiet)
-	o.wantRelays(t, []string{added}, []string{lost})
 }

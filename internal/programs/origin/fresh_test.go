@@ -23,6 +23,12 @@ import (
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/fresh"
+	"layermesh/internal/programs/origin/intake"
+	"layermesh/internal/programs/origin/shelf"
+	"layermesh/internal/programs/origin/tally"
 )
 
 // tap is the line by which a member's ledger hears the others.
@@ -68,7 +74,7 @@ func newLaggard(t *testing.T, leads bool) *laggard {
 	g.air(0, "Old")
 	g.members[0].insist(t, 0)
 	for _, m := range g.members {
-		await(t, "each has the old match", func() bool { return m.condition().seq == 1 })
+		await(t, "each has the old match", func() bool { return m.judge.Now().Seq == 1 })
 	}
 	if g.i = g.leader(); !leads {
 		g.i = (g.i + 1) % 3
@@ -79,15 +85,15 @@ func newLaggard(t *testing.T, leads bool) *laggard {
 // air has a member end any other match, and start one. A busy machine may leave an order unconfirmed.
 func (g *laggard) air(i int, title string) {
 	await(g.T, "the match is live", func() bool {
-		if g.members[i].keeper.Confirm() != nil {
+		if g.members[i].seat.Confirm() != nil {
 			return false
 		}
-		live, _ := g.members[i].keeper.Status().Programme.Live()
+		live, _ := g.members[i].seat.Status().Programme.Live()
 		var err error
 		if live.ID == 0 {
-			_, err = g.client(i).Order(g.Context(), Order{Action: programme.Start, Title: title})
+			_, err = g.client(i).Order(g.Context(), control.Order{Action: programme.Start, Title: title})
 		} else if live.Title != title {
-			_, err = g.client(i).Order(g.Context(), Order{Action: programme.End, Match: live.ID})
+			_, err = g.client(i).Order(g.Context(), control.Order{Action: programme.End, Match: live.ID})
 		}
 		g.wantOnlyStalls(err)
 		return live.Title == title
@@ -108,7 +114,7 @@ func (g *laggard) moveOn() {
 	other := (g.i + 1) % 3
 	g.air(other, "New")
 	await(g.T, "the relay is added", func() bool {
-		_, err := g.client(other).Change(g.Context(), Change{Role: RoleRelay, Add: newRelay})
+		_, err := g.client(other).Change(g.Context(), control.Change{Role: control.RoleRelay, Add: newRelay})
 		g.wantOnlyStalls(err)
 		return err == nil
 	})
@@ -119,7 +125,7 @@ func (g *laggard) moveOn() {
 func (g *laggard) restart(spoil func(folder string) error) {
 	g.crash(g.i)
 	g.moveOn()
-	must(0, spoil(g.members[g.i].saved.path))
+	must(0, spoil(g.members[g.i].saved.Path))
 	g.taps[g.i].set(true, false)
 	g.start(g.i)
 }
@@ -144,18 +150,18 @@ func (g *laggard) questions() map[string][]question {
 			return strings.Contains(body, words) || !strings.Contains(body, "Old") && (own.Status == dashboard.Failing || own.Status == dashboard.Recovering)
 		}
 	}
-	pull, now := "GET "+cdnPath(m.broadcast.Key), "GET "+m.objects.Folder()+objects.NowName
-	news := objects.Names{}.Name(objects.Object{Kind: objects.News, Seq: cdn.NewsAt(m.keeper.Status().Time).Seq})
+	pull, now := "GET "+shelf.CDNPath(m.broadcast.Key), "GET "+m.shelf.Folder()+objects.NowName
+	news := objects.Names{}.Name(objects.Object{Kind: objects.News, Seq: cdn.NewsAt(m.seat.Status().Time).Seq})
 	return map[string][]question{
 		"POST " + dashboard.ReportPath: {{"POST " + dashboard.ReportPath, "", is(http.StatusBadRequest)}},
 		now:                            {{now, "", func(_ int, body string) bool { r, _ := cdn.DecodeReading([]byte(body)); return r.Newest.Seq == g.seq }}},
-		"GET " + pullFolder + "{secret}/": {
+		"GET " + "/pull/" + "{secret}/": {
 			{pull + m.manifestPath(g.seq, nil), "", is(http.StatusOK)},
-			{pull + m.objects.Folder() + news, "", func(_ int, body string) bool {
+			{pull + m.shelf.Folder() + news, "", func(_ int, body string) bool {
 				e, _ := cdn.DecodeNews([]byte(body))
 				return e.Next == g.seq+1 || strings.Contains(body, "of that time") // which has passed, on a busy machine
 			}},
-			{pull + m.objects.PastFolder() + objects.ReachName, "", is(http.StatusOK)},
+			{pull + m.shelf.PastFolder() + objects.ReachName, "", is(http.StatusOK)},
 		},
 		ingest.Path:          {{"GET " + ingest.Path, "", says(`"delay_ms":60000`)}},
 		"PUT " + ingest.Path: {{"PUT " + ingest.Path + "test/1", "", says(`"seq":2,`)}},
@@ -164,15 +170,15 @@ func (g *laggard) questions() map[string][]question {
 		"GET /metrics": {{"GET /metrics", "", func(_ int, body string) bool {
 			return strings.Contains(body, "segment_number 2") || strings.Contains(body, `status="failing"} 1`) || strings.Contains(body, `status="recovering"} 1`)
 		}}},
-		controlPath:              {{"GET " + controlPath, "", orUnwell(newRelay)}},
-		"PATCH " + controlPath:   {{"PATCH " + controlPath, `{"role": "relay", "retire": "` + newRelay + `", "add": "` + newRelay + `"}`, is(http.StatusOK)}},
-		programmePath:            {{"GET " + programmePath, "", says("New")}},
-		"PATCH " + programmePath: {{"PATCH " + programmePath, `{"action": "start", "title": "Third"}`, says("match 2 is live")}},
+		control.GroupPath:                {{"GET " + control.GroupPath, "", orUnwell(newRelay)}},
+		"PATCH " + control.GroupPath:     {{"PATCH " + control.GroupPath, `{"role": "relay", "retire": "` + newRelay + `", "add": "` + newRelay + `"}`, is(http.StatusOK)}},
+		control.ProgrammePath:            {{"GET " + control.ProgrammePath, "", says("New")}},
+		"PATCH " + control.ProgrammePath: {{"PATCH " + control.ProgrammePath, `{"action": "start", "title": "Third"}`, says("match 2 is live")}},
 		archive.Path: {{"GET " + archive.Path, "", func(_ int, body string) bool {
 			return strings.Contains(body, "New") || strings.Contains(strings.ToLower(body), `"problem":"`)
 		}}},
-		"GET " + previewPath: {{"GET " + previewPath, "", is(http.StatusNoContent)}},
-		"GET " + summaryPath: {{"GET " + summaryPath + "?format=json", "", says("New")}},
+		"GET " + intake.PreviewPath: {{"GET " + intake.PreviewPath, "", is(http.StatusNoContent)}},
+		"GET " + tally.Path:         {{"GET " + tally.Path + "?format=json", "", says("New")}},
 	}
 }
 
@@ -183,8 +189,8 @@ func (q question) refusedBy(w *httptest.ResponseRecorder) bool {
 // askAll puts every question to the member at once. While it is stale, it may refuse. After that, it is asked until it answers.
 func (g *laggard) askAll(stale bool) {
 	m, questions := g.members[g.i], g.questions()
-	ingestToken, adminToken, _ := m.folder.tokens()
-	ask := func(rt *router, q question) *httptest.ResponseRecorder {
+	ingestToken, adminToken, _ := m.folder.Tokens()
+	ask := func(rt *fresh.Router, q question) *httptest.ResponseRecorder {
 		method, path, _ := strings.Cut(q.request, " ")
 		w, r := httptest.NewRecorder(), httptest.NewRequest(method, path, strings.NewReader(q.body))
 		if r.Header.Set("Authorization", "Bearer "+adminToken); strings.HasPrefix(path, ingest.Path) {
@@ -195,10 +201,10 @@ func (g *laggard) askAll(stale bool) {
 	}
 	var all sync.WaitGroup
 	defer all.Wait()
-	for _, rt := range []*router{m.public.routes, m.admin.routes} {
-		for pattern := range rt.needs {
+	for _, rt := range []*fresh.Router{m.forViewers, m.forOperator} {
+		for _, pattern := range rt.Patterns() {
 			timeless := pattern == "/" || pattern == "GET "+streamlink.LinkPath || pattern == streamlink.TrackerPath
-			saysSo := slices.Contains([]string{"GET /healthz", "GET /state", "GET /metrics", controlPath, archive.Path}, pattern)
+			saysSo := slices.Contains([]string{"GET /healthz", "GET /state", "GET /metrics", control.GroupPath, archive.Path}, pattern)
 			if len(questions[pattern]) == 0 && !timeless {
 				g.Errorf("the route %q has no question", pattern)
 			}
@@ -245,7 +251,7 @@ func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 			})
 		},
 		"full disk": func(g *laggard) {
-			obstacle := filepath.Join(g.members[g.i].saved.path, "ledger.draft")
+			obstacle := filepath.Join(g.members[g.i].saved.Path, "ledger.draft")
 			await(g.T, "no file can be made in its place", func() bool {
 				return os.Mkdir(obstacle, 0o700) == nil && os.Mkdir(filepath.Join(obstacle, "x"), 0o700) == nil
 			})
@@ -257,7 +263,7 @@ func TestEveryRouteOfAStaleMemberGivesTheCurrentAnswerOrRefuses(t *testing.T) {
 			fall(g)
 			g.askAll(true)
 			g.taps[g.i].set(false, false)
-			os.RemoveAll(filepath.Join(g.members[g.i].saved.path, "ledger.draft"))
+			os.RemoveAll(filepath.Join(g.members[g.i].saved.Path, "ledger.draft"))
 			g.askAll(false)
 		})
 	}
@@ -272,10 +278,10 @@ func testOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
 	want := func(i int, problem error, code int) {
 		t.Helper()
 		m := g.members[i]
-		await(t, "it has that problem", func() bool { return errors.Is(m.keeper.Status().Problem, problem) })
+		await(t, "it has that problem", func() bool { return errors.Is(m.seat.Status().Problem, problem) })
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, ingest.Path, nil)
-		r.Header.Set("Authorization", "Bearer "+must(m.folder.token(ingestTokenFile)))
-		if m.admin.routes.ServeHTTP(w, r); w.Code != code {
+		r.Header.Set("Authorization", "Bearer "+must(m.folder.Token(folder.IngestTokenFile)))
+		if m.forOperator.ServeHTTP(w, r); w.Code != code {
 			t.Errorf("with the problem %v, it answers %d", problem, w.Code)
 		}
 	}
@@ -289,13 +295,13 @@ func testOnlyAMemberThatCanTakeNothingSendsTheEncoderOn(t *testing.T) {
 	g.start(0)
 	want(0, ledger.ErrCatchingUp, 503)
 	g.crash(0)
-	must(0, errors.Join(os.RemoveAll(g.members[0].saved.path), os.RemoveAll(g.cfgs[0].archiveRoot())))
+	must(0, errors.Join(os.RemoveAll(g.members[0].saved.Path), os.RemoveAll(g.cfgs[0].ArchiveRoot())))
 	g.cfgs[0].Member, g.cfgs[0].Members = "", nil
 	g.start(0)
 	want(0, ledger.ErrLost, 200)
 	await(t, "a receipt has shown how far it had got", func() bool {
 		g.members[0].encoder().Put(t.Context(), ingest.Segment{Feed: "late", Ready: time.Now().Add(-time.Hour), Layers: make([][]byte, 2)}, last.Receipt)
-		return !g.members[0].keeper.Status().Lost
+		return !g.members[0].seat.Status().Lost
 	})
 	want(0, ledger.ErrDoubt, 200)
 }

@@ -19,13 +19,17 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/seat"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/watch"
 )
 
 // team is a group of origins, set up as docs/group.md says.
 type team struct {
 	*testing.T
-	cfgs    []Config
+	cfgs    []settings.Config
 	members []running
 	secrets []byte
 	options func(i int) Options
@@ -37,7 +41,7 @@ func newTeam(t *testing.T, size int) *team {
 	return g
 }
 
-func (g *team) begin(base Config, size int, options func(i int) Options) {
+func (g *team) begin(base settings.Config, size int, options func(i int) Options) {
 	g.options = options
 	for range size {
 		base.Members = append(base.Members, ports.Loopback())
@@ -49,22 +53,22 @@ func (g *team) begin(base Config, size int, options func(i int) Options) {
 		g.start(i)
 	}
 	for _, m := range g.members {
-		await(g.T, "each member has the link", func() bool { return m.linkText() != "" })
+		await(g.T, "each member has the link", func() bool { return m.tender.Text() != "" })
 	}
 }
 
 // add makes a machine ready, and returns its index.
-func (g *team) add(cfg Config, address string) int {
+func (g *team) add(cfg settings.Config, address string) int {
 	cfg.Data, cfg.Member, cfg.Listen, cfg.Admin, cfg.UDP = g.TempDir(), address, ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	if len(g.cfgs) == 0 {
-		must(NewGroup(cfg))
+		must(folder.NewGroup(cfg))
 	} else {
 		var secrets bytes.Buffer
 		if g.secrets == nil {
-			must(0, Export(g.cfgs[0], &secrets))
+			must(0, folder.Export(g.cfgs[0], &secrets))
 			g.secrets = secrets.Bytes()
 		}
-		must(Import(cfg, bytes.NewReader(g.secrets)))
+		must(folder.Import(cfg, bytes.NewReader(g.secrets)))
 	}
 	g.cfgs, g.members = append(g.cfgs, cfg), append(g.members, running{})
 	return len(g.cfgs) - 1
@@ -73,7 +77,7 @@ func (g *team) add(cfg Config, address string) int {
 // recruit starts a new machine that is not yet a member.
 func (g *team) recruit() int {
 	cfg, address := g.cfgs[0], ports.Loopback()
-	cfg.Members = append(addresses(g.members[g.leader()].keeper.Status()), address)
+	cfg.Members = append(seat.Addresses(g.members[g.leader()].seat.Status()), address)
 	i := g.add(cfg, address)
 	g.start(i)
 	return i
@@ -89,14 +93,14 @@ func (g *team) start(i int) {
 
 // crash ends a member with no handing over.
 func (g *team) crash(i int) {
-	g.members[i].fail(errors.New("crashed"))
+	g.members[i].Server.fail(errors.New("crashed"))
 	g.members[i].stop()
 }
 
 func (g *team) leader() (i int) {
 	g.Helper()
 	await(g.T, "there is a leader", func() bool {
-		i = slices.IndexFunc(g.members, func(m running) bool { return m.Server != nil && m.ctx.Err() == nil && m.keeper.Status().Leads })
+		i = slices.IndexFunc(g.members, func(m running) bool { return m.Server != nil && m.Server.ctx.Err() == nil && m.seat.Status().Leads })
 		return i >= 0
 	})
 	return i
@@ -104,7 +108,7 @@ func (g *team) leader() (i int) {
 
 func (g *team) awaitServing(i int) {
 	g.Helper()
-	await(g.T, "the member is serving", func() bool { return g.members[i].keeper.Status().Problem == nil && g.members[i].seeding.Load() != nil })
+	await(g.T, "the member is serving", func() bool { return g.members[i].seat.Status().Problem == nil && g.members[i].seeding.IsPresent() })
 }
 
 func (g *team) encoder() *encoder {
@@ -112,10 +116,10 @@ func (g *team) encoder() *encoder {
 	for _, cfg := range g.cfgs {
 		admins = append(admins, cfg.Admin)
 	}
-	return startEncoder(g.T, g.cfgs[0].Format(), must(g.members[0].folder.token(ingestTokenFile)), admins...)
+	return startEncoder(g.T, g.cfgs[0].Format(), must(g.members[0].folder.Token(folder.IngestTokenFile)), admins...)
 }
 
-func (g *team) client(i int) *Client { return must(NewClient(g.cfgs[i], "")) }
+func (g *team) client(i int) *control.Client { return must(control.NewClient(g.cfgs[i], "")) }
 
 // wantUnbroken checks that the encoders were given every number from 1 on, each once, and that the members' disks agree.
 func (g *team) wantUnbroken(encoders ...*encoder) {
@@ -135,7 +139,7 @@ func (g *team) wantUnbroken(encoders ...*encoder) {
 	}
 	sums := map[string]string{}
 	for _, m := range g.members {
-		for _, path := range must(filepath.Glob(filepath.Join(m.saved.path, "*.video"))) {
+		for _, path := range must(filepath.Glob(filepath.Join(m.saved.Path, "*.video"))) {
 			seq, sum, _ := strings.Cut(filepath.Base(path), "-")
 			if was := sums[seq]; was != "" && was != sum {
 				g.Errorf("two members have different video for segment %s", seq)
@@ -156,14 +160,14 @@ func newAudience(size int) *audience {
 	return &audience{played: make([]uint32, size)}
 }
 
-type seat struct {
+type armchair struct {
 	*audience
 	i int
 }
 
-func (seat) Status(mesh.Time, watch.Status) error { return nil }
+func (armchair) Status(mesh.Time, watch.Status) error { return nil }
 
-func (s seat) Play(_ mesh.Time, p peer.Play) error {
+func (s armchair) Play(_ mesh.Time, p peer.Play) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if p.Layers > 0 {
@@ -179,7 +183,7 @@ func watching(t *testing.T, link streamlink.Link) *audience {
 	a, viewers := newAudience(3), new(sync.WaitGroup)
 	for i := range a.played {
 		viewers.Go(func() {
-			watch.Run(t.Context(), watch.Config{Link: link, Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{seat{a, i}}})
+			watch.Run(t.Context(), watch.Config{Link: link, Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{armchair{a, i}}})
 		})
 	}
 	t.Cleanup(viewers.Wait)
@@ -216,14 +220,14 @@ func TestEveryMemberHasTheSameLinkAndTakesSegments(t *testing.T) {
 func testEveryMemberHasTheSameLinkAndTakesSegments(t *testing.T) {
 	g := newTeam(t, 3)
 	for i, m := range g.members {
-		if link := must(ReadLink(m.cfg.Data)); link.String() != g.members[0].linkText() || !slices.Contains(link.Trackers, m.public.url) {
-			t.Errorf("member %d has the link %v, and the first %v", i, link, g.members[0].linkText())
+		if link := must(folder.ReadLink(m.cfg.Data)); link.String() != g.members[0].tender.Text() || !slices.Contains(link.Trackers, m.public.URL) {
+			t.Errorf("member %d has the link %v, and the first %v", i, link, g.members[0].tender.Text())
 		}
 		if ack := m.insist(t, i); ack.Seq != uint32(i+1) {
 			t.Errorf("member %d gave number %d", i, ack.Seq)
 		}
 	}
-	await(t, "the word that the broadcast is new has been used up", func() bool { return !g.members[0].folder.has(beginFile) })
+	await(t, "the word that the broadcast is new has been used up", func() bool { return !g.members[0].folder.Has(folder.BeginFile) })
 	g.members[1].stop()
 	alone, named, blank := g.cfgs[1], g.cfgs[1], g.cfgs[1]
 	alone.Member, alone.Members, named.Name, blank.Data = "", nil, g.members[0].broadcast.Name, t.TempDir()
@@ -253,14 +257,14 @@ func TestALeaderThatLosesItsDiskLeavesNoGap(t *testing.T) {
 			for i, m := range g.members {
 				m.stop()
 				backup := filepath.Join(backups, fmt.Sprint(i))
-				must(0, errors.Join(os.CopyFS(backup, os.DirFS(m.saved.path)), os.Rename(m.saved.path, backup+".image"), os.CopyFS(m.saved.path, os.DirFS(backup))))
+				must(0, errors.Join(os.CopyFS(backup, os.DirFS(m.saved.Path)), os.Rename(m.saved.Path, backup+".image"), os.CopyFS(m.saved.Path, os.DirFS(backup))))
 				g.start(i)
 				g.awaitServing(i)
 			}
 			first.more(t, 10)
 			lost := g.leader()
 			g.crash(lost)
-			must(0, restore(g.members[lost].saved.path, filepath.Join(backups, fmt.Sprint(lost))))
+			must(0, restore(g.members[lost].saved.Path, filepath.Join(backups, fmt.Sprint(lost))))
 			first.more(t, 3)
 			g.start(lost)
 			g.awaitServing(lost)
@@ -282,7 +286,7 @@ func testASegmentInFlightLeavesNoGapWithNoWitnessButTheGroup(t *testing.T) {
 	lost := g.leader()
 	handInRun(t, g.members[lost], "a", 0, 3)
 	g.crash(lost)
-	os.RemoveAll(g.members[lost].saved.path)
+	os.RemoveAll(g.members[lost].saved.Path)
 	g.start(lost)
 	for i, want := range []uint32{3, 4} {
 		if got := handInRun(t, g.members[lost], "a", 2+i, 1)[0].Seq; got != want {
@@ -300,7 +304,7 @@ func testAWholeGroupThatStopsAtOnceGoesOnUnaided(t *testing.T) {
 	e := g.encoder()
 	e.more(t, 5)
 	for i := range g.members {
-		g.members[i].fail(errors.New("lost power"))
+		g.members[i].Server.fail(errors.New("lost power"))
 	}
 	var starting sync.WaitGroup
 	for i, m := range g.members {
@@ -325,7 +329,7 @@ func testALeaderThatIsStoppedHandsOverFirst(t *testing.T) {
 	for range 3 {
 		was := g.leader()
 		g.members[was].stop()
-		if heir := leader(g.members[was].keeper.Status()); heir == "" || heir == g.cfgs[was].Member {
+		if heir := seat.Leader(g.members[was].seat.Status()); heir == "" || heir == g.cfgs[was].Member {
 			t.Errorf("it stopped while the leader was %q", heir)
 		}
 		g.start(was)
@@ -342,7 +346,7 @@ func testASecondEncoderTakesOverAtAnyMember(t *testing.T) {
 	g := newTeam(t, 3)
 	first := g.encoder()
 	first.more(t, 2)
-	standby := startEncoder(t, g.cfgs[0].Format(), must(g.members[0].folder.token(ingestTokenFile)), g.cfgs[(g.leader()+1)%3].Admin)
+	standby := startEncoder(t, g.cfgs[0].Format(), must(g.members[0].folder.Token(folder.IngestTokenFile)), g.cfgs[(g.leader()+1)%3].Admin)
 	viewers := watching(t, g.members[0].Link())
 	first.stop()
 	viewers.wantNoSkip(t, standby)
@@ -357,30 +361,30 @@ func testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 	e := g.encoder()
 	e.more(t, 3)
 	gone := []string{g.cfgs[1].Member, g.cfgs[2].Member}
-	wantRefusal(t, g.client(0), Change{Alone: gone}, "still running")
+	wantRefusal(t, g.client(0), control.Change{Alone: gone}, "still running")
 	g.crash(1)
 	g.crash(2)
 	last := g.members[0]
 	await(t, "/healthz says why", func() bool { code, body := last.healthz(); return code == 503 && strings.Contains(body, "no_majority") })
-	if problem := last.condition().problem; !strings.Contains(problem, gone[0]) || !strings.Contains(problem, gone[1]) {
+	if problem := last.judge.Now().Problem; !strings.Contains(problem, gone[0]) || !strings.Contains(problem, gone[1]) {
 		t.Errorf("the log is told %q", problem)
 	}
-	used := max(g.members[1].condition().seq, g.members[2].condition().seq, last.condition().seq)
-	wantRefusal(t, g.client(0), Change{Alone: gone[:1]}, "every other member")
+	used := max(g.members[1].judge.Now().Seq, g.members[2].judge.Now().Seq, last.judge.Now().Seq)
+	wantRefusal(t, g.client(0), control.Change{Alone: gone[:1]}, "every other member")
 	answered := make(chan error)
 	go func() {
-		_, err := g.client(0).Change(t.Context(), Change{Alone: gone})
+		_, err := g.client(0).Change(t.Context(), control.Change{Alone: gone})
 		answered <- err
 	}()
 	<-last.Done()
-	if err := last.stop(); !errors.Is(err, ErrGoAlone) || last.condition().seq > used {
-		t.Fatalf("it ended with %v, at segment %d of %d", err, last.condition().seq, used)
+	if err := last.stop(); !errors.Is(err, control.ErrGoAlone) || last.judge.Now().Seq > used {
+		t.Fatalf("it ended with %v, at segment %d of %d", err, last.judge.Now().Seq, used)
 	}
 	g.members[0] = startWith(t, g.cfgs[0], Options{Alone: true})
 	must(0, <-answered)
 	g.members[0].released(t)
 	e.more(t, 3)
-	if st := g.members[0].keeper.Status(); st.Jumped <= used+1 {
+	if st := g.members[0].seat.Status(); st.Jumped <= used+1 {
 		t.Errorf("after %d, it went on with %d", used, st.Jumped)
 	}
 
@@ -388,9 +392,9 @@ func testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 	g.members[0].stop()
 	g.start(0)
 	for _, i := range []int{1, 2} {
-		os.RemoveAll(g.members[i].saved.path)
+		os.RemoveAll(g.members[i].saved.Path)
 		g.start(i)
-		must(g.client(0).Change(t.Context(), Change{Role: RoleMember, Add: g.cfgs[i].Member}))
+		must(g.client(0).Change(t.Context(), control.Change{Role: control.RoleMember, Add: g.cfgs[i].Member}))
 	}
 	g.crash(0)
 	e.more(t, 3)
@@ -406,23 +410,22 @@ func testAnIdleSecondOriginTakesNoViewers(t *testing.T) {
 	cfg.Listen, cfg.Admin, cfg.UDP = ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	first := start(t, cfg, true)
 	begin(first)
-	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)
+	e := startEncoder(t, cfg.Format(), must(first.folder.Token(folder.IngestTokenFile)), cfg.Admin)
 	viewers := watching(t, first.Link())
 
 	other := cfg
-	other.Data, other.Listen, other.Admin, other.URL = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", first.public.url
+	other.Data, other.Listen, other.Admin, other.URL = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", first.public.URL
 	second := start(t, other, false)
-	await(t, "the second has heard of the broadcast", func() bool { return second.condition().seq > 0 })
+	await(t, "the second has heard of the broadcast", func() bool { return second.judge.Now().Seq > 0 })
 	first.stop()
 	time.Sleep(cfg.Format().Delay / 4)
 	start(t, cfg, false)
 	e.more(t, 2*cfg.Format().Window())
 	viewers.wantNoSkip(t, e)
-	second.inMesh(t, func(g *seeding) {
-		if children := g.Seeder.Stats().Children; children > 0 {
-			t.Errorf("the second has %d children", children)
-		}
-	})
+	await(t, "the second has joined the mesh", second.seeding.IsPresent)
+	if children := second.seeding.Measure().Children; children > 0 {
+		t.Errorf("the second has %d children", children)
+	}
 	if code, body := second.healthz(); code != 503 {
 		t.Errorf("the second's /healthz answers %d %s", code, body)
 	}

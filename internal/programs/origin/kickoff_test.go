@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/control"
 )
 
 // The encoder's playlist is so far behind that it keeps giving video from before the start.
@@ -20,14 +21,14 @@ func TestAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
 func testAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
 	cfg := testConfig(t)
 	s := start(t, cfg, false)
-	client := must(NewClient(cfg, s.admin.url))
-	for _, o := range []Order{{Action: programme.Start, Title: "Rehearsal"}, {Action: programme.End}, {Action: programme.Start, Title: "Final"}} {
+	client := must(control.NewClient(cfg, s.admin.URL))
+	for _, o := range []control.Order{{Action: programme.Start, Title: "Rehearsal"}, {Action: programme.End}, {Action: programme.Start, Title: "Final"}} {
 		must(client.Order(t.Context(), o))
 	}
-	format := ledger.WithLadder(s.keeper.Status().Format)
+	format := ledger.WithLadder(s.seat.Status().Format)
 	settled := time.Now().Add(ledger.QuietSegments * format.Segment)
 	await(t, "it is on air", func() bool {
 		_, err := s.intake.Submit(ledger.Handover{Feed: "playlist", Index: "0", Layers: ingest.Synthetic(format, 1), Source: ledger.Source{Making: time.Hour}})
-		return errors.Is(err, ledger.ErrBeforeStart) && time.Now().After(settled) && s.condition().status == dashboard.OnAir
+		return errors.Is(err, ledger.ErrBeforeStart) && time.Now().After(settled) && s.judge.Now().Status == dashboard.OnAir
 	})
 }

@@ -76,11 +76,8 @@ func testSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 	cfg.LayersKbps, cfg.UploadMbps = nil, 60
 	s := start(t, cfg, false)
 	want := func(when string, mbps float64) {
-		await(t, fmt.Sprint(when, ", strangers may have ", mbps, " Mbps, and seeding pays for that"), func() bool {
-			var charged float64
-			s.inMesh(t, func(g *seeding) { charged = g.reserve.rate })
-			sent := s.public.gate.Upload()
-			return math.Abs(sent/mesh.Mbps-mbps) < 0.01 && charged == sent
+		await(t, fmt.Sprint(when, ", strangers may have ", mbps, " Mbps"), func() bool {
+			return math.Abs(s.public.Gate.Upload()/mesh.Mbps-mbps) < 0.01
 		})
 	}
 	want("before any segment", 48)
@@ -89,18 +86,4 @@ func testSeedingKeepsThreeCopiesOfTheLadderThatTheEncoderChose(t *testing.T) {
 	s.stop()
 	s = start(t, cfg, false)
 	want("after a restart", 36)
-}
-
-func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
-	memnet.Test(t, testThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen)
-}
-
-func testThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
-	cfg := testConfig(t)
-	cfg.LayersKbps, cfg.UploadMbps = nil, 60
-	s := start(t, cfg, false)
-	for _, line := range []struct{ mbps, spare float64 }{{5, 2.5}, {60, 48}} {
-		s.inMesh(t, func(g *seeding) { g.upload = func() float64 { return paced * line.mbps * mesh.Mbps } })
-		await(t, fmt.Sprint("of ", line.mbps, " Mbps strangers may have ", line.spare), func() bool { return math.Abs(s.public.gate.Upload()/mesh.Mbps-line.spare) < 0.01 })
-	}
 }

@@ -15,6 +15,9 @@ import (
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/shelf"
 )
 
 // tenant stands in for a relay.
@@ -48,10 +51,10 @@ func (r *tenant) health() dashboard.Relay {
 }
 
 func (r *tenant) report(o running) (a dashboard.Access) {
-	r.tag.Store(o.roster.template.TagText())
+	r.tag.Store(o.roster.Bare().TagText())
 	h, w := r.health(), httptest.NewRecorder()
-	h.TimeMS = o.keeper.Status().Time.Milliseconds()
-	o.public.routes.ServeHTTP(w, httptest.NewRequest(http.MethodPost, dashboard.ReportPath, bytes.NewReader(h.Sign(r.key))))
+	h.TimeMS = o.seat.Status().Time.Milliseconds()
+	o.forViewers.ServeHTTP(w, httptest.NewRequest(http.MethodPost, dashboard.ReportPath, bytes.NewReader(h.Sign(r.key))))
 	json.Unmarshal(w.Body.Bytes(), &a)
 	return a
 }
@@ -68,20 +71,20 @@ func (r *tenant) gain(t *testing.T, o running) (a dashboard.Access) {
 
 // opens reports whether an address is accepted. Its segment is far ahead, so the answer does not depend on the time.
 func (r running) opens(pull string, secret []byte) bool {
-	_, body := get(http.DefaultClient, r.public.url+pull+r.manifestPath(1<<30, secret))
+	_, body := get(http.DefaultClient, r.public.URL+pull+r.manifestPath(1<<30, secret))
 	return bytes.HasPrefix([]byte(body), []byte("that object is not here"))
 }
 
 func (r running) changeRelays(t *testing.T, retire, add string) {
 	t.Helper()
 	await(t, "the relays are changed", func() bool {
-		_ = orders{r.Server}.change(t.Context(), Change{Role: RoleRelay, Retire: retire, Add: add}) // one that times out may have been done
-		listed := r.access().Relays
+		_ = r.desk.Change(t.Context(), control.Change{Role: control.RoleRelay, Retire: retire, Add: add}) // one that times out may have been done
+		listed := r.shelf.Access().Relays
 		return !slices.Contains(listed, retire) && (add == "" || slices.Contains(listed, add))
 	})
 }
 
-func paidConfig(t *testing.T) Config {
+func paidConfig(t *testing.T) settings.Config {
 	cfg := testConfig(t)
 	issuer, _, _ := ed25519.GenerateKey(nil)
 	cfg.TicketIssuer = dashboard.KeyText(issuer)
@@ -99,7 +102,7 @@ func testARetiredRelaysSecretsOpenNothing(t *testing.T) {
 	wantShutOut := func(r *tenant, had dashboard.Access) {
 		t.Helper()
 		await(t, "the secrets change", func() bool { return staying.gain(t, o).Pull != had.Pull })
-		if o.opens(cdnPath(o.broadcast.Key), had.Secret) || o.opens(had.Pull, o.access().Secret) || r.report(o).Pull != "" {
+		if o.opens(shelf.CDNPath(o.broadcast.Key), had.Secret) || o.opens(had.Pull, o.shelf.Access().Secret) || r.report(o).Pull != "" {
 			t.Error("it still has a way in")
 		}
 	}
@@ -126,8 +129,8 @@ func TestARetiredMemberCanSignNothing(t *testing.T) {
 func testARetiredMemberCanSignNothing(t *testing.T) {
 	g := newTeam(t, 3)
 	await(t, "it is retired", func() bool {
-		_, _ = g.client(0).Change(t.Context(), Change{Role: RoleMember, Retire: g.cfgs[2].Member})
-		return len(g.members[0].keeper.Status().Members) == 2
+		_, _ = g.client(0).Change(t.Context(), control.Change{Role: control.RoleMember, Retire: g.cfgs[2].Member})
+		return len(g.members[0].seat.Status().Members) == 2
 	})
 	<-g.members[0].Linked()
 	if g.members[0].Link().Stream.Key.Equal(g.members[2].broadcast.Key.Public()) {

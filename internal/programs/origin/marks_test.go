@@ -23,5 +23,5 @@ func TestTheDateOfABreakOutlastsARestartOfTheOriginAndOfItsEncoder(t *testing.T)
 		next.Feed = "another"
 		return s.encoder().Put(t.Context(), next, "")
 	})
-	await(t, "the break is signed", func() bool { return strings.Contains(string(s.keeper.Bulletin(stream.Marks).Body), `"Seq":1,`) })
+	await(t, "the break is signed", func() bool { return strings.Contains(string(s.seat.Bulletin(stream.Marks).Body), `"Seq":1,`) })
 }

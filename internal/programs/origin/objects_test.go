@@ -13,15 +13,19 @@ import (
 	"testing"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/shelf"
 )
 
 // pullURL returns the address that the operator gives a CDN.
 func (r running) pullURL() string {
 	<-r.Linked()
-	return strings.TrimSpace(string(must(os.ReadFile(filepath.Join(r.cfg.Data, pullFile)))))
+	return strings.TrimSpace(string(must(os.ReadFile(filepath.Join(r.cfg.Data, folder.PullFile)))))
 }
 
 func (r running) manifestPath(seq uint32, secret []byte) string {
@@ -42,14 +46,14 @@ func testObjectsAreServedOnlyAtTheSecretAddress(t *testing.T) {
 		return err == nil
 	})
 	for _, prefix := range []string{"", "/pull", "/pull/" + strings.Repeat("0", 32)} {
-		if code, _ := get(http.DefaultClient, r.public.url+prefix+path); code != http.StatusNotFound {
+		if code, _ := get(http.DefaultClient, r.public.URL+prefix+path); code != http.StatusNotFound {
 			t.Errorf("a stranger who asked under %q got %d", prefix, code)
 		}
 	}
-	if code, _ := get(http.DefaultClient, r.public.url+r.objects.Folder()+objects.NowName); code != http.StatusOK {
+	if code, _ := get(http.DefaultClient, r.public.URL+r.shelf.Folder()+objects.NowName); code != http.StatusOK {
 		t.Errorf("a stranger who asked the time got %d", code)
 	}
-	if mode := must(os.Stat(filepath.Join(r.cfg.Data, pullFile))).Mode().Perm(); mode != 0o600 {
+	if mode := must(os.Stat(filepath.Join(r.cfg.Data, folder.PullFile))).Mode().Perm(); mode != 0o600 {
 		t.Errorf("the secret address can be read by others: %v", mode)
 	}
 }
@@ -65,7 +69,7 @@ func testWithTicketsTheCDNsAddressAloneOpensNothing(t *testing.T) {
 	r := start(t, cfg, true)
 	seq := r.insist(t, 0).Seq
 	await(t, "the manifest is served with its code", func() bool {
-		code, _ := get(http.DefaultClient, r.pullURL()+r.manifestPath(seq, r.access().Secret))
+		code, _ := get(http.DefaultClient, r.pullURL()+r.manifestPath(seq, r.shelf.Access().Secret))
 		return code == http.StatusOK
 	})
 	if code, _ := get(http.DefaultClient, r.pullURL()+r.manifestPath(seq, nil)); code != http.StatusForbidden {
@@ -84,15 +88,15 @@ func testEveryMemberServesObjectsUntilItIsCutOff(t *testing.T) {
 	last := g.members[0]
 	path := func() string {
 		acks := e.acked()
-		return cdnPath(last.broadcast.Key) + last.manifestPath(acks[len(acks)-1].Seq, nil)
+		return shelf.CDNPath(last.broadcast.Key) + last.manifestPath(acks[len(acks)-1].Seq, nil)
 	}
 	for _, m := range g.members {
-		await(t, "each member serves it", func() bool { code, _ := get(http.DefaultClient, m.public.url+path()); return code == http.StatusOK })
+		await(t, "each member serves it", func() bool { code, _ := get(http.DefaultClient, m.public.URL+path()); return code == http.StatusOK })
 	}
 	g.crash(1)
 	g.crash(2)
 	await(t, "the last sends a cache elsewhere", func() bool {
-		code, _ := get(http.DefaultClient, last.public.url+path())
+		code, _ := get(http.DefaultClient, last.public.URL+path())
 		return code == http.StatusServiceUnavailable
 	})
 }
@@ -104,10 +108,10 @@ func TestTheAllowanceFollowsTheSettingsOverARestart(t *testing.T) {
 func testTheAllowanceFollowsTheSettingsOverARestart(t *testing.T) {
 	cfg := testConfig(t)
 	for i, want := range []float64{servers.Unlimited, 0} {
-		cfg.CDNFill = []string{fillAll, fillBase}[i]
+		cfg.CDNFill = []string{settings.FillAll, settings.FillBase}[i]
 		r := start(t, cfg, i == 0)
 		await(t, "the allowance for "+cfg.CDNFill+" is signed", func() bool {
-			b := r.roster.allowance()
+			b := r.seat.Bulletin(stream.Allowance)
 			return b.Version > 0 && servers.DecodeAllowance(b.Body).Upper == want
 		})
 		r.stop()

@@ -1,100 +1,128 @@
 package origin
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/allowance"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/seat"
 	"layermesh/internal/programs/version"
 )
 
 // savedFile, in the data folder, holds the dashboard's total of bandwidth saved.
 const savedFile = "saved"
 
-// watch keeps the dashboard, and through it the log, up with the broadcast.
-func (s *Server) watch() {
-	var was dashboard.Status
-	machine, settings := machineName(), s.sharedSettings()
-	look := func() {
-		_ = s.fresh.confirm(s.ctx) // the condition has the outcome
-		c, st := s.condition(), s.ledgerStatus()
-		list, _ := s.roster.current()
-		snap := dashboard.Snapshot{
-			Name: s.broadcast.Name, Tag: s.roster.template.TagText(), Link: s.linkText(), Format: st.Format, Programme: &st.Programme,
-			Status: c.status, Problem: c.problem, Seq: c.seq, UploadLimit: s.cfg.upload(),
-			Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: s.cfg.RelayKeys,
-			CDN: dashboard.CDN{Address: list.CDN, Cap: s.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(s.roster.allowance().Body)},
-		}
-		if !s.isAlone(st) {
-			snap.Members, snap.Self, snap.Leader, snap.NoMajority = addresses(st), s.cfg.Member, leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
-			snap.Machine, snap.Settings, snap.Unreached = machine, settings, map[string]string{}
-			for _, address := range snap.Members {
-				if err := s.group.Problem(address); err != nil {
-					snap.Unreached[address] = err.Error()
-				}
-			}
-		}
-		if c.status == dashboard.OnAir && was != c.status {
-			s.log.Info("on air", "seq", c.seq)
-		}
-		was = c.status
-		snap.CDN.Problem, snap.Archive = s.prober.problem(), s.library.kept.Status()
-		s.measure(&snap)
-		s.dashboard.Record(snap)
-	}
-	s.dashboard.Log, s.dashboard.Access = s.log, s.access
-	s.dashboard.Invitation = dashboard.Invite(s.broadcast.Key, s.roster.template.TagText(), s.roster.url)
-	s.dashboard.Refresh(func(snap *dashboard.Snapshot) {
-		c := s.condition()
-		snap.Status, snap.Problem, snap.Seq, snap.Programme = c.status, c.problem, c.seq, nil
-		if c.current && !s.lost.Load() {
-			snap.Programme = new(s.ledgerStatus().Programme)
+// openDashboard gives it the first snapshot. Only then may other members ask for that.
+func (c *Channel) openDashboard() {
+	d := c.dashboard
+	d.Log, d.Access = c.log, c.shelf.Access
+	d.Invitation = dashboard.Invite(c.broadcast.Key, c.roster.Bare().TagText(), c.roster.URL())
+	d.OnRelay(c.tally.Relayed)
+	d.Refresh(func(snap *dashboard.Snapshot) {
+		now := c.judge.Now()
+		snap.Status, snap.Problem, snap.Seq, snap.Programme = now.Status, now.Problem, now.Seq, nil
+		if now.Current && !c.seeding.IsLost() {
+			snap.Programme = new(c.seat.Status().Programme)
 		}
 	})
-	keep := s.dashboard.Keep(filepath.Join(s.cfg.Data, savedFile))
+	keep := d.Keep(filepath.Join(c.cfg.Data, savedFile))
+	look := c.looker()
 	look()
-	var members *http.Client
-	if s.group != nil {
-		members = s.group.Client()
-		s.membersMux.Handle("GET "+dashboard.SharePath, s.dashboard.Shares()) // only now, since the others may call at once
-	}
-	s.tasks.Go(func() { keep(s.ctx) })
-	s.tasks.Go(func() { s.dashboard.Run(s.ctx, members) })
-	s.tasks.Go(func() {
-		for ticks := time.Tick(dashboard.Interval); ; look() {
-			select {
-			case <-ticks:
-			case <-s.ctx.Done():
-				return
-			}
+	c.seat.Handle("GET "+dashboard.SharePath, d.Shares())
+	c.tasks.Go(func() { keep(c.ctx) })
+	c.tasks.Go(func() { d.Run(c.ctx, c.seat.Client()) })
+	c.tasks.Go(func() { chore.After(c.ctx, dashboard.Interval, look) })
+}
+
+// looker returns what keeps the dashboard, and through it the log, up with the broadcast.
+func (c *Channel) looker() func() {
+	var was dashboard.Status
+	machine, shared := machineName(), c.sharedSettings()
+	return func() {
+		_ = c.fresh.Confirm(c.ctx) // the condition has the outcome
+		snap := c.snapshot()
+		if snap.Members != nil {
+			snap.Machine, snap.Settings = machine, shared
 		}
-	})
+		if snap.Status == dashboard.OnAir && was != snap.Status {
+			c.log.Info("on air", "seq", snap.Seq)
+		}
+		was = snap.Status
+		c.dashboard.Record(snap)
+	}
+}
+
+func (c *Channel) snapshot() dashboard.Snapshot {
+	now, st, figures := c.judge.Now(), c.seat.Status(), c.seeding.Measure()
+	list, _ := c.roster.Current()
+	snap := dashboard.Snapshot{
+		At: node.Now(), Name: c.broadcast.Name, Tag: c.roster.Bare().TagText(), Link: c.tender.Text(), Format: st.Format, Programme: &st.Programme,
+		Status: now.Status, Problem: now.Problem, Seq: now.Seq, Archive: c.library.Status(),
+		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census,
+		Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: c.cfg.RelayKeys,
+		CDN: dashboard.CDN{Address: list.CDN, Cap: c.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(c.seat.Bulletin(stream.Allowance).Body), Problem: c.prober.Problem()},
+	}
+	if c.seat.IsAlone(st) {
+		return snap
+	}
+	snap.Members, snap.Self, snap.Leader, snap.NoMajority = seat.Addresses(st), c.cfg.Member, seat.Leader(st), errors.Is(st.Problem, ledger.ErrNoMajority)
+	snap.Unreached = map[string]string{}
+	for _, address := range snap.Members {
+		if err := c.seat.Problem(address); err != nil {
+			snap.Unreached[address] = err.Error()
+		}
+	}
+	return snap
+}
+
+// probe returns what the CDN should have, while the channel is on air.
+func (c *Channel) probe() allowance.Probe {
+	list, _ := c.roster.Current()
+	if list.CDN == "" || c.judge.Now().Status != dashboard.OnAir {
+		return allowance.Probe{}
+	}
+	return allowance.Probe{CDN: list.CDN, Stream: c.broadcast.Identity(), Secret: c.shelf.Access().Secret, Seq: c.seat.Status().Last.Seq}
+}
+
+// relayKeys returns those in the settings, and those of the relays that have answered at a listed address.
+func (c *Channel) relayKeys() (keys []ed25519.PublicKey) {
+	for _, text := range append(c.dashboard.ListedKeys(), c.cfg.RelayKeys...) {
+		if key, ok := streamlink.ParseKey(text); ok {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // sharedSettings returns those that must be the same at every member, or viewers would be treated differently by each.
-func (s *Server) sharedSettings() map[string]string {
-	c := s.cfg
+func (c *Channel) sharedSettings() map[string]string {
+	cfg := c.cfg
 	digest := func(file string) string { // an encoder that fails over to a member with another token is refused
-		token, _ := ingest.ReadToken(filepath.Join(s.cfg.Data, file)) // an origin does not start without it
+		token, _ := ingest.ReadToken(filepath.Join(c.cfg.Data, file)) // an origin does not start without it
 		return fmt.Sprintf("%.4x", sha256.Sum256([]byte(token)))
 	}
 	return map[string]string{
-		"the release": version.String(), "segment_ms": fmt.Sprint(c.SegmentMs), "delay_ms": fmt.Sprint(c.DelayMs), "layers_kbps": fmt.Sprint(c.LayersKbps),
-		"ice": fmt.Sprint(c.ICE), "page": c.Page, "unlisted": fmt.Sprint(c.Unlisted), "ticket_issuer": c.TicketIssuer, "ticket_url": c.TicketURL,
-		"cdn_fill": c.CDNFill, "cdn_mbps": fmt.Sprint(c.CDNMbps), "rewind_s": fmt.Sprint(c.RewindS),
-		"relay_keys":                     fmt.Sprint(slices.Sorted(slices.Values(c.RelayKeys))),
-		"a digest of " + ingestTokenFile: digest(ingestTokenFile), "a digest of " + adminTokenFile: digest(adminTokenFile),
+		"the release": version.String(), "segment_ms": fmt.Sprint(cfg.SegmentMs), "delay_ms": fmt.Sprint(cfg.DelayMs), "layers_kbps": fmt.Sprint(cfg.LayersKbps),
+		"ice": fmt.Sprint(cfg.ICE), "page": cfg.Page, "unlisted": fmt.Sprint(cfg.Unlisted), "ticket_issuer": cfg.TicketIssuer, "ticket_url": cfg.TicketURL,
+		"cdn_fill": cfg.CDNFill, "cdn_mbps": fmt.Sprint(cfg.CDNMbps), "rewind_s": fmt.Sprint(cfg.RewindS),
+		"relay_keys":                            fmt.Sprint(slices.Sorted(slices.Values(cfg.RelayKeys))),
+		"a digest of " + folder.IngestTokenFile: digest(folder.IngestTokenFile), "a digest of " + folder.AdminTokenFile: digest(folder.AdminTokenFile),
 	}
 }
 

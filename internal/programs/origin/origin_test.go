@@ -17,16 +17,18 @@ import (
 	"testing"
 	"time"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
 
-func testConfig(t *testing.T) Config {
+func testConfig(t *testing.T) settings.Config {
 	memnet.Parallel(t)
-	c := DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0"
 	c.SegmentMs, c.DelayMs, c.LayersKbps = 200, 4000, []int{40, 80}
 	return c
@@ -35,15 +37,17 @@ func testConfig(t *testing.T) Config {
 // running is a server that stops at the end of the test, if not before.
 type running struct {
 	*Server
+	*Channel
+	cfg  settings.Config
 	stop func() error
 }
 
-func start(t *testing.T, cfg Config, begin bool) running {
+func start(t *testing.T, cfg settings.Config, begin bool) running {
 	t.Helper()
 	return startWith(t, cfg, Options{New: begin})
 }
 
-func startWith(t *testing.T, cfg Config, o Options) running {
+func startWith(t *testing.T, cfg settings.Config, o Options) running {
 	t.Helper()
 	o.Log = cmp.Or(o.Log, quiet)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -51,12 +55,12 @@ func startWith(t *testing.T, cfg Config, o Options) running {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := running{s, sync.OnceValue(func() error { cancel(); return s.Wait() })}
+	r := running{s, s.channel.Load(), s.channel.Load().cfg, sync.OnceValue(func() error { cancel(); return s.Wait() })}
 	t.Cleanup(func() { r.stop() })
 	return r
 }
 
-func refused(t *testing.T, cfg Config, begin bool, want string) {
+func refused(t *testing.T, cfg settings.Config, begin bool, want string) {
 	t.Helper()
 	if _, err := Start(t.Context(), cfg, Options{New: begin, Log: quiet}); err == nil || !strings.Contains(err.Error(), want) {
 		t.Fatalf("got %v, want a refusal that says %q", err, want)
@@ -99,15 +103,7 @@ func await(t *testing.T, what string, done func() bool) {
 }
 
 // health returns the status and body of /healthz.
-func (r running) healthz() (int, string) { return get(http.DefaultClient, r.admin.url+"/healthz") }
-
-// inMesh runs a step on the mesh's loop, once the origin has joined it.
-func (r running) inMesh(t *testing.T, step func(*seeding)) {
-	t.Helper()
-	await(t, "it has joined the mesh", func() bool { return r.seeding.Load() != nil })
-	g := r.seeding.Load()
-	g.loop.Do(func(mesh.Time) { step(g) })
-}
+func (r running) healthz() (int, string) { return get(http.DefaultClient, r.admin.URL+"/healthz") }
 
 func get(c *http.Client, url string) (int, string) {
 	resp := must(c.Get(url))
@@ -153,10 +149,10 @@ func TestEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 func testEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 	s := must(Start(t.Context(), cfg, Options{Log: quiet}))
-	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.condition().seq != 0 {
-		t.Fatalf("got %v after segment %d", err, s.condition().seq)
+	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.channel.Load().judge.Now().Seq != 0 {
+		t.Fatalf("got %v after segment %d", err, s.channel.Load().judge.Now().Seq)
 	}
 }
 
@@ -167,8 +163,8 @@ func TestKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
 func testKeyIsNeverOverwrittenOrReplaced(t *testing.T) {
 	cfg := testConfig(t)
 	start(t, cfg, false).stop()
-	path := filepath.Join(cfg.Data, keyFile)
-	if _, err := CreateKey(path); err == nil {
+	path := filepath.Join(cfg.Data, folder.KeyFile)
+	if _, err := folder.CreateKey(path); err == nil {
 		t.Error("the key was overwritten")
 	}
 	os.WriteFile(path, []byte("-----BEGIN"), 0o600)
@@ -183,13 +179,13 @@ func TestDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 
 func testDashboardAndIngestAreClosedToThePublic(t *testing.T) {
 	s := start(t, testConfig(t), false)
-	for _, path := range []string{"/state", "/metrics", "/healthz", controlPath, ingest.Path} {
+	for _, path := range []string{"/state", "/metrics", "/healthz", control.GroupPath, ingest.Path} {
 		if status, body := get(http.DefaultClient, s.Link().Page+path); status != http.StatusNotFound {
 			t.Errorf("the public port answers %s with %q", path, body)
 		}
 	}
-	ingestToken, token, _ := s.folder.tokens()
-	admin := s.adminHandler(ingestToken, token)
+	ingestToken, token, _ := s.folder.Tokens()
+	admin := s.forOperator
 	const here, away = "127.0.0.1:999", "192.0.2.1:999"
 	for _, c := range []struct {
 		from, url, header, value string

@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/watch"
 )
 
@@ -54,7 +55,7 @@ func TestBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 func testBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Synthetic = filepath.Join(t.TempDir(), "key"), "final", true
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 
 	// The link names a proxy, so that it outlasts the first origin's port.
 	var backend atomic.Value
@@ -74,7 +75,7 @@ func testBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	t.Cleanup(func() { <-left })
 	played.after(t, 0)
 	first.stop()
-	used := first.condition().seq
+	used := first.judge.Now().Seq
 	time.Sleep(cfg.Format().Delay + time.Second)
 
 	cfg.Data = t.TempDir()
@@ -82,7 +83,7 @@ func testBlankDiskCatchesUpFromAViewerWhoHasGoneOffAir(t *testing.T) {
 	backend.Store(second.public.Addr().String())
 	t.Logf("after %d, the viewer went on with %d", used, played.after(t, used))
 	second.stop()
-	for _, path := range must(filepath.Glob(filepath.Join(second.saved.path, "*.video"))) {
+	for _, path := range must(filepath.Glob(filepath.Join(second.saved.Path, "*.video"))) {
 		if filepath.Base(path) < fmt.Sprintf("%010d", used+1) {
 			t.Errorf("the number of %s was used again", path)
 		}
@@ -97,28 +98,28 @@ func TestALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 func testALostDiskTakesBackWhatTheEncoderKeptAndThenJumps(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.Admin, cfg.DelayMs = filepath.Join(t.TempDir(), "key"), "final", ports.Loopback(), 12_000
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 	first := start(t, cfg, true)
-	e := startEncoder(t, cfg.Format(), must(first.folder.token(ingestTokenFile)), cfg.Admin)
+	e := startEncoder(t, cfg.Format(), must(first.folder.Token(folder.IngestTokenFile)), cfg.Admin)
 	e.more(t, 5)
 	first.stop()
-	used := first.condition().seq
+	used := first.judge.Now().Seq
 
 	cfg.Data = t.TempDir()
-	os.WriteFile(filepath.Join(cfg.Data, ingestTokenFile), must(first.folder.Read(ingestTokenFile)), 0o600)
+	os.WriteFile(filepath.Join(cfg.Data, folder.IngestTokenFile), must(first.folder.Read(folder.IngestTokenFile)), 0o600)
 	second := start(t, cfg, false).found(t).released(t)
-	await(t, "it is on air", func() bool { return second.condition().status == dashboard.OnAir })
+	await(t, "it is on air", func() bool { return second.judge.Now().Status == dashboard.OnAir })
 	second.stop()
-	for _, path := range must(filepath.Glob(filepath.Join(first.saved.path, "*.video")))[:used] {
-		if again, _ := os.ReadFile(filepath.Join(second.saved.path, filepath.Base(path))); !bytes.Equal(again, must(os.ReadFile(path))) {
+	for _, path := range must(filepath.Glob(filepath.Join(first.saved.Path, "*.video")))[:used] {
+		if again, _ := os.ReadFile(filepath.Join(second.saved.Path, filepath.Base(path))); !bytes.Equal(again, must(os.ReadFile(path))) {
 			t.Errorf("%s did not come back", filepath.Base(path))
 		}
 	}
-	if jumped := second.keeper.Status().Jumped; jumped <= used+1 {
+	if jumped := second.seat.Status().Jumped; jumped <= used+1 {
 		t.Errorf("after %d, it went on with %d", used, jumped)
 	}
 	cfg.Name = ""
-	if again := start(t, cfg, false); again.broadcast.Name != "final" || !again.keeper.Status().Serving {
-		t.Errorf("the folder resumes %q, with %v", again.broadcast.Name, again.keeper.Status().Problem)
+	if again := start(t, cfg, false); again.broadcast.Name != "final" || !again.seat.Status().Serving {
+		t.Errorf("the folder resumes %q, with %v", again.broadcast.Name, again.seat.Status().Problem)
 	}
 }

@@ -17,6 +17,8 @@ import (
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // handIn makes one request, as the named encoder, for a segment that is ready now.
@@ -51,7 +53,7 @@ func testRestoredBackupReusesNoNumber(t *testing.T) {
 	backup := cfg
 	backup.Data = filepath.Join(t.TempDir(), "backup")
 	// live runs an origin, with a new encoder, for one segment.
-	live := func(cfg Config) uint32 {
+	live := func(cfg settings.Config) uint32 {
 		s := start(t, cfg, false)
 		defer s.stop()
 		return handInRun(t, s.released(t), rand.Text(), 0, 1)[0].Seq
@@ -78,24 +80,24 @@ func testAReceiptShowsThatADiskIsAnOldImage(t *testing.T) {
 	first := start(t, cfg, false)
 	handInRun(t, first, "main", 0, 3)
 	first.stop()
-	head := filepath.Join(first.saved.path, ledger.HeadFile)
-	image, marker := must(os.ReadFile(head)), must(filepath.Glob(filepath.Join(first.saved.path, "saves-*")))[0]
+	head := filepath.Join(first.saved.Path, ledger.HeadFile)
+	image, marker := must(os.ReadFile(head)), must(filepath.Glob(filepath.Join(first.saved.Path, "saves-*")))[0]
 	first = start(t, cfg, false)
 	last := handInRun(t, first, "main", 3, 7)[6]
 	first.stop()
-	if err := errors.Join(os.WriteFile(head, image, 0o600), os.Rename(must(filepath.Glob(filepath.Join(first.saved.path, "saves-*")))[0], marker)); err != nil {
+	if err := errors.Join(os.WriteFile(head, image, 0o600), os.Rename(must(filepath.Glob(filepath.Join(first.saved.Path, "saves-*")))[0], marker)); err != nil {
 		t.Fatal(err)
 	}
 
-	must(0, os.RemoveAll(cfg.archiveRoot())) // or that would give it away
+	must(0, os.RemoveAll(cfg.ArchiveRoot())) // or that would give it away
 	warnings := &counted{text: "the disk is an old one"}
 	second := startWith(t, cfg, Options{Log: slog.New(slog.NewTextHandler(warnings, nil))})
-	if st := second.keeper.Status(); !st.Serving || st.Last.Seq != 3 {
+	if st := second.seat.Status(); !st.Serving || st.Last.Seq != 3 {
 		t.Fatalf("the image did not pass for the original: %+v", st)
 	}
 	await(t, "the receipt is heeded", func() bool {
 		handIn(t, second, "main", 10, last.Receipt)
-		return second.keeper.Status().Last.Seq >= last.Seq
+		return second.seat.Status().Last.Seq >= last.Seq
 	})
 	if got := handInRun(t, second.released(t), "standby", 0, 1)[0].Seq; got <= last.Seq {
 		t.Fatalf("the origin was shown the receipt for %d, and then gave %d", last.Seq, got)
@@ -182,7 +184,7 @@ func testNewDoesNotBeginANameThatTheFolderRemembers(t *testing.T) {
 	first := start(t, cfg, true)
 	handInRun(t, first, "a", 0, 3)
 	first.stop()
-	os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))
+	os.RemoveAll(filepath.Join(cfg.Data, folder.BroadcastsDir))
 
 	s, err := Start(t.Context(), cfg, Options{New: true, Log: quiet})
 	if err != nil {
@@ -208,7 +210,7 @@ func testANewBroadcastThatFailsToStartKeepsTheLastLink(t *testing.T) {
 	clash := cfg
 	clash.Listen = taken.Addr().String()
 	refused(t, clash, true, "--listen")
-	if noted := must(ReadLink(cfg.Data)); noted.String() != first.Link().String() {
+	if noted := must(folder.ReadLink(cfg.Data)); noted.String() != first.Link().String() {
 		t.Errorf("the folder's link is %v, and not %v", noted, first.Link())
 	}
 	if again := start(t, cfg, false).Link(); again.String() != first.Link().String() {
@@ -244,7 +246,7 @@ func testAnOriginThatIsHeldDoesNotKeepFindingItsDiskOld(t *testing.T) {
 		handIn(t, held, "standby", index, "")
 		time.Sleep(time.Second)
 	}
-	if st := held.keeper.Status(); !st.Serving || !st.Programme.Held || warnings.lines.Load() > 0 {
+	if st := held.seat.Status(); !st.Serving || !st.Programme.Held || warnings.lines.Load() > 0 {
 		t.Errorf("it warned %d times, and is %+v", warnings.lines.Load(), st)
 	}
 }

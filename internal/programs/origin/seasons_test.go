@@ -22,6 +22,11 @@ import (
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/export"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/video/clip"
 )
 
@@ -35,7 +40,7 @@ var (
 type season struct {
 	t        *testing.T
 	rng      *rand.Rand
-	cfg      Config
+	cfg      settings.Config
 	origin   running
 	lag      time.Duration // from a segment's first picture until it is ready
 	stop     func()        // the encoder
@@ -77,9 +82,9 @@ func playSeason(t *testing.T, seed uint64) (claims int) {
 	s.spells = []spell{{}}
 	if s.rng.IntN(3) > 0 {
 		for i := range 4 {
-			s.give(Order{Action: programme.Schedule, Title: fmt.Sprint("fixture ", i), Planned: time.Now()})
+			s.give(control.Order{Action: programme.Schedule, Title: fmt.Sprint("fixture ", i), Planned: time.Now()})
 		}
-		s.give(Order{Action: programme.Start})
+		s.give(control.Order{Action: programme.Start})
 	}
 	s.startEncoder()
 	s.pass(12)
@@ -95,12 +100,12 @@ func playSeason(t *testing.T, seed uint64) (claims int) {
 
 func (s *season) step() {
 	title, soon := fmt.Sprint("match ", s.rng.Uint32()), time.Now().Add(time.Hour)
-	p := s.origin.keeper.Status().Programme
+	p := s.origin.seat.Status().Programme
 	var some programme.Match
 	if len(p.Matches) > 0 {
 		some = p.Matches[s.rng.IntN(len(p.Matches))]
 	}
-	orders := []Order{
+	orders := []control.Order{
 		{Action: programme.Schedule, Title: title, Planned: soon}, {Action: programme.Change, Match: some.ID, Title: title}, {Action: programme.Cancel, Match: some.ID},
 		{Action: programme.Start}, {Action: programme.Start}, {Action: programme.Start, Title: title}, {Action: programme.Start, Match: some.ID},
 		{Action: programme.End}, {Action: programme.End},
@@ -124,13 +129,13 @@ func (s *season) pass(seconds int) {
 		time.Sleep(time.Second)
 		second := wire.Experience{Number: 1, Kind: diary.Kind("phone", "wifi", "mesh"), Span: time.Second}
 		second.Watched[0] = time.Second
-		s.origin.clerk.Hear(tracker.Testimony{Experience: second, Until: s.origin.keeper.Status().Time, Viewers: 1})
+		s.origin.tally.Hear(tracker.Testimony{Experience: second, Until: s.origin.seat.Status().Time, Viewers: 1})
 	}
 	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1400 * time.Millisecond)))
 }
 
 func (s *season) startEncoder() {
-	feed := ingest.NewFeed(must(ingest.NewClient("http://"+s.cfg.Admin, must(s.origin.folder.token(ingestTokenFile)))), quiet)
+	feed := ingest.NewFeed(must(ingest.NewClient("http://"+s.cfg.Admin, must(s.origin.folder.Token(folder.IngestTokenFile)))), quiet)
 	feed.Acked = func(seg ingest.Segment, ack ingest.Ack) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -150,14 +155,14 @@ func (s *season) startEncoder() {
 }
 
 // give has an order carried out if it can be, and notes what is then on air.
-func (s *season) give(o Order) {
+func (s *season) give(o control.Order) {
 	given := time.Now()
-	err := orders{s.origin.Server}.obey(s.t.Context(), o)
+	err := s.origin.desk.Obey(s.t.Context(), o)
 	s.t.Logf("%s: %s %d %q: %v", given.Format(time.TimeOnly), o.Action, o.Match, o.Title, err)
 	if err != nil {
 		return
 	}
-	p := s.origin.keeper.Status().Programme
+	p := s.origin.seat.Status().Programme
 	live, _ := p.Live()
 	if last := s.spells[len(s.spells)-1]; p.OnAir() && last.to.IsZero() && (last.id == live.ID || live.Unplanned) {
 		return
@@ -190,10 +195,10 @@ func (s *season) backUp() {
 // fail stops the origin, does something to its folder, and starts it again. It checks every answer on the way.
 func (s *season) fail(meanwhile func()) {
 	s.check()
-	was := s.origin.keeper.Status()
+	was := s.origin.seat.Status()
 	must(0, s.origin.stop())
 	s.t.Logf("%s: stopped", time.Now().Format(time.TimeOnly))
-	for _, m := range must(OpenArchive(s.t.Context(), s.cfg, "", "")).Programme().Matches {
+	for _, m := range must(library.OpenArchive(s.t.Context(), s.cfg, "", "")).Programme().Matches {
 		if m.Title != "" {
 			s.titled[m.ID] = true
 		}
@@ -203,8 +208,8 @@ func (s *season) fail(meanwhile func()) {
 	time.Sleep(time.Duration(s.rng.IntN(12)) * time.Second)
 	s.origin = start(s.t, s.cfg, false)
 	s.check()
-	if s.pass(1); s.origin.keeper.Status().Lost { // a viewer redials
-		must(s.origin.keeper.Submit(ledger.Handover{Receipt: ledger.Receipt{Mark: was.Last, Format: ledger.WithLadder(was.Format)}}))
+	if s.pass(1); s.origin.seat.Status().Lost { // a viewer redials
+		must(s.origin.seat.Submit(ledger.Handover{Receipt: ledger.Receipt{Mark: was.Last, Format: ledger.WithLadder(was.Format)}}))
 	}
 }
 
@@ -213,10 +218,10 @@ func (s *season) restore() {
 	s.goOffAir(time.Now())
 	s.restored = true
 	usual := s.rng.IntN(len(s.backups))
-	for _, part := range []string{broadcastsDir, archiveDir, summariesDir} {
+	for _, part := range []string{folder.BroadcastsDir, "archive", "summaries"} {
 		from, path := usual, filepath.Join(s.cfg.Data, part)
 		switch fate := s.rng.IntN(6); {
-		case fate < 2 && part != broadcastsDir:
+		case fate < 2 && part != folder.BroadcastsDir:
 			continue
 		case fate == 2:
 			from = s.rng.IntN(len(s.backups))
@@ -229,7 +234,7 @@ func (s *season) restore() {
 			must(0, os.MkdirAll(filepath.Join(s.backups[from], part), 0o700))
 			must(0, os.CopyFS(path, os.DirFS(filepath.Join(s.backups[from], part))))
 		}
-		if part == archiveDir {
+		if part == "archive" {
 			clear(s.titled)
 		}
 	}
@@ -262,7 +267,7 @@ func (s *season) truth() (segments map[uint32][]uint32, lengths map[uint32]time.
 
 func (s *season) check() {
 	segments, lengths := s.truth()
-	kept, _ := OpenArchive(s.t.Context(), s.cfg, "", "") // one that is refused has no matches
+	kept, _ := library.OpenArchive(s.t.Context(), s.cfg, "", "") // one that is refused has no matches
 	for id := range s.titled {
 		if m, err := kept.Match(id); m.Title == "" {
 			s.t.Fatalf("match %d had a title, and is now %+v (%v)", id, m, err)
@@ -277,7 +282,7 @@ func (s *season) check() {
 }
 
 // checkExport requires one that says that it is proved to have, or to name, every segment, and one with no holes to last as long as its match.
-func (s *season) checkExport(kept Kept, m programme.Match, want []uint32, length time.Duration) {
+func (s *season) checkExport(kept library.Kept, m programme.Match, want []uint32, length time.Duration) {
 	part, err := export.Select(s.t.Context(), kept.Stock, kept.Read, m)
 	if err != nil {
 		return
@@ -302,7 +307,7 @@ func (s *season) checkExport(kept Kept, m programme.Match, want []uint32, length
 }
 
 func (s *season) checkSummary(id uint32) {
-	got, err := Summarise(s.t.Context(), s.cfg, "", "", id)
+	got, err := tally.Summarise(s.t.Context(), s.cfg, "", "", id)
 	if err != nil || got.Match != id || id == 0 {
 		return
 	} else if len(got.Doubts) == 0 && got.Minutes < s.minutes[id]-1e-6 {

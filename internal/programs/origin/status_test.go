@@ -11,10 +11,12 @@ import (
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // longConfig has segments so long that no delay in the test matters.
-func longConfig(t *testing.T) Config {
+func longConfig(t *testing.T) settings.Config {
 	cfg := testConfig(t)
 	cfg.SegmentMs, cfg.DelayMs = 60_000, 60_000
 	return cfg
@@ -27,9 +29,9 @@ func TestTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 func testTheStatusIsOnAirOnceASegmentIsAcknowledged(t *testing.T) {
 	s := start(t, longConfig(t), false)
 	s.insist(t, 0)
-	metrics := strings.Replace(s.admin.url, "//", "//any:"+must(s.folder.token(adminTokenFile))+"@", 1) + "/metrics"
+	metrics := strings.Replace(s.admin.URL, "//", "//any:"+must(s.folder.Token(folder.AdminTokenFile))+"@", 1) + "/metrics"
 	if _, body := get(http.DefaultClient, metrics); !strings.Contains(body, `layermesh_status{status="on_air"} 1`) {
-		t.Errorf("just after an acknowledgement, the status is %s", s.condition().status)
+		t.Errorf("just after an acknowledgement, the status is %s", s.judge.Now().Status)
 	}
 }
 
@@ -43,8 +45,8 @@ func testOverdueSegmentsAreNotOnAir(t *testing.T) {
 	if code, body := s.healthz(); code != 503 || !strings.Contains(body, `"recovering"`) || !strings.Contains(body, `"overdue"`) {
 		t.Errorf("after an overdue segment, /healthz answers %d %s", code, body)
 	}
-	if must(s.put(t, 1)); s.condition().status != dashboard.OnAir {
-		t.Errorf("after one in time, the status is %s", s.condition().status)
+	if must(s.put(t, 1)); s.judge.Now().Status != dashboard.OnAir {
+		t.Errorf("after one in time, the status is %s", s.judge.Now().Status)
 	}
 }
 
@@ -55,7 +57,7 @@ func TestAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 func testAFailingDiskShowsInTheHealthCheckUntilItIsMended(t *testing.T) {
 	s := start(t, longConfig(t), false)
 	// No file can be made in the place of a folder that is not empty.
-	obstacle := filepath.Join(s.saved.path, "ledger.draft")
+	obstacle := filepath.Join(s.saved.Path, "ledger.draft")
 	await(t, "the obstacle is in place", func() bool {
 		return os.Mkdir(obstacle, 0o700) == nil && os.Mkdir(filepath.Join(obstacle, "x"), 0o700) == nil
 	})
@@ -98,7 +100,7 @@ func TestAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 func testAnOriginIsNotOnAirForSegmentsThatItOnlyGotBack(t *testing.T) {
 	cfg := longConfig(t)
 	cfg.Key, cfg.Name = filepath.Join(t.TempDir(), "key"), "final"
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 	last := must(handIn(t, start(t, cfg, true), "a", 0, ""))
 	cfg.Data = t.TempDir()
 	s := start(t, cfg, false)
@@ -117,9 +119,7 @@ func testWhatAMemberSendsTheOthersIsCounted(t *testing.T) {
 	g.encoder().more(t, 10)
 	var all int64
 	for _, m := range g.members {
-		var snap dashboard.Snapshot
-		m.measure(&snap)
-		all += snap.SentBytes
+		all += m.snapshot().SentBytes
 	}
 	f := g.cfgs[0].Format()
 	if video := 10 * f.Rate(2) * f.Segment.Seconds(); float64(all) < video {

@@ -15,6 +15,9 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/roster"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/replica"
 )
 
@@ -64,7 +67,7 @@ func testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 	defer loop.Do(func(mesh.Time) { endpoint.Close() })
 	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
 	for i := range origin.Link().Trackers {
-		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != origin.keeper.Status().Format.Clock; time.Sleep(200 * time.Millisecond) {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != origin.seat.Status().Format.Clock; time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("tracker %d says %+v; want segment %d, the clock, and a seat", i, got, newest)
 			}
@@ -77,7 +80,7 @@ func testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 }
 
 // sharedTracker returns settings whose link names a tracker that is apart, and a way to start that.
-func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
+func sharedTracker(t *testing.T) (cfg settings.Config, begin func(running)) {
 	cfg = testConfig(t)
 	var apart atomic.Pointer[replica.Replica]
 	front := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -87,7 +90,7 @@ func sharedTracker(t *testing.T) (cfg Config, begin func(running)) {
 	}))
 	t.Cleanup(front.Close)
 	cfg.Key, cfg.Name, cfg.Trackers = filepath.Join(t.TempDir(), "key"), "final", []string{front.URL}
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 	return cfg, func(origin running) {
 		apart.Store(replica.New(origin.Link(), mesh.Mbps, quiet))
 		t.Cleanup(apart.Load().Close)
@@ -121,11 +124,11 @@ func testOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {
 	begin(first)
 	time.Sleep(time.Second)
 	cfg.Data = t.TempDir()
-	must(0, markUnused(cfg.Key)) // as on an image of the machine
+	must(0, folder.MarkUnused(cfg.Key)) // as on an image of the machine
 	second := start(t, cfg, true)
 	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
 		for _, s := range []running{first, second} {
-			if c := s.condition(); c.status == dashboard.Failing && c.problem == ledger.ErrRival.Error() {
+			if c := s.judge.Now(); c.Status == dashboard.Failing && c.Problem == ledger.ErrRival.Error() {
 				return
 			}
 		}
@@ -143,9 +146,9 @@ func testATrackerThatReturnsInAPauseCanShowTheNewestManifest(t *testing.T) {
 	first := start(t, cfg, true)
 	last := must(first.put(t, 0))
 	begin(first)
-	await(t, "the tracker has the time", func() bool { return first.askTime(t.Context(), cfg.Trackers[0]) != nil })
+	await(t, "the tracker has the time", func() bool { return roster.AskTime(t.Context(), first.broadcast.Identity(), cfg.Trackers[0]) != nil })
 	first.stop()
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)
-	await(t, "a blank disk knows of the segment", func() bool { return second.condition().seq == last.Seq })
+	await(t, "a blank disk knows of the segment", func() bool { return second.judge.Now().Seq == last.Seq })
 }

@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/programs/origin/folder"
 )
 
 func TestALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
@@ -36,7 +37,7 @@ func testALinkThatWasNeverFedOutlivesAMoveOfItsFolder(t *testing.T) {
 		}
 		path = advice.FindStringSubmatch(err.Error())[1]
 	}
-	os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), usedLine(first.broadcast)+"\n", "", 1)), 0o600)
+	os.WriteFile(path, []byte(strings.Replace(string(must(os.ReadFile(path))), folder.UsedLine(first.broadcast)+"\n", "", 1)), 0o600)
 	s := start(t, cfg, true)
 	if ack := must(s.put(t, 0)); ack.Seq != 1 || s.Link().String() != first.Link().String() {
 		t.Errorf("it began with segment %d at %v", ack.Seq, s.Link())
@@ -51,16 +52,16 @@ func TestABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
 func testABroadcastThatIsRecoveredInAPauseIsTheFoldersOwn(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Key, cfg.Name, cfg.URL = filepath.Join(t.TempDir(), "key"), "cup-final", "https://live.example.org"
-	must(CreateSigningKey(cfg.Key))
+	must(folder.CreateSigningKey(cfg.Key))
 	first := start(t, cfg, true)
 	last := must(first.put(t, 0))
 	first.stop()
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)
-	r := must(http.NewRequest("GET", second.admin.url+ingest.Path, nil))
-	r.Header = http.Header{"Authorization": {"Bearer " + must(second.folder.token(ingestTokenFile))}, "Layermesh-Receipt": {last.Receipt}}
+	r := must(http.NewRequest("GET", second.admin.URL+ingest.Path, nil))
+	r.Header = http.Header{"Authorization": {"Bearer " + must(second.folder.Token(folder.IngestTokenFile))}, "Layermesh-Receipt": {last.Receipt}}
 	must(http.DefaultClient.Do(r)).Body.Close()
-	await(t, "the folder has the name", func() bool { return second.folder.has(currentFile) })
+	await(t, "the folder has the name", func() bool { return second.folder.Has(folder.CurrentFile) })
 	second.stop()
 	cfg.Name = ""
 	if got := start(t, cfg, false).Link(); got.String() != first.Link().String() {

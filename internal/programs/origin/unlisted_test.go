@@ -13,6 +13,8 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
 )
 
 func TestAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
@@ -22,8 +24,8 @@ func TestAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
 func testAnUpgradeThatBeginsAnotherBroadcastKeepsItsLinkSecret(t *testing.T) {
 	cfg := testConfig(t)
 	must(0, os.CopyFS(cfg.Data, os.DirFS("../../ledger/upgrade/testdata/0.2")))
-	must(0, os.RemoveAll(filepath.Join(cfg.Data, currentFile)))
-	if status, body := get(http.DefaultClient, start(t, cfg, false).public.url+streamlink.LinkPath); status != http.StatusNotFound {
+	must(0, os.RemoveAll(filepath.Join(cfg.Data, folder.CurrentFile)))
+	if status, body := get(http.DefaultClient, start(t, cfg, false).public.URL+streamlink.LinkPath); status != http.StatusNotFound {
 		t.Errorf("a stranger got %d %s", status, body)
 	}
 }
@@ -41,13 +43,13 @@ func TestAfterALostDiskTheLinkIsPublicOnlyIfAReceiptShowsThatItWas(t *testing.T)
 		memnet.Run(t, name, func(t *testing.T) {
 			cfg := testConfig(t)
 			cfg.Name = "final"
-			marker := filepath.Join(cfg.Data, unlistedFile)
+			marker := filepath.Join(cfg.Data, folder.UnlistedFile)
 			if c.secret {
 				must(0, os.WriteFile(marker, nil, 0o600))
 			}
 			s := start(t, cfg, true)
 			hand := func(index int, receipt string) ingest.Ack {
-				client := must(ingest.NewClient(s.admin.url, must(ingest.ReadToken(filepath.Join(cfg.Data, ingestTokenFile)))))
+				client := must(ingest.NewClient(s.admin.URL, must(ingest.ReadToken(filepath.Join(cfg.Data, folder.IngestTokenFile)))))
 				ack, _ := client.Put(t.Context(), ingest.Segment{Feed: "main", Index: index, Ready: time.Now(), Layers: [][]byte{{1}, {2}}}, receipt)
 				return ack
 			}
@@ -56,25 +58,25 @@ func TestAfterALostDiskTheLinkIsPublicOnlyIfAReceiptShowsThatItWas(t *testing.T)
 				ack = hand(0, "")
 				return ack.Seq > 0
 			})
-			st := s.keeper.Status()
+			st := s.seat.Status()
 			last := must(stream.Heading{Seq: st.Last.Seq, Due: st.Last.Due, Format: st.Format}.Sign(s.broadcast.Key, cfg.Name, [][]byte{{1}, {2}}))
-			must(0, errors.Join(s.stop(), os.RemoveAll(marker), os.RemoveAll(filepath.Join(cfg.Data, broadcastsDir))))
+			must(0, errors.Join(s.stop(), os.RemoveAll(marker), os.RemoveAll(filepath.Join(cfg.Data, folder.BroadcastsDir))))
 
 			s = start(t, cfg, false)
-			if status, body := get(http.DefaultClient, s.public.url+streamlink.LinkPath); status == http.StatusOK {
+			if status, body := get(http.DefaultClient, s.public.URL+streamlink.LinkPath); status == http.StatusOK {
 				t.Fatalf("before any witness, a stranger got %s", body)
 			}
 			if !c.receipt {
 				ack.Receipt = ""
-				s.keeper.Witness(last.Manifest)
+				s.seat.Witness(last.Manifest)
 			}
 			for range 2 {
 				await(t, "it is serving", func() bool {
 					hand(1, ack.Receipt)
-					_ = orders{s.Server}.obey(t.Context(), Order{Action: programme.Start, Title: "Final"}) // it is refused until there has been a witness, and once it is on air
-					return s.keeper.Status().Serving
+					_ = s.desk.Obey(t.Context(), control.Order{Action: programme.Start, Title: "Final"}) // it is refused until there has been a witness, and once it is on air
+					return s.seat.Status().Serving
 				})
-				if status, body := get(http.DefaultClient, s.public.url+streamlink.LinkPath); status != c.want {
+				if status, body := get(http.DefaultClient, s.public.URL+streamlink.LinkPath); status != c.want {
 					t.Fatalf("a stranger got %d %s, want %d", status, body, c.want)
 				}
 				must(0, s.stop())

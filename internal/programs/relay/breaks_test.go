@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/hls"
 	"layermesh/internal/video/media/mediatest"
@@ -29,7 +30,7 @@ func TestARelayThatStartsAfterAnOutageListsABreakAsOneThatRanThroughIt(t *testin
 
 // listBreakAfterOutage has a break of 30 s begin at some second, and the origin away from the 15th to the 28th.
 func listBreakAfterOutage(t *testing.T, second int) {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), ports.Loopback(), ports.Loopback(), clip.Ladder()
 	ctx, stop := context.WithCancel(t.Context())
 	o, began := must(origin.Start(ctx, c, origin.Options{Log: quiet})), time.Now()

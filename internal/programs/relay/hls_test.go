@@ -14,12 +14,13 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/clip"
 )
 
 // broadcastClip starts an origin that has real video.
 func broadcastClip(t *testing.T) streamlink.Link {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), clip.Ladder()
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })

@@ -16,12 +16,13 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/clip"
 )
 
 // The relay's seven places are taken, and 200 addresses keep its port full. Its viewers may lose only what it has lost itself.
 func TestRelayThatIsFullAndCrowdedCostsItsViewersNothingMoreInAnOutage(t *testing.T) {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), ports.Loopback(), ports.Loopback(), []int{400, 600, 800}
 	run := func() (*origin.Server, func()) {
 		ctx, cancel := context.WithCancel(t.Context())

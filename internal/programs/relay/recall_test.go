@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 func TestAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) {
@@ -26,7 +27,7 @@ func TestAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) 
 func testAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) {
 	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.DelayMs, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), 2000, []int{100}
 	c.Relays, c.TicketIssuer = []string{"http://" + port.Addr().String()}, ticket.KeyText(public)
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))

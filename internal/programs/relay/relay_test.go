@@ -26,6 +26,7 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -49,7 +50,7 @@ func await(t testing.TB, what string, done func() bool) {
 
 // broadcast starts an origin with a base of 100 kbps.
 func broadcast(t *testing.T) streamlink.Link {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100, 200}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })
@@ -158,7 +159,7 @@ func TestARelayIsWellInAPause(t *testing.T) {
 }
 
 func testARelayIsWellInAPause(t *testing.T) {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", []int{100, 200}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
 	t.Cleanup(func() { o.Wait() })

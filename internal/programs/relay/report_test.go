@@ -19,6 +19,8 @@ import (
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // The listed relay has one place, and no setting but the link. Of two that are not listed, the operator has named one's key.
@@ -29,7 +31,7 @@ func TestTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 func testTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", ports.Loopback(), true, []int{100, 200}
 	c.Relays, c.RelayKeys = []string{"http://" + port.Addr().String()}, []string{dashboard.KeyText(public)}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))
@@ -52,7 +54,7 @@ func testTheOriginCountsEachViewerAtItsRelaysOnce(t *testing.T) {
 	awaitMetrics := func(lines ...string) {
 		t.Helper()
 		await(t, strings.Join(lines, ", "), func() bool {
-			metrics := get("http://:" + origin.ReadAdminToken(c.Data) + "@" + c.Admin + "/metrics")
+			metrics := get("http://:" + folder.ReadAdminToken(c.Data) + "@" + c.Admin + "/metrics")
 			for _, line := range lines {
 				if !strings.Contains(metrics, "\nlayermesh_"+line+"\n") {
 					return false

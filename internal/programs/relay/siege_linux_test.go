@@ -28,6 +28,7 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/clip"
 )
 
@@ -100,7 +101,7 @@ func BenchmarkSiege(b *testing.B) {
 }
 
 func newSiege(b *testing.B) *siege {
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.LayersKbps = b.TempDir(), "127.0.0.1:0", ports.Loopback(), []int{200, 300, 500}
 	o := must(origin.Start(b.Context(), c, origin.Options{Log: quiet}))
 	b.Cleanup(func() { o.Wait() })

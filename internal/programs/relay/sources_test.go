@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // oneName is a stack for which some relays are behind the name of the first.
@@ -110,7 +111,7 @@ func TestAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects(t *testi
 func testAListedRelayWithNoMeshServesTicketHoldersFromTheOriginsObjects(t *testing.T) {
 	port := memnet.Listen(t)
 	public, key, _ := ed25519.GenerateKey(nil)
-	c := origin.DefaultConfig()
+	c := settings.Default()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100, 200}
 	c.Relays, c.TicketIssuer = []string{"http://" + port.Addr().String()}, ticket.KeyText(public)
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))

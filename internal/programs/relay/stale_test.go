@@ -23,12 +23,14 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // outpost is an origin and its one listed relay, which a test parts between two matches.
 type outpost struct {
 	*testing.T
-	settings   origin.Config
+	settings   settings.Config
 	cfg        Config
 	relay      *Relay
 	stopOrigin func()
@@ -38,7 +40,7 @@ type outpost struct {
 }
 
 func newOutpost(t *testing.T) *outpost {
-	o := &outpost{T: t, settings: origin.DefaultConfig(), port: memnet.Listen(t), thaw: func() {}}
+	o := &outpost{T: t, settings: settings.Default(), port: memnet.Listen(t), thaw: func() {}}
 	t.Cleanup(func() { o.port.Close() })
 	c := &o.settings
 	c.Data, c.Admin, c.LayersKbps, c.SegmentMs, c.DelayMs = t.TempDir(), ports.Loopback(), []int{100}, 500, 4000
@@ -107,7 +109,7 @@ func (o *outpost) away(trackersFile string) {
 
 func (o *outpost) order(action programme.Action) (m dashboard.Match) {
 	await(o, "an order to be taken", func() bool {
-		l, err := must(origin.NewClient(o.settings, "")).Order(o.Context(), origin.Order{Action: action, Title: map[programme.Action]string{programme.Start: "Final"}[action]})
+		l, err := must(control.NewClient(o.settings, "")).Order(o.Context(), control.Order{Action: action, Title: map[programme.Action]string{programme.Start: "Final"}[action]})
 		if err == nil {
 			m = l.Matches[len(l.Matches)-1]
 		}
@@ -205,7 +207,7 @@ func askWhenStale(t *testing.T, begin func(*outpost)) {
 	o.order(programme.Start)
 	// A relay may go by word of a pause for leastStale, and by a reach for three times reachEvery.
 	await(t, "the second match to be well under way", func() bool {
-		l, err := must(origin.NewClient(o.settings, "")).Programme(t.Context())
+		l, err := must(control.NewClient(o.settings, "")).Programme(t.Context())
 		return err == nil && l.OnAir && l.Now.Sub(l.Matches[len(l.Matches)-1].Start) > 12*time.Second
 	})
 	o.thaw()

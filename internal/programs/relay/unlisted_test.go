@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/replica"
 )
 
@@ -18,7 +19,7 @@ func TestARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
 }
 
 func testARelayThatIsNotListedFindsAnOriginWithNoTrackerOfItsOwn(t *testing.T) {
-	tracker, c := &httptest.Server{Listener: memnet.Listen(t), Config: &http.Server{}}, origin.DefaultConfig()
+	tracker, c := &httptest.Server{Listener: memnet.Listen(t), Config: &http.Server{}}, settings.Default()
 	c.Data, c.Listen, c.Admin, c.Synthetic, c.LayersKbps = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true, []int{100}
 	c.OwnTracker, c.Trackers = false, []string{"http://" + tracker.Listener.Addr().String()}
 	o := must(origin.Start(t.Context(), c, origin.Options{Log: quiet}))

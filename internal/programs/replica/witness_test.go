@@ -12,11 +12,12 @@ import (
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/settings"
 )
 
 func TestATrackerShowsTheSignedListToAnOriginThatHasLostIt(t *testing.T) {
 	t.Parallel()
-	tracker, c, log := httptest.NewUnstartedServer(nil), origin.DefaultConfig(), slog.New(slog.DiscardHandler)
+	tracker, c, log := httptest.NewUnstartedServer(nil), settings.Default(), slog.New(slog.DiscardHandler)
 	c.Data, c.Listen, c.Admin, c.Synthetic = t.TempDir(), "127.0.0.1:0", "127.0.0.1:0", true
 	relay := ports.Loopback()
 	c.Trackers, c.Relays = []string{"http://" + tracker.Listener.Addr().String()}, []string{"http://" + relay}

@@ -22,7 +22,8 @@ import (
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
-	server "layermesh/internal/programs/origin"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/clip"
 )
@@ -85,8 +86,8 @@ func (s *season) startMembers() {
 	started.Wait()
 }
 
-func (o *origin) client() *server.Client {
-	return must(server.NewClient(server.Config{Data: filepath.Dir(o.token)}, o.admin))
+func (o *origin) client() *control.Client {
+	return must(control.NewClient(settings.Config{Data: filepath.Dir(o.token)}, o.admin))
 }
 
 func (s *season) leader() (leader *origin) {
@@ -94,7 +95,7 @@ func (s *season) leader() (leader *origin) {
 		return slices.ContainsFunc(s.members, func(o *origin) bool {
 			g, _ := o.client().Group(s.Context())
 			leader = o
-			return slices.ContainsFunc(g.Members, func(m server.Member) bool { return m.Self && m.State == "leading" })
+			return slices.ContainsFunc(g.Members, func(m control.Member) bool { return m.Self && m.State == "leading" })
 		})
 	})
 	return leader

@@ -1,0 +1,182 @@
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/allowance"
+	"layermesh/internal/programs/origin/condition"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/fresh"
+	"layermesh/internal/programs/origin/intake"
+	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/roster"
+	"layermesh/internal/programs/origin/seat"
+	"layermesh/internal/programs/origin/seeding"
+	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/shelf"
+	"layermesh/internal/programs/origin/tally"
+	"layermesh/internal/programs/origin/tender"
+	"layermesh/internal/video/media"
+)
+
+// house is what the server lends a channel.
+type house struct {
+	url   string // of the public port, for viewers
+	page  http.Handler
+	stack *rtc.Stack
+	gate  seeding.Gate
+}
+
+// Channel is one broadcast at one member. It only joins the parts together: each owns its state, and none knows of the channel.
+type Channel struct {
+	life
+	house         house
+	cfg           settings.Config
+	log           *slog.Logger
+	folder, saved folder.Folder // the data folder, and the broadcast's in it
+	broadcast     ledger.Config
+	secrecy       folder.Secrecy
+
+	ingestToken, adminToken string
+
+	seat      *seat.Seat
+	roster    *roster.Roster
+	tender    *tender.Tender
+	intake    *intake.Intake
+	seeding   *seeding.Seeding
+	shelf     *shelf.Shelf
+	library   *library.Library
+	tally     *tally.Tally
+	prober    allowance.Prober
+	fresh     *fresh.Gauge
+	judge     *condition.Judge
+	desk      *control.Desk
+	dashboard *dashboard.Dashboard
+
+	forViewers, forOperator *fresh.Router
+}
+
+// openChannel returns one that is serving viewers and taking segments, or a member that will once it has caught up with its group. It must be closed.
+func openChannel(ctx context.Context, cfg settings.Config, f folder.Folder, h house, o Options) (*Channel, error) {
+	c := &Channel{house: h, cfg: cfg, log: o.Log, folder: f, dashboard: dashboard.New()}
+	c.begin(ctx)
+	err := c.openLedger(o)
+	if err == nil {
+		c.assemble()
+		err = c.start()
+	}
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// openLedger reads the folder, and opens the parts that can refuse it.
+func (c *Channel) openLedger(o Options) (err error) {
+	if err := c.openFolder(o); err != nil {
+		return err
+	}
+	if err := c.secrecy.Open(c.folder, c.saved, c.broadcast, c.log); err != nil {
+		return err
+	}
+	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
+	c.roster, err = roster.New(c.cfg, c.broadcast, c.house.url, c.saved)
+	if err != nil {
+		return err
+	}
+	c.ingestToken, c.adminToken, err = c.folder.Tokens()
+	if err != nil {
+		return err
+	}
+	c.library = library.New(c.cfg, c.broadcast, c.saved, c.log)
+	return c.openSeat(o)
+}
+
+// assemble makes the other parts, and hands each what it needs of the rest.
+func (c *Channel) assemble() {
+	cfg, id := c.cfg, c.broadcast.Identity()
+	c.roster.Follow(c.seat)
+	c.library.Follow(c.seat)
+	c.tender = tender.New(c.broadcast, c.folder, c.seat, c.roster)
+	c.intake = intake.New(c.seat, cfg.Upload(), c.log)
+	c.tally = tally.Open(cfg, id, c.seat, c.library.Catalogue, c.log)
+	c.seeding = seeding.New(seeding.Config{
+		Key: c.broadcast.Key, Stream: id, Upload: cfg.Upload(), OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Stack: c.house.stack, Gate: c.house.gate, Log: c.log,
+		Link: c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed,
+	}, c.seat)
+	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})
+	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}
+	c.judge = &condition.Judge{
+		Seat: c.seat, Format: c.broadcast.Format, Doubt: c.fresh.Doubt,
+		LacksVideo: c.library.Lacks, LacksSummaries: c.tally.Lacking, SinceOverdue: c.intake.SinceOverdue, Withheld: c.roster.Withheld,
+	}
+	c.desk = &control.Desk{
+		Name: id.Name, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
+		Link: c.tender.Text, Condition: c.judge.Now, Log: c.log, Running: c.ctx, Stop: c.fail,
+	}
+	c.seat.OnCensus(func(from string, message []byte) {
+		if c.seeding.IsPresent() {
+			c.tally.Met("http://" + from)
+			c.seeding.Shared(message)
+		}
+	})
+	c.forViewers, c.forOperator = c.publicRoutes(), c.adminRoutes()
+}
+
+// signed hands what the ledger has signed to the parts that are not in the mesh.
+func (c *Channel) signed(news keeper.Signed) {
+	c.shelf.Take(news)
+	for _, seg := range news.Segments {
+		c.intake.Aired(media.Layers(seg, 1)[0], seg.Format.Segment)
+		c.library.Wake()
+	}
+}
+
+// start sets the parts going.
+func (c *Channel) start() error {
+	c.tasks.Go(func() { c.library.Run(c.ctx) })
+	c.tasks.Go(func() { c.tally.Run(c.ctx) })
+	c.onClose(c.seeding.Leave)
+	c.seeding.Step(c.ctx)
+	c.hearTrackers()
+	c.seeding.Step(c.ctx)
+	if err := c.tender.Update(c.ctx, c.seat.Status()); err != nil {
+		return err
+	}
+	c.tasks.Go(func() { c.seeding.Run(c.ctx) })
+	c.tasks.Go(func() {
+		c.roster.Relearn(c.ctx, c.broadcast, c.log)
+		began := time.Now()
+		c.tender.Run(c.ctx, func() { c.waitForWitness(began) }, c.log)
+	})
+	policy := allowance.Policy{Cap: c.cfg.CDNMbps * mesh.Mbps, Upper: c.cfg.CDNFill == settings.FillAll}
+	c.tasks.Go(func() { allowance.Steer(c.ctx, policy, c.seat, c.seeding, c.log) })
+	c.tasks.Go(func() { c.shelf.KeepMarks(c.ctx, c.seat, c.log) })
+	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
+	c.openDashboard()
+	if c.cfg.Synthetic {
+		c.tasks.Go(func() { ingest.Synthesize(c.ctx, c.intake) })
+	}
+	return nil
+}
+
+// hearTrackers gives an origin that is alone, and has been rebooted, the time that the lone trackers have kept.
+func (c *Channel) hearTrackers() {
+	if !c.seat.IsAlone(c.seat.Status()) {
+		return
+	}
+	if ahead, known := c.roster.TrackersTime(c.ctx); known {
+		c.seat.Hear("trackers", ahead)
+	}
+}

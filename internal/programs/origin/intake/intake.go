@@ -1,0 +1,66 @@
+// Package intake is the ledger as encoders reach it, and the operator's picture of what they send.
+package intake
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/extras"
+	"layermesh/internal/network/node"
+	"layermesh/internal/video/media"
+)
+
+// Intake is an [ingest.Ledger] that checks and notes what it passes on.
+type Intake struct {
+	ingest.Ledger
+	upload float64
+	log    *slog.Logger
+
+	overdue atomic.Int64 // when a new segment was last refused as too late, by [node.Now]
+	slow    rate.Sometimes
+	preview preview
+}
+
+// New returns one for an origin that can send so many bytes a second.
+func New(l ingest.Ledger, upload float64, log *slog.Logger) *Intake {
+	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}}
+}
+
+// SinceOverdue returns how long ago a new segment was last refused as too late.
+func (in *Intake) SinceOverdue() time.Duration { return node.Now() - time.Duration(in.overdue.Load()) }
+
+// Aired takes the base of a segment that has been signed.
+func (in *Intake) Aired(base []byte, length time.Duration) { in.preview.add(onAir, base, length) }
+
+// Submit refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
+func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
+	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
+		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
+	}
+	st, began := in.Status(), node.Now()
+	if len(h.Layers) > 0 {
+		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)
+		h.Extras = extras.Extras{Lines: media.Lines(h.Layers)}.Encode()
+	}
+	got, err := in.Ledger.Submit(h)
+	switch took := node.Now() - began; {
+	case errors.Is(err, ledger.ErrOffAir), errors.Is(err, ledger.ErrBeforeStart):
+		in.preview.add(h.Feed, h.Layers[0], st.Format.Segment)
+	case errors.Is(err, ledger.ErrOverdue) && !h.Leftover && !h.Again:
+		in.overdue.Store(int64(node.Now()))
+	case err == nil && h.Feed != "" && h.Feed == st.Turn && took > st.Format.Segment: // a standby's request is held on purpose
+		in.slow.Do(func() {
+			in.log.Warn("a segment took longer to save than it lasts; if that goes on, video is lost, so check the disks and the lines between members", "took", took.Round(time.Millisecond))
+		})
+	}
+	return got, err
+}

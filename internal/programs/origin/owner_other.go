@@ -1,6 +1,0 @@
-//go:build !unix
-
-package origin
-
-// checkOwner has nothing to do where a new file takes its folder's permissions.
-func checkOwner(string) error { return nil }

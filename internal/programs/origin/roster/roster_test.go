@@ -1,0 +1,144 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+)
+
+// listsCarriedRelay reports whether a group's next broadcast lists a relay, once each member in turn has revised the list.
+// Each argument is a member: true if the last command that its folder noted added the relay, and false if that retired it.
+func listsCarriedRelay(added ...bool) bool {
+	relay := servers.Server{Role: servers.Relay, Address: aRelay}
+	var st ledger.Status
+	for i := range added {
+		st.Members = append(st.Members, ledger.Member{Address: string(rune('a' + i))})
+	}
+	var b ledger.Bulletin
+	for i, m := range st.Members {
+		r := &Roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), blank: true}
+		r.own, r.carried.Named = r.member(m.Address), with(servers.List{}, relay)
+		if added[i] {
+			r.carried.Added = r.carried.Named
+		} else {
+			r.carried.Version++
+		}
+		a := must(r.revise(b, st).amendment())
+		b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
+	}
+	return has(readDraft(b).list, relay)
+}
+
+func TestAGroupCarriesACommandsRelayIntoTheNextBroadcast(t *testing.T) {
+	if !listsCarriedRelay(true, true, true) {
+		t.Error("the group has forgotten the relay")
+	}
+}
+
+func TestAMemberThatMissedARetireDoesNotBringTheRelayBack(t *testing.T) {
+	if !listsCarriedRelay(true) {
+		t.Fatal("not even one origin carries the relay over")
+	} else if listsCarriedRelay(true, false, false) || listsCarriedRelay(false, false, true) {
+		t.Error("the retired relay is back")
+	}
+}
+
+func TestTheCommandsOfRelease03AreRemembered(t *testing.T) {
+	wantCommandsRecalled(t, 1)
+}
+
+func TestAGroupRemembersTheCommandsOfRelease03(t *testing.T) {
+	wantCommandsRecalled(t, 3)
+}
+
+// rosters returns those of a group whose members have these settings, and a function that has each in turn revise a list.
+func rosters(settings ...servers.List) (all []*Roster, revise func(ledger.Bulletin) ledger.Bulletin) {
+	var st ledger.Status
+	for i, own := range settings {
+		st.Members = append(st.Members, ledger.Member{Address: string(rune('a' + i))})
+		r := &Roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: own}
+		r.own, all = r.member(st.Members[i].Address), append(all, r)
+	}
+	return all, func(b ledger.Bulletin) ledger.Bulletin {
+		for _, r := range all {
+			a := must(r.revise(b, st).amendment())
+			b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
+		}
+		return b
+	}
+}
+
+func wantCommandsRecalled(t *testing.T, members int) {
+	relay := func(name string) servers.Server { return servers.Server{Role: servers.Relay, Address: aRelay + name} }
+	retired, added, set := relay("/old"), relay("/new"), relay("/set")
+	all, revise := rosters(slices.Repeat([]servers.List{with(servers.List{}, retired)}, members)...)
+	all[members-1].settings = with(all[members-1].settings, set)
+	for _, r := range all {
+		r.listed = &r.settings
+	}
+	b := revise(ledger.Bulletin{Version: 1, Body: must(servers.List{}.Revise(servers.List{Servers: []servers.Server{added, set}})).Encode()})
+	if got := readDraft(b).memo.Commanded; !has(got, retired) || !has(got, added) || has(got, set) {
+		t.Errorf("it remembers %+v", got)
+	}
+}
+
+func TestWhatOneMembersSettingsTookOutStaysOutOfTheNextBroadcast(t *testing.T) {
+	full := servers.List{Servers: []servers.Server{{Role: servers.Relay, Address: aRelay}}, CDN: aRelay + "/cdn"}
+	for _, undone := range []bool{false, true} {
+		all, revise := rosters(full, full, full)
+		b := revise(ledger.Bulletin{})
+		all[1].settings = servers.List{}
+		if b = revise(b); undone {
+			all[1].settings = full
+		}
+		for _, r := range all {
+			r.carried, r.blank = r.toCarry(readDraft(b)), true
+		}
+		if next := readDraft(revise(revise(ledger.Bulletin{}))).list; has(next, full.Servers[0]) != undone || (next.CDN != "") != undone {
+			t.Errorf("if the edit is undone is %v, and the list is %+v", undone, next)
+		}
+	}
+}
+
+const aRelay = "https://relay.example.org"
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// log is the ledger of an origin that is alone.
+type log struct{ list ledger.Bulletin }
+
+func (l *log) Status() ledger.Status                 { return ledger.Status{Members: []ledger.Member{{Address: "a"}}} }
+func (l *log) Bulletin(stream.Topic) ledger.Bulletin { return l.list }
+
+func (l *log) Amend(a ledger.Amendment) error {
+	l.list = ledger.Bulletin{Version: l.list.Version + 1, Body: a.Body, Memo: a.Memo}
+	return nil
+}
+
+func TestACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
+	relay := func(name string) servers.Server { return servers.Server{Role: servers.Relay, Address: aRelay + name} }
+	dead, lost, added := relay("/dead"), relay("/lost"), relay("/added")
+	all, _ := rosters(with(servers.List{}, dead))
+	r := all[0]
+	r.own.Address = "https://live.example.org"
+	r.Follow(new(log))
+	must(r.Settle())
+	found := r.draft()
+	list := must(found.list.Revise(with(found.list, lost)))
+	must(0, r.ledger.Amend(must(r.Replace(dead, added))))
+	r.adopt(stream.Bulletin{Version: found.from.Version + 1, Body: list.Encode()}, found, slog.New(slog.DiscardHandler))
+	st := r.ledger.Status()
+	if listed := r.Wanted(st).Addresses(servers.Relay); !slices.Equal(listed, []string{added.Address}) || !slices.Equal(r.Withheld(st), []string{lost.Address}) {
+		t.Errorf("it lists %v, and withholds %v", listed, r.Withheld(st))
+	}
+}

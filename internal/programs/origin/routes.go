@@ -1,0 +1,119 @@
+package origin
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/fresh"
+	"layermesh/internal/programs/origin/intake"
+	"layermesh/internal/programs/origin/port"
+	"layermesh/internal/programs/origin/seeding"
+	"layermesh/internal/programs/origin/tally"
+)
+
+// publicRoutes serves what viewers need, and nothing else.
+func (c *Channel) publicRoutes() *fresh.Router {
+	rt := fresh.NewRouter(c.fresh)
+	rt.Handle("POST "+dashboard.ReportPath, fresh.Anyone, fresh.Current, c.dashboard.Reports())
+	// An old link leads to the present servers, and is a newcomer's only way to them from a member that is cut off.
+	rt.Handle("GET "+streamlink.LinkPath, fresh.Anyone, fresh.Ageless, http.HandlerFunc(c.serveLink))
+	c.shelf.Mount(rt, c.library.Past(c.shelf.Held), c.seeding.Unfit)
+	if c.cfg.OwnTracker { // what it says of the broadcast is signed
+		rt.Handle(streamlink.TrackerPath, fresh.Anyone, fresh.Ageless, c.seeding)
+	}
+	rt.Handle("/", fresh.Anyone, fresh.Ageless, c.house.page)
+	return rt
+}
+
+// adminRoutes serves the encoder and the operator.
+func (c *Channel) adminRoutes() *fresh.Router {
+	feed := c.dashboard.WatchIngest(c.ingestHandler())
+	operator := func(next http.Handler) http.Handler { return port.OperatorsOnly(c.adminToken, next) }
+	encoder := func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if port.HasToken(r, c.ingestToken) {
+				next.ServeHTTP(w, r)
+			} else {
+				feed.ServeHTTP(w, r) // which refuses it
+			}
+		})
+	}
+	rt, servers, matches := fresh.NewRouter(c.fresh), c.desk.Servers(), c.desk.Programme()
+	rt.Handle(ingest.Path, encoder, fresh.Prompt, feed)
+	rt.Handle("PUT "+ingest.Path, encoder, fresh.Referred, feed)
+	rt.Handle("GET /healthz", fresh.Anyone, fresh.Candid, http.HandlerFunc(c.health))
+	rt.Handle(control.GroupPath, operator, fresh.Candid, servers)
+	rt.Handle("PATCH "+control.GroupPath, operator, fresh.Referred, servers)
+	rt.Handle(control.ProgrammePath, operator, fresh.Current, c.unlessLost(matches))
+	rt.Handle("PATCH "+control.ProgrammePath, operator, fresh.Referred, matches)
+	rt.Handle(archive.Path, operator, fresh.Referred, c.library.Exports()) // with no majority, it lists what it has, and says that there may be more
+	rt.Handle("GET "+intake.PreviewPath, operator, fresh.Current, c.intake.Preview(c.seat))
+	rt.Handle("GET "+tally.Path, operator, fresh.Current, c.tally)
+	rt.Handle("GET /state", operator, fresh.Candid, c.dashboard)
+	rt.Handle("GET /metrics", operator, fresh.Candid, c.dashboard)
+	rt.Handle("/", operator, fresh.Ageless, dashboard.Page())
+	return rt
+}
+
+func (c *Channel) ingestHandler() http.Handler {
+	if c.cfg.Synthetic {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
+		})
+	}
+	return &ingest.Handler{Stream: c.broadcast.Identity(), Token: c.ingestToken, Ledger: c.intake, Secret: c.secrecy.IsKept, WasPublic: c.secrecy.WasPublic}
+}
+
+// unlessLost refuses while no member has a trace of the broadcast. Their log is then empty, and the broadcast may not be.
+func (c *Channel) unlessLost(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.seeding.IsLost() {
+			fresh.Unavailable(w, ledger.ErrLost.Error())
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// health answers 200 if the origin would announce what it was handed. Having no
+// feed is not its fault, and restarting it would not help.
+func (c *Channel) health(w http.ResponseWriter, _ *http.Request) {
+	now := c.judge.Now()
+	w.Header().Set("Content-Type", "application/json")
+	if now.Status == dashboard.Failing || now.Status == dashboard.Recovering {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	json.NewEncoder(w).Encode(struct {
+		Status dashboard.Status `json:"status"`
+		Seq    uint32           `json:"seq"`
+		Cause  string           `json:"cause,omitempty"`
+	}{now.Status, now.Seq, now.Cause})
+}
+
+// serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
+// elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
+func (c *Channel) serveLink(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	switch link := c.tender.Text(); {
+	case c.secrecy.IsUnknown() && !c.cfg.Unlisted && !c.seat.Status().Serving:
+		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
+	case c.cfg.Unlisted || c.secrecy.IsKept():
+		http.Error(w, "this broadcast is only for those who have its whole link", http.StatusNotFound)
+	case link == "":
+		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
+	case c.cfg.Page == "":
+		fmt.Fprint(w, link[strings.Index(link, "#"):])
+	default:
+		fmt.Fprint(w, link)
+	}
+}
