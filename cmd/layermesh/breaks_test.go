@@ -32,10 +32,10 @@ func TestTheEncoderRepeatsABreakInLaterSegments(t *testing.T) {
 		t.Fatal(err)
 	}
 	cfg, health := encode.Config{Ladder: []int{100}, Segment: time.Second}, func() (h ingest.Health) { return h }
-	err = new(encodeCmd).deliver(ctx, client, cfg, slog.New(slog.DiscardHandler), health, func(ctx context.Context, emit func([][]byte) error) error {
+	err = new(encodeCmd).deliver(ctx, client, cfg, slog.New(slog.DiscardHandler), health, func(ctx context.Context, emit func(encode.Segment) error) error {
 		for ticks := time.Tick(20 * time.Millisecond); ctx.Err() == nil; <-ticks {
-			emit([][]byte{timed.Append(nil, []timed.Event{{Kind: timed.SCTE35, Data: splice}}, nil)})
-			emit([][]byte{bytes.Clone(later)})
+			emit(encode.Segment{Layers: [][]byte{timed.Append(nil, []timed.Event{{Kind: timed.SCTE35, Data: splice}}, nil)}})
+			emit(encode.Segment{Layers: [][]byte{bytes.Clone(later)}})
 		}
 		return nil
 	})

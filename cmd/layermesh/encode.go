@@ -73,13 +73,12 @@ type encodeCmd struct {
 	LayersKbps []int  `placeholder:"N" help:"Each layer's own rate, base first (default: the broadcast's if it has begun, or else 400,1200,2400)."`
 	Size       string `default:"1280x720" help:"The size of the top layer's picture."`
 	FPS        int    `placeholder:"N" help:"The most frames a second (default: the feed's, up to 60)."`
-	SoundKbps  int    `default:"48" help:"How much of the base layer's rate goes on sound."`
+	SoundKbps  int    `default:"48" help:"How much of the base layer's rate goes on sound. From 80 it is in stereo."`
 	Codec      string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
-	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: faster, or veryfast beyond 720p30)."`
+	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: the best that this machine has time for, moment by moment)."`
 	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
 
-	meter  feed.Meter
-	placed ledger.Source // the segment in hand
+	meter feed.Meter
 }
 
 func (c *encodeCmd) Run(ctx context.Context) error {
@@ -131,19 +130,20 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 		h := c.meter.Health()
 		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
 	}
-	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func([][]byte) error) error {
+	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func(encode.Segment) error) error {
 		return c.encode(ctx, source, cfg, log, emit)
 	})
 }
 
 // deliver gives the segments that a function makes to the origin, or to the preview.
-func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg encode.Config, log *slog.Logger, report func() ingest.Health, produce func(context.Context, func([][]byte) error) error) error {
+func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg encode.Config, log *slog.Logger, report func() ingest.Health, produce func(context.Context, func(encode.Segment) error) error) error {
 	if c.Preview != "" {
 		preview, err := output.NewPreview(c.Preview, len(cfg.Ladder))
 		if err != nil {
 			return fmt.Errorf("%w; choose another folder with --preview", err)
 		}
-		return cmp.Or(produce(ctx, preview.Add), preview.Close())
+		err = produce(ctx, func(s encode.Segment) error { return preview.Add(s.Layers) })
+		return cmp.Or(err, preview.Close())
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
@@ -156,20 +156,22 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	group.Go(func() error {
 		defer segments.Close()
 		var breaks hls.Reminder
-		return produce(ctx, func(layers [][]byte) error {
-			layers[0] = breaks.Append(layers[0], cfg.Segment)
-			segments.AddFrom(layers, c.placed)
+		return produce(ctx, func(s encode.Segment) error {
+			s.Layers[0] = breaks.Append(s.Layers[0], cfg.Segment)
+			segments.AddSegment(ingest.Segment{Layers: s.Layers, Ladder: s.Ladder, Source: placeOf(s.Moment)})
 			return nil
 		})
 	})
 	return group.Wait()
 }
 
-// place takes the moment of the next segment's first picture. The origin begins a match by that, and lets a standby take over.
-func (c *encodeCmd) place(m media.Moment) {
-	if c.placed = (ledger.Source{Name: m.Clock, Ticks: m.Ticks & (timed.Wrap - 1)}); !m.Made.IsZero() {
-		c.placed.Making = max(time.Since(m.Made), time.Millisecond)
+// placeOf returns that of a segment whose first picture is of a moment. The origin begins a match by it, and lets a standby take over.
+func placeOf(m media.Moment) ledger.Source {
+	source := ledger.Source{Name: m.Clock, Ticks: m.Ticks & (timed.Wrap - 1)}
+	if !m.Made.IsZero() {
+		source.Making = max(time.Since(m.Made), time.Millisecond)
 	}
+	return source
 }
 
 // consult takes from the origin what it has already decided.
@@ -216,8 +218,8 @@ func secretFrom(file, variable string) (string, error) {
 }
 
 // encode emits the input's segments.
-func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func([][]byte) error) error {
-	source.Segment, cfg.Placed = cfg.Segment, c.place
+func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func(encode.Segment) error) error {
+	source.Segment, cfg.Live = cfg.Segment, c.Preview == ""
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		for reel := (&encode.Reel{Frames: frames}); ; {
 			// A preview must lose nothing, but a broadcast must go on.

@@ -51,10 +51,9 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 		h := ladder.Health() // all of which is the source's doing, and none for want of CPU
 		return ingest.Health{Repeated: h.Lost + h.Held, Stalled: h.Stalled, Silent: h.Silent}
 	}
-	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func([][]byte) error) error {
+	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func(encode.Segment) error) error {
 		return ladder.Run(ctx, func(layers [][]byte) error {
-			c.place(ladder.Moment())
-			return emit(layers)
+			return emit(encode.Segment{Layers: layers, Moment: ladder.Moment()})
 		})
 	})
 }

@@ -14,19 +14,22 @@ import (
 )
 
 const (
+	x264 = "libx264"
 	// heldBack is how many seconds of pictures x264 may hold. Each further thread
 	// holds one, and it looks ahead through the rest. That delays the broadcast by
 	// as much, and earns it: see journal/renditions.md.
 	heldBack = 0.6
-	// It gets a thread for each threadPixels a second, up to mostThreads.
-	threadPixels, mostThreads = 10e6, 6
-	// A rendition with more than leisurePixels a second gets a quicker preset, so
-	// that 720p50 fits in four cores with time to spare.
-	leisurePixels = 1280 * 720 * 32
+	// It gets a thread for each threadCores of work, up to mostThreads.
+	threadCores, mostThreads = 0.4, 6
+
+	// Sound reaches highestHertz. Below stereoKbps it is mono, since two channels would each be ten decibels noisier.
+	highestHertz, stereoKbps = 15500, 80
+	// Below clearKbps a channel has too few bits to spread so far, and ffmpeg chooses. From ampleKbps, it goes further unasked.
+	clearKbps, ampleKbps = 40, 64
 )
 
 // preferred lists the encoders that are tried when none is named, best picture first.
-var preferred = []string{"libx264", "h264_nvenc", "h264_qsv", "h264_videotoolbox", "h264_amf", "h264_vaapi", "h264_mf", "libopenh264"}
+var preferred = []string{x264, "h264_nvenc", "h264_qsv", "h264_videotoolbox", "h264_amf", "h264_vaapi", "h264_mf", "libopenh264"}
 
 // FindCodec returns the encoder that c names or, if it names none, the best that
 // ffmpeg offers. Either way it has been seen to work: ffmpeg also lists those for
@@ -89,24 +92,46 @@ func (c Config) try(ctx context.Context) error {
 const fragments = "-f mp4 -flush_packets 1 -movflags delay_moov+default_base_moof+skip_trailer"
 
 func (c Config) soundArguments() []string {
-	return strings.Fields(fmt.Sprintf("-probesize 32 -f s16le -ar %d -ac %d -i pipe:0 -c:a aac -b:a %dk %s -frag_duration 100000 pipe:1",
-		media.SampleRate, media.Channels, c.SoundKbps, fragments))
+	options, channelKbps := "", c.SoundKbps/media.Channels
+	if c.SoundKbps < stereoKbps { // ffmpeg's own mix is 3 dB louder
+		options, channelKbps = "-af pan=mono|c0=0.5*c0+0.5*c1", c.SoundKbps
+	}
+	if channelKbps >= clearKbps && channelKbps < ampleKbps {
+		options += fmt.Sprint(" -cutoff ", highestHertz)
+	}
+	return strings.Fields(fmt.Sprintf("-probesize 32 -f s16le -ar %d -ac %d -i pipe:0 %s -c:a aac -b:a %dk %s -frag_duration 100000 pipe:1",
+		media.SampleRate, media.Channels, options, c.SoundKbps, fragments))
+}
+
+// presetOf returns "" for the encoder's own default.
+func (c Config) presetOf(r rendition) string {
+	if c.Codec == x264 {
+		return cmp.Or(c.Preset, r.effort.preset)
+	}
+	return c.Preset
+}
+
+// x264Options gives only settings that gain by XPSNR as well as by PSNR.
+func (c Config) x264Options(r rendition) string {
+	threads := min(math.Ceil(r.cores()/threadCores), mostThreads)
+	params := fmt.Sprintf("scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f:psy=0:qcomp=0.5:aq-strength=0.8", max(0, heldBack*r.cadence.FPS()-threads+1))
+	if c.Preset == "" {
+		params += r.effort.params
+	}
+	return fmt.Sprintf("-profile:v high -threads %.0f -x264-params %s", threads, params)
 }
 
 func (c Config) videoArguments(r rendition) []string {
+	scaler := "lanczos"
+	if r.effort.mostLines > 0 {
+		scaler = "bilinear"
+	}
 	// Raw pictures name no colours. From 7.1, ffmpeg would take them for BT.601, and convert them to what the output names.
-	filter := fmt.Sprintf("setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709,scale=%d:%d:flags=lanczos,setsar=1", r.size.Width, r.size.Height)
-	preset, device, own := c.Preset, "", ""
-	switch fps := r.cadence.FPS(); c.Codec {
-	case "libx264":
-		pixels := fps * float64(r.size.Width*r.size.Height)
-		if pixels > leisurePixels {
-			preset = cmp.Or(preset, "veryfast")
-		}
-		preset = cmp.Or(preset, "faster")
-		threads := min(math.Ceil(pixels/threadPixels), mostThreads)
-		own = fmt.Sprintf("-profile:v high -threads %.0f -x264-params scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f",
-			threads, max(0, heldBack*fps-threads+1))
+	filter := fmt.Sprintf("setparams=range=tv:colorspace=bt709:color_primaries=bt709:color_trc=bt709,scale=%d:%d:flags=%s,setsar=1", r.size.Width, r.size.Height, scaler)
+	device, own := "", ""
+	switch c.Codec {
+	case x264:
+		own = c.x264Options(r)
 	case "h264_nvenc":
 		own = "-profile:v high -no-scenecut 1 -forced-idr 1"
 	case "h264_qsv":
@@ -119,7 +144,7 @@ func (c Config) videoArguments(r rendition) []string {
 		"-g %[10]d -force_key_frames expr:not(mod(n,%[10]d)) -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv %s+frag_keyframe",
 		device, c.Size.Width, c.Size.Height, int64(r.cadence.Frames)*1e6, r.cadence.Length.Microseconds(),
 		filter, c.Codec, own, r.kbps, r.cadence.Frames, fragments))
-	if preset != "" {
+	if preset := c.presetOf(r); preset != "" {
 		args = append(args, "-preset", preset)
 	}
 	return append(args, "pipe:1")

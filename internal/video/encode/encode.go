@@ -1,70 +1,65 @@
 package encode
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"golang.org/x/sync/errgroup"
 
-	"layermesh/internal/video/feed"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
 
-const (
-	// reportEvery is how many segments each report of the load covers.
-	reportEvery = 10
-	// Beyond tooBusy percent of the time, one hard scene puts the encoder behind live.
-	tooBusy = 90
-	// inProgress bounds the segments that are inside the workers. It is only ever a few.
-	inProgress = 256
-)
+// inProgress bounds the segments that are inside the workers. It is only ever a few.
+const inProgress = 256
+
+// Segment is what the encoder makes.
+type Segment struct {
+	Layers [][]byte
+	Ladder []int        // the rates that they were made for
+	Moment media.Moment // of the first frame
+}
 
 // encoder deals frames to its workers, and gathers what they make into segments.
 type encoder struct {
-	reel       *Reel
-	cadence    media.Cadence
-	renditions []rendition
-	video      []*worker // for each rendition
-	sound      *worker
-	dealt      chan asides // for each segment that has been dealt whole
-	dog        watchdog
-	placed     func(media.Moment)
+	reel    *Reel
+	cadence media.Cadence
+	log     *slog.Logger
+	crew    *crew // only for dealing
+	sound   *worker
+	dealt   chan dealt
+	dog     watchdog
 }
 
-// asides is what goes in a segment without passing through a worker.
-type asides struct {
+// dealt is a segment whose frames have all gone to the workers.
+type dealt struct {
+	plan
+	// The rest passes through no worker.
 	captions [][]byte // of each frame
 	events   []timed.Event
-	moment   media.Moment // of the first frame
+	moment   media.Moment
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
 // segment is filled out with its last picture, in silence. If a worker hangs, it returns [ErrHung].
 func Run(ctx context.Context, c Config, cadence media.Cadence, frames <-chan media.Frame, log *slog.Logger, emit func(layers [][]byte) error) error {
-	return (&Reel{Frames: frames}).Run(ctx, c, cadence, log, emit)
+	return (&Reel{Frames: frames}).Run(ctx, c, cadence, log, func(s Segment) error { return emit(s.Layers) })
 }
 
 // Run is the function of that name, but may be called again after [ErrHung].
-func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *slog.Logger, emit func(layers [][]byte) error) error {
+func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *slog.Logger, emit func(Segment) error) error {
 	watched, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
 	r.given = 0
-	e := &encoder{reel: r, cadence: cadence, renditions: c.renditions(cadence), dealt: make(chan asides, inProgress), placed: c.Placed}
-	e.sound = startWorker(ctx, group, &e.dog, c.FFmpeg, c.soundArguments())
-	for j, r := range e.renditions {
-		log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()), "video_kbps", r.kbps, "codec", c.Codec)
-		e.video = append(e.video, startWorker(ctx, group, &e.dog, c.FFmpeg, c.videoArguments(r)))
-	}
+	e := &encoder{reel: r, cadence: cadence, log: log, dealt: make(chan dealt, inProgress)}
+	start := func(args []string) *worker { return startWorker(ctx, group, &e.dog, c.FFmpeg, args) }
+	e.sound, e.crew = start(c.soundArguments()), newCrew(c, cadence, log, start)
 	group.Go(func() error { return e.deal(ctx) })
-	group.Go(func() error { return e.gather(ctx, log, emit) })
+	group.Go(func() error { return e.gather(ctx, emit) })
 	go e.dog.watch(ctx, c.Clock, fail)
 	err := group.Wait()
 	if err != nil && context.Cause(watched) == ErrHung {
@@ -75,112 +70,121 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 
 func (e *encoder) deal(ctx context.Context) error {
 	defer func() {
-		for _, w := range append(e.video, e.sound) {
-			close(w.in)
-		}
+		e.crew.dismiss()
+		close(e.sound.in)
 		close(e.dealt)
 		e.dog.draining.Store(true)
 	}()
-	var (
-		f       media.Frame
-		aside   asides
-		samples int64
-	)
 	for n := int64(0); ; n++ {
-		waited := e.dog.excuse()
-		next, ok := e.reel.next(ctx)
-		switch waited(); {
-		case ctx.Err() != nil:
+		first, ok := e.next(ctx)
+		if ctx.Err() != nil {
 			return ctx.Err()
-		case ok:
-			f = next
-		case len(aside.captions) > 0:
-			f = media.Frame{Picture: f.Picture}
-		default: // the last packet reaches beyond the last picture
+		}
+		if !ok { // the last packet reaches beyond the last picture
 			return send(ctx, e.sound.in, make([]byte, media.PacketSamples*media.SampleLen))
 		}
-
-		// Frames differ by a sample in their share of the sound, so after some
-		// have been dropped, the rest may be one out.
-		sound := make([]byte, (e.cadence.Ticks(n+1, media.SampleRate)-samples)*media.SampleLen)
-		if had := copy(sound, f.Sound); had > 0 {
-			copy(sound[had:], f.Sound[had-media.SampleLen:])
-		}
-		samples += int64(len(sound) / media.SampleLen)
-		err := send(ctx, e.sound.in, sound)
-		for j, r := range e.renditions {
-			if err == nil && n%int64(r.every) == 0 {
-				err = send(ctx, e.video[j].in, f.Picture)
-			}
-		}
-		into := time.Duration(e.cadence.Ticks(int64(len(aside.captions)), int64(time.Second)))
-		if len(aside.captions) == 0 {
-			aside.moment = f.Moment
-		} else if !f.Moment.Made.IsZero() { // by now, more of a backlog may have been seen
-			aside.moment.Made = slices.MinFunc([]time.Time{aside.moment.Made, f.Moment.Made.Add(-into)}, time.Time.Compare)
-		}
-		for _, event := range f.Events {
-			event.At = into
-			aside.events = append(aside.events, event)
-		}
-		if aside.captions = append(aside.captions, f.Captions); err == nil && len(aside.captions) == e.cadence.Frames {
-			err, aside = send(ctx, e.dealt, aside), asides{}
-		}
-		if err != nil {
+		if err := e.dealSegment(ctx, n, first); err != nil {
 			return err
 		}
 	}
 }
 
-func (e *encoder) gather(ctx context.Context, log *slog.Logger, emit func([][]byte) error) error {
-	var n, size int64
-	for aside := range e.dealt {
-		layers, err := e.segment(ctx, n, aside.captions)
-		if err == nil {
-			layers[0] = timed.Append(layers[0], aside.events, log)
-			if e.placed != nil {
-				e.placed(aside.moment)
-			}
-			waited := e.dog.excuse()
-			err = emit(layers)
-			waited()
+// next returns false once the frames or the context have ended.
+func (e *encoder) next(ctx context.Context) (media.Frame, bool) {
+	defer e.dog.excuse()()
+	return e.reel.next(ctx)
+}
+
+// dealSegment deals the n'th, which begins with a frame that is in hand.
+func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error {
+	d := dealt{plan: e.crew.next(), moment: f.Moment}
+	for i := range e.cadence.Frames {
+		if i > 0 {
+			f = e.after(ctx, f)
 		}
+		if err := send(ctx, e.sound.in, e.soundOf(f, n*int64(e.cadence.Frames)+int64(i))); err != nil {
+			return err
+		}
+		if err := d.show(ctx, i, f.Picture); err != nil {
+			return err
+		}
+		d.note(f, time.Duration(e.cadence.Ticks(int64(i), int64(time.Second))))
+	}
+	if ctx.Err() != nil { // so the last frames were not real
+		return ctx.Err()
+	}
+	return send(ctx, e.dealt, d)
+}
+
+// after returns the frame that follows one. If they have ended, that is its picture again.
+func (e *encoder) after(ctx context.Context, f media.Frame) media.Frame {
+	if next, ok := e.next(ctx); ok {
+		return next
+	}
+	return media.Frame{Picture: f.Picture}
+}
+
+// soundOf returns the n'th frame's sound. Frames differ by a sample in their
+// share of it, so after some have been dropped, the rest may be one out.
+func (e *encoder) soundOf(f media.Frame, n int64) []byte {
+	samples := e.cadence.Ticks(n+1, media.SampleRate) - e.cadence.Ticks(n, media.SampleRate)
+	sound := make([]byte, samples*media.SampleLen)
+	had := copy(sound, f.Sound)
+	if had > 0 {
+		copy(sound[had:], f.Sound[had-media.SampleLen:])
+	}
+	return sound
+}
+
+// note keeps what goes with a frame, which is so far into the segment.
+func (d *dealt) note(f media.Frame, into time.Duration) {
+	if !f.Moment.Made.IsZero() { // by now, more of a backlog may have been seen
+		d.moment.Made = slices.MinFunc([]time.Time{d.moment.Made, f.Moment.Made.Add(-into)}, time.Time.Compare)
+	}
+	for _, event := range f.Events {
+		event.At = into
+		d.events = append(d.events, event)
+	}
+	d.captions = append(d.captions, f.Captions)
+}
+
+func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
+	var n int64
+	news := reporter{log: e.log, segment: e.cadence.Length}
+	for d := range e.dealt {
+		s, err := e.segment(ctx, n, d)
+		if err != nil {
+			return err
+		}
+		news.add(s, d.plan)
+		waited := e.dog.excuse()
+		err = emit(s)
+		waited()
 		if err != nil {
 			return err
 		}
 		e.reel.release(e.cadence.Frames)
-		for _, l := range layers {
-			size += int64(len(l))
-		}
-		if n++; n%reportEvery == 0 {
-			e.report(log.With("segments", n), size)
-			size = 0
-		}
+		n++
 	}
 	return nil
 }
 
-// segment returns the n'th segment's layers.
-func (e *encoder) segment(ctx context.Context, n int64, captions [][]byte) (layers [][]byte, err error) {
-	layers = make([][]byte, len(e.renditions))
-	for j, r := range e.renditions {
-		t, err := e.video[j].take(ctx, r.cadence.Frames)
-		if err == nil {
-			err = r.finish(&t, n, captions)
-		}
-		if err == nil {
-			layers[j], err = t.Append(nil, uint32(n+1))
-		}
-		if err != nil {
-			return nil, fmt.Errorf("cannot encode layer %d: %w", j+1, err)
-		}
+// segment returns the n'th.
+func (e *encoder) segment(ctx context.Context, n int64, d dealt) (Segment, error) {
+	layers, err := d.pictures(ctx, n, d.captions)
+	if err != nil {
+		return Segment{}, err
 	}
 	t, err := e.packets(ctx, n)
 	if err != nil {
-		return nil, fmt.Errorf("cannot encode the sound: %w", err)
+		return Segment{}, fmt.Errorf("cannot encode the sound: %w", err)
 	}
 	layers[0], err = t.Append(layers[0], uint32(n+1))
-	return layers, err
+	if err != nil {
+		return Segment{}, err
+	}
+	layers[0] = timed.Append(layers[0], d.events, e.log)
+	return Segment{Layers: layers, Ladder: d.ladder, Moment: d.moment}, nil
 }
 
 // packets returns the sound that begins within the n'th segment.
@@ -199,42 +203,4 @@ func (e *encoder) packets(ctx context.Context, n int64) (media.Track, error) {
 		s.Duration = media.PacketSamples
 	}
 	return t, err
-}
-
-// finish gives the pictures of the n'th segment their times and their captions.
-// However an encoder reorders them, the first is shown as the segment starts, so
-// that one rendition can follow another.
-func (r rendition) finish(t *media.Track, n int64, captions [][]byte) error {
-	var units h264.AVCC
-	if units.Unmarshal(t.Samples[0].Payload) != nil || !h264.IsRandomAccess(units) {
-		return errors.New("the encoder did not begin a segment with a key frame; choose another with --codec")
-	}
-	var at int64
-	shown := make([]int64, len(t.Samples))
-	for i, s := range t.Samples {
-		shown[i], at = at+int64(s.PTSOffset), at+int64(s.Duration)
-	}
-	inOrder := slices.Sorted(slices.Values(shown))
-	ticks := func(i int) int64 { return r.cadence.Ticks(n*int64(r.cadence.Frames)+int64(i), media.VideoScale) }
-	t.Scale, t.Start = media.VideoScale, uint64(ticks(0))
-	for i, s := range t.Samples {
-		place, _ := slices.BinarySearch(inOrder, shown[i])
-		s.Duration, s.PTSOffset, s.IsNonSyncSample = uint32(ticks(i+1)-ticks(i)), int32(ticks(place)-ticks(i)), i > 0
-		s.Payload = media.AddCaptions(s.Payload, bytes.Join(captions[place*r.every:][:r.every], nil))
-	}
-	return nil
-}
-
-// report logs the rate and the load of the latest segments, which had so many bytes.
-func (e *encoder) report(log *slog.Logger, size int64) {
-	var busy time.Duration
-	for _, w := range e.video {
-		busy = max(busy, time.Duration(w.busy.Swap(0)))
-	}
-	span := reportEvery * e.cadence.Length
-	if log = log.With("kbps", size*8/span.Milliseconds(), "busy_percent", int(100*busy/span)); 100*busy > tooBusy*span {
-		log.Warn("the encoder has no time to spare; " + feed.Remedy)
-	} else {
-		log.Info("encoded")
-	}
 }

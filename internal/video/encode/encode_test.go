@@ -242,7 +242,7 @@ func TestTheDefaultRenditions(t *testing.T) {
 	} {
 		c.Size = size
 		got := ""
-		for _, r := range c.renditions(media.NewCadence(50, time.Second)) {
+		for _, r := range c.renditions(media.NewCadence(50, time.Second), 0) {
 			got += fmt.Sprintf("%dx%d/%v ", r.size.Width, r.size.Height, r.cadence.FPS())
 		}
 		if got != want {

@@ -39,12 +39,13 @@ type Config struct {
 	FFmpeg    ffmpeg.Program
 	Clock     ffmpeg.Clock  // by which a worker is taken to have hung
 	Codec     string        // one of ffmpeg's H.264 encoders: see [FindCodec]
-	Preset    string        // of that encoder; "" is our choice
+	Preset    string        // of that encoder; with none, x264 works as hard as there is time for
 	Segment   time.Duration // nominally
 	Ladder    []int         // each layer's own rate, in kbit/s, with its boxes and any sound
 	Size      media.Size    // of the frames, and of the top rendition
 	SoundKbps int
-	Placed    func(media.Moment) // if set, is told that of each segment's first frame, just before the segment is emitted
+	Cores     int  // that it may plan to use; 0 is all that this program has
+	Live      bool // the frames come in real time, so it works less hard if it would fall behind
 }
 
 // Validate says what, if anything, makes the configuration unusable.
@@ -58,7 +59,7 @@ func (c Config) Validate() error {
 	case c.SoundKbps < 16 || c.SoundKbps > c.Ladder[0]/2:
 		return fmt.Errorf("the sound takes %d kbit/s; use from 16 to half of the base layer's %d", c.SoundKbps, c.Ladder[0])
 	}
-	for j, r := range c.renditions(media.NewCadence(2*baseFPS, c.Segment)) {
+	for j, r := range c.renditions(media.NewCadence(2*baseFPS, c.Segment), 0) {
 		if r.kbps < leastKbps {
 			return fmt.Errorf("layer %d has no room for a picture; give it at least %d kbit/s", j+1, c.Ladder[j]-r.kbps+leastKbps)
 		}
@@ -66,41 +67,62 @@ func (c Config) Validate() error {
 	return nil
 }
 
-// rendition is the video of one layer.
+// rendition is what one ffmpeg makes.
 type rendition struct {
 	size    media.Size
 	cadence media.Cadence
 	every   int // it has one in so many of the feed's frames
 	kbps    int
+	effort  effort
 }
 
-func (c Config) renditions(feed media.Cadence) []rendition {
+// renditions returns those of the ladder, at one of the efforts.
+func (c Config) renditions(feed media.Cadence, level int) []rendition {
 	all := make([]rendition, len(c.Ladder))
 	for j, kbps := range c.Ladder {
-		r, top := rendition{size: c.Size, cadence: feed, every: 1}, j == len(all)-1
+		r, top := rendition{size: c.Size, cadence: feed, every: 1, effort: efforts[level]}, j == len(all)-1
 		boxes := float64(trackBoxes)
 		if j == 0 {
 			kbps, boxes = kbps-c.SoundKbps, boxes+trackBoxes+packetBoxes*feed.Length.Seconds()*media.SampleRate/media.PacketSamples
-			if !top && math.Round(feed.FPS()) > baseFPS && feed.Frames%2 == 0 {
-				r.every, r.cadence.Frames = 2, feed.Frames/2
-			}
+		}
+		if j == 0 && !top {
+			r = r.asBase(level)
 		}
 		boxes += float64(pictureBoxes * r.cadence.Frames)
-		if r.kbps = kbps - int(boxes/feed.Length.Seconds()/mesh.Kbps); !top {
+		r.kbps = kbps - int(boxes/feed.Length.Seconds()/mesh.Kbps)
+		if !top {
 			r.size = sizeFor(r.kbps, c.Size)
+		}
+		if lines := efforts[level].mostLines; lines > 0 && lines < min(r.size.Width, r.size.Height) {
+			r.size = withLines(c.Size, lines)
 		}
 		all[j] = r
 	}
 	return all
 }
 
+// asBase returns the rendition as it is below others. It is small, and the worst picture, so it is worth more effort than they are.
+func (r rendition) asBase(level int) rendition {
+	r.effort = efforts[max(level-1, 0)]
+	if math.Round(r.cadence.FPS()) > baseFPS && r.cadence.Frames%2 == 0 {
+		r.every, r.cadence.Frames = 2, r.cadence.Frames/2
+	}
+	return r
+}
+
 // sizeFor returns the largest size, of the full one's shape, that a rate can fill.
 func sizeFor(kbps int, full media.Size) media.Size {
-	size, short := full, min(full.Width, full.Height)
+	size := full
 	for _, lines := range usualLines {
-		if lines < short && float64(1000*kbps) < leastBitsPerPixel*float64(size.Width*size.Height) {
-			size = media.Size{Width: (full.Width*lines/short + 1) &^ 1, Height: (full.Height*lines/short + 1) &^ 1}
+		if lines < min(full.Width, full.Height) && float64(1000*kbps) < leastBitsPerPixel*float64(size.Width*size.Height) {
+			size = withLines(full, lines)
 		}
 	}
 	return size
+}
+
+// withLines returns a size of the full one's shape, with so many lines on its shorter side.
+func withLines(full media.Size, lines int) media.Size {
+	short := min(full.Width, full.Height)
+	return media.Size{Width: (full.Width*lines/short + 1) &^ 1, Height: (full.Height*lines/short + 1) &^ 1}
 }

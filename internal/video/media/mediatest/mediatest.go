@@ -57,7 +57,7 @@ func Pictures(t testing.TB, file []byte, size media.Size, options ...string) (pi
 // Sound returns a file's sound as 16-bit stereo samples.
 func Sound(t testing.TB, file []byte) []byte {
 	t.Helper()
-	return FFmpeg(t, file, "-i", "-", "-f", "s16le", "-")
+	return FFmpeg(t, file, "-i", "-", "-ac", "2", "-f", "s16le", "-")
 }
 
 // PSNR returns how like the wanted pictures some others are, in decibels.

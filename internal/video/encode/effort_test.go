@@ -1,0 +1,149 @@
+package encode
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/ffmpeg"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+var hd = media.Size{Width: 1280, Height: 720}
+
+// idleCrew returns one whose workers are never started.
+func idleCrew(c Config, fps float64) *crew {
+	return newCrew(c, media.NewCadence(fps, c.Segment), quiet, func([]string) *worker { return &worker{in: make(chan []byte)} })
+}
+
+// describe gives the preset and the lines of each rendition.
+func describe(p plan) string {
+	var words []string
+	for _, part := range p.parts {
+		words = append(words, fmt.Sprint(part.effort.preset, "/", part.size.Height))
+	}
+	return strings.Join(words, " ")
+}
+
+func TestTheFirstEffortSuitsTheCores(t *testing.T) {
+	for _, c := range []struct {
+		cores int
+		fps   float64
+		live  bool
+		want  string
+	}{
+		{32, 50, true, "slow/432 slow/720 slow/720"},
+		{4, 30, true, "medium/432 medium/720 medium/720"},
+		{4, 50, true, "medium/432 veryfast/720 veryfast/720"},
+		{1, 30, true, "superfast/360 superfast/360 superfast/360"},
+		{1, 30, false, "veryfast/432 superfast/720 superfast/720"},
+	} {
+		cfg := config(400, 1200, 2400)
+		cfg.Size, cfg.Cores, cfg.Live = hd, c.cores, c.live
+		if got := describe(idleCrew(cfg, c.fps).next()); got != c.want {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
+}
+
+// machine runs a governor for some seconds, on so many real cores. It returns the furthest that it was behind live, and how often it changed.
+func machine(g *governor, costs []float64, cores float64, seconds int) (worst float64, changes int) {
+	behind := 0.0
+	for range seconds {
+		level := g.choose(costs)
+		load := costs[level] / cores
+		behind = max(behind+load-1, 0)
+		worst = max(worst, behind)
+		g.judge(load, time.Second, costs)
+		if g.choose(costs) != level {
+			changes++
+		}
+	}
+	return worst, changes
+}
+
+func TestTheEffortFallsAtOnceAndComesBackWithoutHunting(t *testing.T) {
+	cfg := config(400, 2400)
+	cfg.Size, cfg.Cores = hd, 8
+	for _, left := range []float64{0.95, 0.7, 0.5, 0.35} {
+		c := idleCrew(cfg, 50)
+		g, costs := &c.governor, c.costs()
+		best := g.choose(costs)
+		worst, changes := machine(g, costs, left*costs[best], 3600)
+		if worst >= 2 || changes > 16 || g.choose(costs) == best {
+			t.Errorf("with %v of the CPU that it needs, it fell %.1f s behind, and changed %d times in an hour", left, worst, changes)
+		}
+		machine(g, costs, 2*costs[best], 3600)
+		if got := g.choose(costs); got != best {
+			t.Errorf("an hour after it had its CPU back, it makes effort %d, not %d", got, best)
+		}
+	}
+}
+
+// counted returns frames that are each a little lighter than the last, as [wantCounted] expects.
+func counted(count int, size media.Size) <-chan media.Frame {
+	frames := make(chan media.Frame, count)
+	for i := range count {
+		picture := make([]byte, size.PictureLen())
+		for at := range picture {
+			picture[at] = 128
+			if at < size.Width*size.Height {
+				picture[at] = shade(i)
+			}
+		}
+		frames <- media.Frame{Picture: picture}
+	}
+	close(frames)
+	return frames
+}
+
+func shade(frame int) byte { return byte(30 + frame%25*8) }
+
+// wantCounted checks that a file shows every one of those frames once, in order and on time.
+func wantCounted(t *testing.T, file []byte, count int, fps float64) {
+	t.Helper()
+	wantEven(t, mediatest.Times(t, file, "v"), count, fps)
+	wantEven(t, mediatest.Times(t, file, "a"), int(float64(count)/fps*media.SampleRate/media.PacketSamples), float64(media.SampleRate)/media.PacketSamples)
+	pictures := mediatest.Pictures(t, file, media.Size{Width: 16, Height: 16})
+	if len(pictures) != count {
+		t.Fatalf("%d frames came out as %d", count, len(pictures))
+	}
+	for i, p := range pictures {
+		if off := int(p[0]) - int(shade(i)); max(off, -off) > 3 {
+			t.Fatalf("picture %d is %d, not %d", i, p[0], shade(i))
+		}
+	}
+}
+
+func TestAnFFmpegThatIsTooSlowGivesWayToAQuickerAndNoFrameIsLost(t *testing.T) {
+	t.Parallel()
+	c := config(2000)
+	c.Size, c.Cores, c.Live, c.Clock = hd, 32, true, nil
+	wrapper := filepath.Join(t.TempDir(), "ffmpeg")
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *'-preset slow'*) set -- -readrate 0.5 \"$@\";; *-preset*) : >\"$0.eased\";; esac\nexec '%s' \"$@\"\n", c.FFmpeg)
+	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	c.FFmpeg = ffmpeg.Program(wrapper)
+	b := encodeFrames(t, c, 25, counted(125, hd))
+	if _, err := os.Stat(wrapper + ".eased"); err != nil {
+		t.Error("it kept to a preset that runs at half the speed of live")
+	}
+	wantCounted(t, b.seen(t, 1), 125, 25)
+}
+
+func encodeFrames(t *testing.T, c Config, fps float64, frames <-chan media.Frame) (b broadcast) {
+	t.Helper()
+	err := Run(t.Context(), c, media.NewCadence(fps, c.Segment), frames, quiet, func(layers [][]byte) error {
+		b = append(b, layers)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
