@@ -83,7 +83,8 @@ type Machine interface {
 	// on a connection; the bytes may be anything.
 	Receive(now Time, from Addr, f Frame)
 	// Connected says that a Dial succeeded. The side that was dialled is not
-	// told: it learns of the connection from the first frame.
+	// told: it learns of the connection from the first frame. A child may also
+	// be told so with no Dial, if the origin has restarted and called it back.
 	Connected(now Time, to Addr)
 	// Closed says that the other side hung up, or that a connection or a Dial
 	// is known to have failed. A node that vanishes may cause no call at all.

@@ -84,6 +84,7 @@ func (b *Broadcaster) planLoss(e scenario.Event) {
 		}
 		end = b.switchOff(m)
 		if e.How == scenario.HowBlank || e.How == scenario.HowRollback {
+			m.link.Forget()
 			if err := images[m.index].restore(m.disk); err != nil {
 				b.fail(fmt.Errorf("cannot replace a member's disk: %w", err))
 			}

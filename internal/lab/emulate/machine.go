@@ -194,6 +194,9 @@ func (p *process) call(f func(steady mesh.Time)) {
 		for _, tell := range p.news {
 			tell(clock)
 		}
+		if serving {
+			p.link.Recall()
+		}
 	})
 	p.news = nil
 }

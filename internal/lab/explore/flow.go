@@ -11,6 +11,7 @@ import (
 	"gonum.org/v1/gonum/graph/simple"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -23,10 +24,11 @@ const (
 	// No protocol can send a byte of video for less than these, which are the headers of full packets.
 	plainCost  = 1.04
 	webRTCCost = 1.08
-	// A crash ends every connection. The link model gives a new one these round trips. On WebRTC
-	// three open a socket to the tracker, which crashed too, one carries the signals, and five the handshake.
-	plainTrips  = 3
-	webRTCTrips = 9
+	// The link model gives a new connection these round trips. On WebRTC three open a socket to the tracker, which
+	// crashed too, one carries the signals, and five the handshake. But after a short outage, SCTP need only restart.
+	plainTrips   = 3
+	webRTCTrips  = 9
+	restartTrips = 1.5
 )
 
 // stretch is the segments that are made and fall due within some time. Its figures are bytes of video.
@@ -54,7 +56,7 @@ func impossible(plan *scenario.Plan) bool {
 func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 	format := plan.Format()
 	for _, held := range plan.Outages() {
-		held.To += reconnection(plan)
+		held.To += reconnection(plan, held.To-held.From)
 		until := held.From
 		for made := madeFrom(plan, held.From); made < held.To; made += format.Segment {
 			due := made + format.Delay
@@ -69,14 +71,17 @@ func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 	return lost
 }
 
-// reconnection returns how long the nearest viewer takes to connect to the origin.
-func reconnection(plan *scenario.Plan) time.Duration {
+// reconnection returns how long the nearest viewer takes to connect to the origin after an outage.
+func reconnection(plan *scenario.Plan, outage time.Duration) time.Duration {
 	nearest := slices.MinFunc(plan.Audience, func(a, b scenario.Viewer) int { return cmp.Compare(a.RTT, b.RTT) })
 	trip := (nearest.RTT + plan.OriginRTT) / 2
-	if plan.Network.Wire == scenario.WebRTC {
-		return webRTCTrips * trip
+	switch {
+	case plan.Network.Wire != scenario.WebRTC:
+		return plainTrips * trip
+	case outage <= link.RecallWait:
+		return time.Duration(restartTrips * float64(trip))
 	}
-	return plainTrips * trip
+	return webRTCTrips * trip
 }
 
 // madeFrom returns the first time, from some time on, at which a segment is made.

@@ -34,8 +34,11 @@ const (
 	eviction    // it is closed
 	ping
 	pong
-	renewal   // of the ticket that admits a viewer
-	overflow  // so many packets met a full downlink, and were sent again
+	renewal  // of the ticket that admits a viewer
+	overflow // so many packets met a full downlink, and were sent again
+	restart  // of SCTP, by an origin that has its old keys
+	restartAnswer
+	recall
 	firstTurn // of a handshake; even turns from here are the dialler's
 	lastTurn  = firstTurn + 2*handshakeTrips - 1
 	relayed   = 64
@@ -96,6 +99,7 @@ type connection struct {
 	via      mesh.Addr
 	dialled  bool // the machine is waiting to hear
 	rerouted bool
+	recalled bool // this end is the origin, which has taken it up after a restart, and it is yet to be resumed
 }
 
 // answering reports whether the far end began the handshake that is under way.
@@ -145,10 +149,16 @@ type webrtc struct {
 	order                             []*connection // the same, since a map's order would differ between runs
 	sweepAt                           mesh.Time
 	answers, hearsay, relays, resumes quota
+
+	kept      keepsakes // if this is the origin
+	metOrigin mesh.Time // when a connection to it was last made
 }
 
 // reset also readies a new wire.
 func (w *webrtc) reset() {
+	if w.link.self == mesh.Origin && w.link.machine != nil {
+		w.keep(w.link.now)
+	}
 	w.sctp.reset()
 	w.intake.partials = nil
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
@@ -307,6 +317,8 @@ func (p *Packet) payload() int {
 		return costing(socketBytes) + p.ticketBytes()
 	case s == turnedAway:
 		return costing(refusalBytes)
+	case s >= restart && s <= recall:
+		return restartBytes
 	case s == renewal:
 		return 1 + p.ticketBytes()
 	case s == welcomeBack:
@@ -354,6 +366,8 @@ func (w *webrtc) receive(p *Packet) {
 		c = w.connection(p.From)
 		c.began, c.awaits = l.now, firstTurn
 		w.turn(c, firstTurn)
+	case p.Signal >= restart && p.Signal <= recall:
+		w.restarting(p)
 	case c == nil:
 	case p.Signal == overflow:
 		c.shrink()
@@ -386,7 +400,7 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	case s == resume && c.phase == parted && w.resumes.take(l.now, answerRate, answerBurst):
 		w.sctp.signal(&c.association, l.self, c.addr, resumed, 0)
 		w.establish(c)
-	case s == resumed && c.awaits == resumed:
+	case s == resumed && (c.awaits == resumed || c.recalled):
 		w.establish(c)
 	case s&^relayed > unreachable || !c.signals.take(l.now, signalRate, signalBurst):
 	case (s&relayed == 0 || s == offer|relayed) && !w.relays.take(l.now, relayRate, relayBurst):
@@ -469,6 +483,10 @@ func (w *webrtc) establish(c *connection) {
 		c.dropFrames()
 	}
 	c.phase, c.awaits, c.expiry, c.keepalive = established, Data, l.now+strangerTimeout, l.now+keepaliveEvery
+	c.recalled = false
+	if c.addr == mesh.Origin {
+		w.metOrigin = l.now
+	}
 	if was == established { // the far end had given up on the old one
 		l.machine.Closed(l.Clock(l.now), c.addr)
 	}

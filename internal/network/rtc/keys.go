@@ -79,6 +79,7 @@ func agreementOf(c *dtls.Conn) (a agreement, err error) {
 
 // keys protect one connection's records.
 type keys struct {
+	agreed   agreement
 	own, far direction
 	shown    int
 	next     uint64 // sequence number
@@ -100,7 +101,7 @@ func newKeys(a agreement) (*keys, error) {
 	if !known || len(a.MasterSecret) == 0 || a.SequenceNumber == 0 { // the handshake's last record was number 0
 		return nil, errors.New("pion has not exported the DTLS keys")
 	}
-	k := &keys{shown: s.shown, next: a.SequenceNumber, seen: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber).(replaydetector.CheckAccepter)}
+	k := &keys{agreed: a, shown: s.shown, next: a.SequenceNumber, seen: replaydetector.New(replayWindow, recordlayer.MaxSequenceNumber).(replaydetector.CheckAccepter)}
 	client, server, clientRandom, serverRandom := &k.own, &k.far, a.LocalRandom, a.RemoteRandom
 	if !a.IsClient {
 		client, server, clientRandom, serverRandom = server, client, serverRandom, clientRandom

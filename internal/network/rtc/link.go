@@ -60,6 +60,8 @@ type link struct {
 	queued, audited int64 // bytes on the bulk lane
 	auditAt         mesh.Time
 
+	mayRestart bool // the far end may begin SCTP afresh
+
 	roaming roaming
 	busy    mesh.Time // until when the chunks that it has taken are paid for
 
@@ -87,12 +89,29 @@ func (l *link) start(k *keys) {
 	early := l.early
 	l.heard = steady()
 	l.consent.renew(l.heard)
-	l.keys, l.sctp, l.early = k, sctp.New(safeRecord-k.overhead(), longestRecord-k.overhead(), rand.Uint64()), nil
+	l.keys, l.early = k, nil
+	l.associate()
 	l.mu.Unlock()
 	for _, packet := range early {
 		l.receive(steady(), packet, new(scratch))
 	}
 	l.writer.want(l)
+}
+
+// associate begins SCTP afresh. It needs mu.
+func (l *link) associate() {
+	l.sctp = sctp.New(safeRecord-l.keys.overhead(), longestRecord-l.keys.overhead(), rand.Uint64())
+	l.queued, l.audited = 0, 0
+}
+
+// deliver gives SCTP a packet, and begins again if that shows that the far end has. It needs mu.
+func (l *link) deliver(now mesh.Time, packet []byte, s *scratch) (err error) {
+	s.messages, err = l.sctp.Receive(now, packet, s.messages)
+	if err == sctp.ErrRestarted && l.mayRestart {
+		l.associate()
+		s.messages, err = l.sctp.Receive(now, packet, s.messages)
+	}
+	return err
 }
 
 // receive takes a packet that [isProtected]. It must be called off the loop.
@@ -126,7 +145,7 @@ func (l *link) take(now mesh.Time, packet []byte, s *scratch) (open bool, err er
 			break
 		}
 		if err = io.EOF; record[0] == applicationData {
-			s.messages, err = l.sctp.Receive(now, content, s.messages)
+			err = l.deliver(now, content, s)
 		}
 		if open = l.sctp.Established(); err != nil {
 			l.sctp = nil

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"net"
@@ -111,6 +112,7 @@ type world struct {
 	server   *httptest.Server
 	wrap     func(*Stack) transport.Stack // for the endpoints started next
 	capacity float64                      // likewise
+	listen   string                       // likewise, if not any port
 }
 
 func newWorld(t testing.TB) *world {
@@ -156,7 +158,7 @@ func (w *world) start(id transport.Identity) *party {
 
 func (w *world) serve(p *party, site *transport.Site, id transport.Identity) {
 	var err error
-	if p.stack, err = Listen(Config{Listen: "127.0.0.1:0", ICE: w.link.ICE, Capacity: w.capacity}); err != nil {
+	if p.stack, err = Listen(Config{Listen: cmp.Or(w.listen, "127.0.0.1:0"), ICE: w.link.ICE, Capacity: w.capacity}); err != nil {
 		panic(err)
 	}
 	var stack transport.Stack = p.stack

@@ -35,6 +35,9 @@ const (
 // ErrMisuse says that the far end has used SCTP for more than two reliable, ordered streams.
 var ErrMisuse = errors.New("the far end misuses SCTP")
 
+// ErrRestarted says that the far end has forgotten the association, and is beginning another. A new one can take the same packet.
+var ErrRestarted = errors.New("the far end has restarted")
+
 // Message is one that has arrived whole, and in its turn.
 type Message struct {
 	Stream int
@@ -189,7 +192,9 @@ func (a *Association) greet(now mesh.Time, kind byte, value []byte) error {
 	far, ok := parseGreeting(value)
 	switch {
 	case kind == chunkInitAck && a.far.tag != 0: // the answer to a repeated INIT, which may have any tag (RFC 9260, 5.2.3)
-	case !ok, a.in.begun && far.tag != a.far.tag: // a restart would number the messages afresh
+	case ok && kind == chunkInit && a.in.begun && far.tag != a.far.tag:
+		return ErrRestarted
+	case !ok, a.in.begun && far.tag != a.far.tag:
 		return ErrMisuse
 	case kind == chunkInit:
 		a.reply(far.tag, a.own.chunk(chunkInitAck, value[:greetingLen]))
@@ -243,6 +248,9 @@ func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh b
 	case a.NextWake() <= now:
 		packet, a.asked = append(packet, a.asking...), now
 		a.tries++
+		if a.far.tag != 0 { // the first data may go with the cookie
+			packet, _ = a.out.fill(now, packet)
+		}
 	}
 	if len(packet) == commonHeader {
 		return nil, false

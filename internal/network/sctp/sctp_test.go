@@ -200,7 +200,7 @@ func TestTheRestOfSCTPIsRefused(t *testing.T) {
 		"a message within another":       {ErrMisuse, [][]byte{data(a, 0, 1, 0, firstPart, 1), data(a, 1, 0, 0, whole, 1)}},
 		"a message that is too long":     {ErrMisuse, tooLong},
 		"an abandoned message":           {ErrMisuse, [][]byte{appendField(nil, chunkSkip<<8, make([]byte, 4))}},
-		"a restart":                      {ErrMisuse, [][]byte{greeting{tag: 99}.chunk(chunkInit, nil)}},
+		"a restart":                      {ErrRestarted, [][]byte{greeting{tag: 99}.chunk(chunkInit, nil)}},
 		"acknowledging what never left":  {ErrMisuse, [][]byte{ack(a, 1)}},
 		"the same, behind a gap":         {ErrMisuse, [][]byte{ack(a, 0, 2, 2)}},
 	} {

@@ -63,6 +63,11 @@ func (o *originLink) check() {
 	}
 }
 
+// recalled returns the dial that a connection stands for, if a lost origin has made that as it restarted.
+func (o *originLink) recalled() (_ dial, wanted bool) {
+	return dial{contact{mesh.Origin, o.via}, asChild, o.lastSeen}, o.via != 0
+}
+
 // awaited reports whether it was lost a moment ago.
 func (o *originLink) awaited(now mesh.Time) bool { return o.via != 0 && now-o.lastSeen < restartWait }
 

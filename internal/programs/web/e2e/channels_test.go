@@ -31,6 +31,66 @@ const echoPage = `<script type="module">
 	if (answer) await pc.setRemoteDescription({ type: "answer", sdp: answer });
 </script>`
 
+// echoer is the native end of a connection to a browser that shows that page.
+type echoer struct {
+	transport.Conn
+	events         transport.Events
+	opened, closed chan bool
+	echoes         [2]chan []byte
+}
+
+func newEchoer() *echoer {
+	e := &echoer{opened: make(chan bool), closed: make(chan bool), echoes: [2]chan []byte{make(chan []byte, 1000), make(chan []byte, 1000)}}
+	e.events = transport.Events{
+		Opened: func() { close(e.opened) }, Closed: func() { close(e.closed) },
+		Message: func(lane transport.Lane, msg []byte) { e.echoes[lane] <- msg },
+	}
+	return e
+}
+
+func meetEchoPage(t *testing.T, stack *rtc.Stack, nativeOffers bool) *echoer {
+	e, described := newEchoer(), make(chan transport.Description, 1)
+	e.events.Described = func(d transport.Description, complete bool) {
+		if complete {
+			described <- d
+		}
+	}
+	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch far, given := transport.ParseSDP(string(must(io.ReadAll(r.Body)))); {
+		case r.Method == http.MethodGet:
+			io.WriteString(w, echoPage)
+		case nativeOffers && given:
+			e.Accept(far)
+		case nativeOffers:
+			e.Conn = stack.Connect(nil, e.events)
+			io.WriteString(w, (<-described).SDP(true))
+		case given:
+			e.Conn = stack.Connect(&far, e.events)
+			io.WriteString(w, (<-described).SDP(false))
+		}
+	}))
+	t.Cleanup(page.Close)
+	browse(t, page.URL)
+	receive(t, "the channels to open", e.opened)
+	return e
+}
+
+// echo sends messages of every size on both lanes, and checks that they come back.
+func (e *echoer) echo(t *testing.T) {
+	t.Helper()
+	var sent [][]byte
+	for i := range 100 {
+		sent = append(sent, make([]byte, []int{1, 30, 1156, 4624, transport.MaxMessage}[i%5]))
+		rand.Read(sent[i])
+		e.Send(transport.Lane(i%2), sent[i])
+	}
+	for i, msg := range sent {
+		if !bytes.Equal(receive(t, fmt.Sprint("echo ", i), e.echoes[i%2]), msg) {
+			t.Fatalf("message %d came back changed", i)
+		}
+	}
+}
+
 // With -firefox, this holds the native stack's SCTP and DTLS records to Firefox's.
 func TestABrowserEchoesTheNativeStackOverALossyPath(t *testing.T) {
 	t.Parallel()
@@ -38,54 +98,41 @@ func TestABrowserEchoesTheNativeStackOverALossyPath(t *testing.T) {
 		t.Run(fmt.Sprint("the native end offers: ", nativeOffers), func(t *testing.T) {
 			stack := must(rtc.Listen(rtc.Config{Listen: serverIP + ":0"}))
 			defer stack.Close()
-			described, opened, closed := make(chan transport.Description, 1), make(chan bool), make(chan bool)
-			echoes := [2]chan []byte{make(chan []byte, 1000), make(chan []byte, 1000)}
-			ev := transport.Events{
-				Described: func(d transport.Description, complete bool) {
-					if complete {
-						described <- d
-					}
-				},
-				Opened: func() { close(opened) }, Closed: func() { close(closed) },
-				Message: func(lane transport.Lane, msg []byte) { echoes[lane] <- msg },
-			}
-			var c transport.Conn
-			page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				switch far, given := transport.ParseSDP(string(must(io.ReadAll(r.Body)))); {
-				case r.Method == http.MethodGet:
-					io.WriteString(w, echoPage)
-				case nativeOffers && given:
-					c.Accept(far)
-				case nativeOffers:
-					c = stack.Connect(nil, ev)
-					io.WriteString(w, (<-described).SDP(true))
-				case given:
-					c = stack.Connect(&far, ev)
-					io.WriteString(w, (<-described).SDP(false))
-				}
-			}))
-			defer page.Close()
-			browse(t, page.URL)
-			receive(t, "the channels to open", opened)
+			c := meetEchoPage(t, stack, nativeOffers)
 			defer c.Close()
 			runScript(t, `nft 'add table ip lossy%[1]d; add chain ip lossy%[1]d in { type filter hook input priority 0; }
 				add rule ip lossy%[1]d in udp sport %[1]d numgen inc mod 41 == 9 drop; add rule ip lossy%[1]d in udp dport %[1]d numgen inc mod 41 == 9 drop'`, stack.Addr().Port())
 
-			var sent [][]byte
-			for i := range 100 {
-				sent = append(sent, make([]byte, []int{1, 30, 1156, 4624, transport.MaxMessage}[i%5]))
-				rand.Read(sent[i])
-				c.Send(transport.Lane(i%2), sent[i])
-			}
-			for i, msg := range sent {
-				if !bytes.Equal(receive(t, fmt.Sprint("echo ", i), echoes[i%2]), msg) {
-					t.Fatalf("message %d came back changed", i)
-				}
-			}
+			c.echo(t)
 			c.Send(transport.Control, make([]byte, 2))
-			receive(t, "word that the channel has closed", closed)
+			receive(t, "word that the channel has closed", c.closed)
 		})
 	}
+}
+
+// A browser doubts a path after five seconds of silence, so the second outage is longer.
+func TestABrowsersChannelsOutlastTheNativeProcess(t *testing.T) {
+	t.Parallel()
+	stack := must(rtc.Listen(rtc.Config{Listen: serverIP + ":0"}))
+	c := meetEchoPage(t, stack, false)
+	for _, outage := range []time.Duration{0, 7 * time.Second, time.Second} {
+		kept := c.Conn.(transport.Keepable).Keep()
+		c.echo(t)
+		c.Conn.(transport.Keepable).Leave()
+		c.Close()
+		stack.Close()
+		time.Sleep(outage)
+
+		stack, c = must(rtc.Listen(rtc.Config{Listen: stack.Addr().String()})), newEchoer()
+		began := time.Now()
+		c.Conn = stack.Revive(kept, c.events)
+		c.Send(transport.Control, []byte{1})
+		receive(t, "the first echo", c.echoes[transport.Control])
+		t.Logf("after %v away, the first echo took %v", outage, time.Since(began))
+	}
+	c.echo(t)
+	c.Close()
+	stack.Close()
 }
 
 func runScript(t testing.TB, format string, args ...any) {

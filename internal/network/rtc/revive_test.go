@@ -1,0 +1,135 @@
+package rtc
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/network/transport"
+)
+
+// parentage returns an origin and its child, with no tracker through which they could meet again.
+func parentage(w *world) (origin, child *party) {
+	origin, child = w.start(transport.Vouched(w.key, mesh.Origin)), w.start(transport.Anonymous())
+	child.reach(mesh.Origin, w.tracker.addr)
+	child.chat(origin)
+	w.tracker.stop()
+	return origin, child
+}
+
+// crash ends an origin in the middle of a block, with no word to anyone, and returns what it had kept before that.
+func (p *party) crash(child mesh.Addr) (kept []transport.Kept) {
+	before := p.stack.Sent()
+	p.loop.Do(func(mesh.Time) {
+		kept = p.net.(*transport.Endpoint).Keep()
+		p.net.Send(child, block(wire.MaxFrame))
+	})
+	for p.stack.Sent() < before+transport.MaxMessage*3/2 {
+		time.Sleep(time.Millisecond)
+	}
+	p.stack.mux.Close()
+	p.stop()
+	return kept
+}
+
+// restart starts an origin at the address of an earlier one.
+func (w *world) restart(old *party, kept []transport.Kept) *party {
+	w.listen = old.stack.Addr().String()
+	origin := w.start(transport.Vouched(w.key, mesh.Origin))
+	origin.loop.Do(func(now mesh.Time) { origin.net.(*transport.Endpoint).Recall(now, kept) })
+	return origin
+}
+
+// rejoin waits for a child to be recalled, and checks that a block and a frame then come through whole.
+func (p *party) rejoin(origin *party) {
+	p.t.Helper()
+	p.want("connected", mesh.Origin)
+	p.chat(origin)
+	f := block(200_000)
+	origin.send(p.addr, f)
+	if !bytes.Equal(p.want("frame", mesh.Origin), slices.Concat(f.Head, f.Body)) {
+		p.t.Error("a block was changed")
+	}
+}
+
+// awaitClosed passes over whatever the old origin had sent.
+func (p *party) awaitClosed() {
+	for p.next().what != "closed" {
+	}
+}
+
+func TestAChildThatHasNoticedNothingIsRecalledAfterEveryCrash(t *testing.T) {
+	w := newWorld(t)
+	origin, child := parentage(w)
+	for range 3 {
+		origin = w.restart(origin, origin.crash(child.addr))
+		child.awaitClosed()
+		child.rejoin(origin)
+	}
+}
+
+func TestAChildThatHasGivenTheOriginUpIsRecalled(t *testing.T) {
+	w := newWorld(t)
+	origin, child := parentage(w)
+	var kept []transport.Kept
+	origin.loop.Do(func(mesh.Time) { kept = origin.net.(*transport.Endpoint).Keep() })
+	origin.stack.mux.Close()
+	origin.stop()
+	child.hangup(mesh.Origin)
+	child.dial(mesh.Origin, w.tracker.addr)
+	child.awaitClosed()
+	child.rejoin(w.restart(origin, kept))
+}
+
+func TestAnOriginThatIsStoppedLeavesItsConnectionsForTheNext(t *testing.T) {
+	w := newWorld(t)
+	origin, child := parentage(w)
+	var kept []transport.Kept
+	origin.loop.Do(func(mesh.Time) { kept = origin.net.(*transport.Endpoint).Leave() })
+	origin.stop()
+	child.want("closed", mesh.Origin)
+	child.rejoin(w.restart(origin, kept))
+}
+
+func TestNoChildIsRecalledToABroadcastThatNowNeedsTickets(t *testing.T) {
+	w := newWorld(t)
+	origin, child := parentage(w)
+	kept := origin.crash(child.addr)
+	w.link.Issuer = w.link.Stream.Key
+	origin = w.restart(origin, kept)
+	if made := origin.stack.made.Load(); len(kept) != 1 || made != 0 {
+		t.Errorf("it took up %d of %d connections", made, len(kept))
+	}
+}
+
+func TestARevivedConnectionUsesNoRecordNumberAgain(t *testing.T) {
+	w := newWorld(t)
+	origin, child := parentage(w)
+	var kept keepsake
+	if err := json.Unmarshal(origin.crash(child.addr)[0].Conn, &kept); err != nil {
+		t.Fatal(err)
+	}
+	stack, now := w.start(transport.Anonymous()).stack, time.Now()
+	firstNumber := func(age time.Duration) uint64 {
+		kept.At = now.Add(-age)
+		data, _ := json.Marshal(kept)
+		revived := stack.Revive(data, transport.Events{Opened: func() {}, Closed: func() {}})
+		if revived == nil {
+			return 0
+		}
+		c := revived.(*conn)
+		c.Leave()
+		defer c.Close()
+		return c.keys.agreed.SequenceNumber
+	}
+	if soon, later := firstNumber(0), firstNumber(5*time.Second); soon < kept.Keys.SequenceNumber+recordMargin || later < kept.Keys.SequenceNumber+recordMargin+5*recordRate {
+		t.Errorf("after %d, it goes on from %d, or 5 s later from %d", kept.Keys.SequenceNumber, soon, later)
+	}
+	if firstNumber(time.Minute) != 0 || firstNumber(-time.Hour) != 0 {
+		t.Error("it took up a connection that was too old, or whose age it could not know")
+	}
+}
