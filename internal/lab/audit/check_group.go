@@ -3,10 +3,8 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
-	"slices"
 )
 
 // noticeMs is how long a member may take to find that it is out of touch. The dashboard's is the documented figure.
@@ -55,21 +53,3 @@ func (c *checker) newestBy(at int64) (seq int) {
 	return seq
 }
 
-// inNumberOrder puts the first acknowledgements of a group's segments in the order of their numbers.
-// Two encoders, at two members, may hear theirs in the other order.
-func inNumberOrder(events []event) []event {
-	var places []int
-	var firsts []event
-	seen := map[string]bool{}
-	for i, e := range events {
-		if e.Kind == answered && e.Status == http.StatusOK && !seen[e.ID] {
-			seen[e.ID], places, firsts = true, append(places, i), append(firsts, e)
-		}
-	}
-	slices.SortStableFunc(firsts, func(a, b event) int { return cmp.Compare(a.Seq, b.Seq) })
-	events = slices.Clone(events)
-	for i, place := range places {
-		events[place] = firsts[i]
-	}
-	return events
-}

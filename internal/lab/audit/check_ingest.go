@@ -49,10 +49,7 @@ func (c *checker) checkIngest(events []event) {
 		jumped   int   // segments that have been refused for the sake of a jump, since the last acknowledgement
 		able     int64 // since when the origin has had no reason to refuse
 	)
-	if c.plan.members > 0 {
-		events = inNumberOrder(events)
-	}
-	for _, e := range events {
+	for _, e := range c.inOrderGiven(events) {
 		if e.Node == twin {
 			if e.Kind == answered && e.Status == http.StatusOK {
 				c.twins[e.Seq] = e

@@ -51,6 +51,25 @@ func TestAnUnheardAnswerExcusesNoSegmentThatHasTwoNumbers(t *testing.T) {
 	}
 }
 
+func TestAnswersMayCrossButNumbersMayNot(t *testing.T) {
+	for swapNumbers, caught := range map[bool]bool{false: false, true: true} {
+		events := faultless()
+		for i, e := range events {
+			if e.Kind != answered || e.Seq != 20 && e.Seq != 21 {
+				continue
+			}
+			events[i].At = 21*segmentMs + 30 - int64(e.Seq)
+			if swapNumbers {
+				events[i].Seq = 41 - e.Seq
+			}
+		}
+		slices.SortStableFunc(events, byTime)
+		if broken := check(match, events).broken[numbering]; len(broken) > 0 != caught {
+			t.Errorf("with the numbers swapped (%t), the complaints were %q", swapNumbers, broken)
+		}
+	}
+}
+
 func TestAnEmptyRecordProvesNothing(t *testing.T) {
 	if broken := check(match, []event{{Kind: ended}}).broken; len(broken[rightBytes]) == 0 || len(broken[baseOnTime]) == 0 {
 		t.Error(broken)
