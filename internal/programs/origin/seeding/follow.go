@@ -80,7 +80,7 @@ func (s *Seeding) Step(ctx context.Context) {
 	s.logChanges(news, st, ahead)
 	g := s.present.Load()
 	if g != nil && (errors.Is(st.Problem, ledger.ErrOutside) || g.loop.Now()-s.seat.Status().Time > longestStandstill) {
-		s.Leave()
+		s.part(false)
 		g = nil
 	}
 	serving := s.mayServe(st)

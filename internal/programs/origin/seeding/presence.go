@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/recall"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/programs/origin/seat"
@@ -28,8 +29,9 @@ const paced = 0.985
 
 // presence is a seeder and a tracker, from when they join the mesh until they leave it. Its loop keeps the broadcast's time.
 type presence struct {
-	loop   *node.Loop
-	socket http.Handler // of its tracker, if viewers can reach that
+	loop     *node.Loop
+	children *recall.Keeper
+	socket   http.Handler // of its tracker, if viewers can reach that
 
 	// These belong to the loop.
 	*member.Member
@@ -85,22 +87,23 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		g.endpoint.Serve(g.Member)
 		g.setServing(now, serving)
 	})
+	g.children = recall.Start(cfg.Connections, g.loop, g.endpoint, cfg.Log)
 	s.present.Store(g)
 	return g
 }
 
-// Leave hangs up on every child and visitor, who then look for another member.
-func (s *Seeding) Leave() {
+// Leave hangs up on every child and visitor, who then look for another member, or for this one's next process.
+func (s *Seeding) Leave() { s.part(true) }
+
+func (s *Seeding) part(ending bool) {
 	g := s.present.Swap(nil)
 	if g == nil {
 		return
 	}
-	g.loop.Do(func(mesh.Time) {
-		g.endpoint.Close()
-		if g.board != nil {
-			g.board.Close()
-		}
-	})
+	g.children.Close(ending)
+	if g.board != nil {
+		g.loop.Do(func(mesh.Time) { g.board.Close() })
+	}
 	g.loop.Stop()
 }
 
@@ -131,6 +134,9 @@ func (g *presence) follow(news keeper.Signed, st ledger.Status, ahead time.Durat
 		}
 		for _, n := range news.Notices {
 			g.Notify(now, n)
+		}
+		if serving {
+			g.children.Recall(now)
 		}
 		shown = g.Seeder.Shown()
 	})

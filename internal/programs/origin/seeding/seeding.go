@@ -33,14 +33,15 @@ type Gate interface {
 
 // Config is what the seeder and tracker are made from.
 type Config struct {
-	Key        ed25519.PrivateKey
-	Stream     stream.Identity
-	Upload     float64 // in bytes a second
-	OwnTracker bool    // viewers can reach the tracker,
-	URL        string  // at this address
-	Stack      *rtc.Stack
-	Gate       Gate
-	Log        *slog.Logger
+	Key         ed25519.PrivateKey
+	Stream      stream.Identity
+	Upload      float64 // in bytes a second
+	OwnTracker  bool    // viewers can reach the tracker,
+	URL         string  // at this address
+	Connections string  // the file in which its children's are kept
+	Stack       *rtc.Stack
+	Gate        Gate
+	Log         *slog.Logger
 
 	Link      func(ledger.Status) streamlink.Link // with the servers that it is to call
 	RelayKeys func() []ed25519.PublicKey          // of the operator's own

@@ -39,7 +39,7 @@ func alone(t *testing.T, upload float64) *Seeding {
 	b.Boot, b.Wall = keeper.Machine()
 	at, stack := must(seat.Open(seat.Config{Ledger: b, Disk: disk, Log: log})), must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	s := New(Config{
-		Key: b.Key, Stream: b.Identity(), Upload: upload, Stack: stack, Gate: &gate{upload / 2}, Log: log, Signed: func(keeper.Signed) {},
+		Key: b.Key, Stream: b.Identity(), Upload: upload, Connections: disk.Path + "/connections", Stack: stack, Gate: &gate{upload / 2}, Log: log, Signed: func(keeper.Signed) {},
 		Link:      func(ledger.Status) streamlink.Link { return streamlink.Link{Stream: b.Identity()} },
 		RelayKeys: func() []ed25519.PublicKey { return nil },
 	}, at)
