@@ -52,4 +52,3 @@ func (c *checker) newestBy(at int64) (seq int) {
 	}
 	return seq
 }
-
