@@ -24,6 +24,12 @@ type keepsakes struct {
 	children []mesh.Addr
 }
 
+// recalls reports whether a signal is a step of a recall.
+func (s Signal) recalls() bool { return s >= restart && s <= recall }
+
+// awaitsResumed reports whether this end has sent Resume, in a dial or a recall.
+func (c *connection) awaitsResumed() bool { return c.awaits == resumed || c.recalled }
+
 // keep notes the connections that an origin was using as it went.
 func (w *webrtc) keep(now mesh.Time) {
 	w.kept = keepsakes{at: now}

@@ -317,7 +317,7 @@ func (p *Packet) payload() int {
 		return costing(socketBytes) + p.ticketBytes()
 	case s == turnedAway:
 		return costing(refusalBytes)
-	case s >= restart && s <= recall:
+	case s.recalls():
 		return restartBytes
 	case s == renewal:
 		return 1 + p.ticketBytes()
@@ -366,7 +366,7 @@ func (w *webrtc) receive(p *Packet) {
 		c = w.connection(p.From)
 		c.began, c.awaits = l.now, firstTurn
 		w.turn(c, firstTurn)
-	case p.Signal >= restart && p.Signal <= recall:
+	case p.Signal.recalls():
 		w.restarting(p)
 	case c == nil:
 	case p.Signal == overflow:
@@ -400,7 +400,7 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	case s == resume && c.phase == parted && w.resumes.take(l.now, answerRate, answerBurst):
 		w.sctp.signal(&c.association, l.self, c.addr, resumed, 0)
 		w.establish(c)
-	case s == resumed && (c.awaits == resumed || c.recalled):
+	case s == resumed && c.awaitsResumed():
 		w.establish(c)
 	case s&^relayed > unreachable || !c.signals.take(l.now, signalRate, signalBurst):
 	case (s&relayed == 0 || s == offer|relayed) && !w.relays.take(l.now, relayRate, relayBurst):
