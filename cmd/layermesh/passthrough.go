@@ -15,7 +15,7 @@ type passthroughFlags struct {
 	// Passthrough saves nearly all of the encoder's CPU, and a generation of quality. It is off because it takes only an HLS ladder
 	// whose key frames suit the broadcast. Turn it on if you already make one. See journal/passthrough.md.
 	Passthrough bool  `help:"Broadcast an HLS ladder in H.264 as it is, with no encoding. The input is its master playlist."`
-	Renditions  []int `placeholder:"N" help:"With --passthrough, which of the ladder's renditions to take, counting from 1 for the lowest (default: all)."`
+	Renditions  []int `placeholder:"N" help:"With --passthrough, which of the ladder's renditions to take, counting from 1 for the lowest (default: the lowest, the highest, and any between that waste little)."`
 }
 
 func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err error) {

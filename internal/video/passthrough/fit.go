@@ -183,10 +183,15 @@ func (l *Ladder) measured(j int) (layer, sound int) {
 	return layer, sound
 }
 
+// declared returns the kbit/s that a playlist gives for a variant, with its sound.
+func declared(v playlist.Variant) int {
+	return cmp.Or(v.Average, int(float64(v.Bandwidth)/peak)) / 1000
+}
+
 // rate returns the j'th layer's. The sample may be of a still picture, so it is at least what the playlist says.
 func (l *Ladder) rate(j int, v playlist.Variant) int {
 	measured, sound := l.measured(j)
-	said := cmp.Or(v.Average, int(float64(v.Bandwidth)/peak)) / 1000
+	said := declared(v)
 	if j > 0 {
 		said -= sound
 	}

@@ -3,7 +3,7 @@
 // Each rendition becomes a layer. Its pictures are cut at key frames, whatever the length of the playlist's own segments,
 // and are matched with those of the others, and with the sound, by their timestamps. docs/passthrough.md says what fits.
 //
-//	open.go    which renditions and which sound; fit.go, whether they fit
+//	open.go    what the input offers, and which sound; choose.go, which renditions; fit.go, whether they fit
 //	source.go  one playlist's pictures and sound; demux.go reads its segments, with h264.go and elementary.go, or cmaf.go
 //	run.go     cutting them into layers, in real time; sound.go, keeping the sound in step
 package passthrough
@@ -19,7 +19,6 @@ import (
 	"strings"
 	"time"
 
-	"layermesh/internal/core/stream"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
@@ -46,7 +45,7 @@ type Config struct {
 	Live bool
 	// Decrypt lets a ladder in AES-128 go out in the clear.
 	Decrypt bool
-	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is all.
+	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is those that waste little.
 	Renditions []int
 	// Sound chooses among separate sound playlists, by language, name or number. The default is the playlist's.
 	Sound string
@@ -99,15 +98,13 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	numbers, err := choose(offered, c.Renditions)
-	if err != nil {
+	if err := l.take(ctx, offered, c); err != nil {
 		return err
 	}
-	if err := l.begin(ctx, offered, numbers); err != nil {
-		return err
-	}
-	if err := l.keepPlayable(offered, len(c.Renditions) > 0); err != nil {
-		return err
+	for _, r := range l.renditions {
+		if err := playable(r); err != nil {
+			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
+		}
 	}
 	if err := l.fitKeys(); err != nil {
 		return err
@@ -125,11 +122,7 @@ func (l *Ladder) open(ctx context.Context, c Config) error {
 	if err := l.fitRates(c.Ladder, offered); err != nil {
 		return err
 	}
-	for j, r := range l.renditions {
-		sps := spsOf(r)
-		l.log.Info("passing through", "layer", j+1, "from", r.name, "size", fmt.Sprintf("%dx%d", sps.Width(), sps.Height()),
-			"fps", fmt.Sprintf("%.4g", float64(second)/float64(r.frame)), "kbps", l.Kbps[j])
-	}
+	l.announce(offered)
 	return nil
 }
 
@@ -201,7 +194,7 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
 		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n))
-		r.variant = offered[n-1]
+		r.number, r.variant = n, offered[n-1]
 		l.renditions = append(l.renditions, r)
 		base := l.renditions[0]
 		base.await(ctx, time.Now().Add(longestWait), func() bool { return base.pieces > 0 || l.hurry })
@@ -209,26 +202,6 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	for _, r := range l.renditions {
 		if err := l.sample(ctx, r); err != nil {
 			return fmt.Errorf("%s: %w", r.name, err)
-		}
-	}
-	return nil
-}
-
-// keepPlayable sees that each rendition can be played. One that has turned out to be only sound is left out, unless the operator chose it.
-func (l *Ladder) keepPlayable(offered []playlist.Variant, chosen bool) error {
-	onlySound := func(r *source) bool { return len(r.pictures)+len(r.others) == 0 && len(r.packets) > 0 }
-	if kept := slices.DeleteFunc(slices.Clone(l.renditions), onlySound); !chosen && len(kept) > 0 {
-		for _, r := range l.renditions {
-			if onlySound(r) {
-				l.log.Info("a variant is left out, since it has no pictures", "in", r.name)
-				r.stop()
-			}
-		}
-		l.renditions = kept
-	}
-	for _, r := range l.renditions {
-		if err := playable(r); err != nil {
-			return fmt.Errorf("%s: %w; %s%s", r.name, err, others(offered), orEncode)
 		}
 	}
 	return nil
@@ -244,21 +217,6 @@ func (l *Ladder) check(ctx context.Context, t playlist.Track) error {
 		return err
 	}
 	return nil
-}
-
-// choose returns the numbers of the renditions to pass through.
-func choose(offered []playlist.Variant, wanted []int) ([]int, error) {
-	numbers := slices.Compact(slices.Sorted(slices.Values(wanted)))
-	for n := 1; len(wanted) == 0 && n <= len(offered); n++ {
-		numbers = append(numbers, n)
-	}
-	switch {
-	case numbers[0] < 1 || numbers[len(numbers)-1] > len(offered):
-		return nil, fmt.Errorf("--renditions is %v, but it has %s", wanted, menu(offered))
-	case len(numbers) > stream.MaxLayers:
-		return nil, fmt.Errorf("it has %d renditions, and a broadcast takes at most %d; choose about three with --renditions, from %s", len(numbers), stream.MaxLayers, menu(offered))
-	}
-	return numbers, nil
 }
 
 func menu(offered []playlist.Variant) string {

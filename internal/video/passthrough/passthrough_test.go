@@ -112,7 +112,7 @@ func TestALadderThatDoesNotFitIsRefusedAtOnceWithTheReasonAndTheRemedy(t *testin
 		"its sound is at 24000 Hz":                                                      {recipe: recipe{sound: "-ar 24000"}},
 		`rendition 1: .*"SAMPLE-AES".* without DRM`:                                     {change: in("0.m3u8", "#EXT-X-MEDIA-SEQ", "#EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://x\"\n#EXT-X-MEDIA-SEQ")},
 		"rendition 1: it is encrypted for DRM; ask":                                     {recipe: recipe{hls: cmaf}},
-		"it has 11 renditions, .* at most 8; choose about three with --renditions": {change: func(master string) {
+		"it has 11 renditions, .* at most 8; choose about three with --renditions": {Config: Config{Renditions: []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}}, change: func(master string) {
 			for i := range 9 {
 				rewrite(master, "master.m3u8", func(text string) string {
 					return fmt.Sprintf("%s\n#EXT-X-STREAM-INF:BANDWIDTH=%d\nx%[2]d.m3u8\n", text, 1e6*(i+1))

@@ -27,6 +27,7 @@ type fetched struct {
 // source is one playlist, and what has been read from it but not yet used.
 type source struct {
 	name    string           // for messages
+	number  int              // among the renditions that are offered
 	variant playlist.Variant // unless it is only sound
 	in      <-chan fetched
 	stop    context.CancelFunc
