@@ -9,6 +9,7 @@ import (
 type Voice struct {
 	wire.Means
 	At     mesh.Time
-	Source uint32 // a keyed hash of where it is
-	Layers int    // that it played of the last segment
+	Since  mesh.Time // when the census first heard of it
+	Source uint32    // a keyed hash of where it is
+	Layers int       // that it played of the last segment
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/servers"
@@ -26,6 +27,7 @@ const briefEvery = time.Second
 type Config struct {
 	Seeder  seeder.Config
 	Tracker tracker.Config
+	Ladder  ladder.Config
 }
 
 // Member is the [mesh.Machine] at [mesh.Origin]. Its driver runs Tracker beside it, and calls
@@ -33,6 +35,7 @@ type Config struct {
 type Member struct {
 	Seeder  *seeder.Seeder
 	Tracker *tracker.Tracker
+	Ladder  *ladder.Controller
 
 	stream    stream.Identity
 	net       mesh.Network
@@ -41,6 +44,7 @@ type Member struct {
 	newest    *stream.Manifest
 	notice    *wire.Notice
 	nextBrief mesh.Time
+	bought    float64 // the upper layers that each viewer may take from the CDN, in bytes a second
 
 	listed, believed []ed25519.PublicKey // of relays
 }
@@ -50,6 +54,7 @@ func New(now mesh.Time, cfg Config, net, trackerNet mesh.Network, rng *rand.Rand
 	m := &Member{stream: cfg.Seeder.Stream, net: net, bulletins: new(serving.Bulletins), nextBrief: now}
 	cfg.Seeder.Bulletins, cfg.Tracker.Bulletins = m.bulletins, m.bulletins
 	m.Seeder, m.Tracker = seeder.NewSeeder(now, cfg.Seeder, net, rng), tracker.New(now, cfg.Tracker, trackerNet, rng)
+	m.Ladder = ladder.New(now, cfg.Ladder)
 	return m
 }
 
@@ -72,7 +77,19 @@ func (m *Member) Announce(now mesh.Time, seg stream.Segment) {
 		m.newest = seg.Manifest
 		m.Tracker.Announce(seg.Mark())
 		m.tell(m.manifest(), m.lone...)
+		m.steer(now)
 	}
+}
+
+// steer has the ladder's controller look at the audience.
+func (m *Member) steer(now mesh.Time) {
+	if !m.Ladder.Due(now) {
+		return
+	}
+	seeding := m.Seeder.Stats()
+	m.Ladder.Review(now, ladder.Situation{
+		Made: ladder.Of(m.newest), Segment: m.newest.Format.Segment, Voices: m.Tracker.Voices(now), Children: seeding.Children, Upload: seeding.Upload, Bought: m.bought,
+	})
 }
 
 // Notify spreads a notice of a pause.
@@ -87,6 +104,9 @@ func (m *Member) Notify(now mesh.Time, n stream.Notice) {
 func (m *Member) Post(_ mesh.Time, b stream.Bulletin) {
 	if news, _ := m.bulletins.Post(m.stream, b); news { // the ledger's own is never forged
 		m.tell(frameOf((*wire.Bulletin)(&b)), m.lone...)
+		if b.Topic == stream.Allowance {
+			m.bought = servers.DecodeAllowance(b.Body).Upper
+		}
 		if list, err := servers.Decode(b.Body); b.Topic == stream.Servers && err == nil {
 			m.Tracker.Follow(list)
 			m.listed = nil

@@ -1,16 +1,21 @@
 package peer
 
 import (
+	"time"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
 
-// videoShare is the part of a download that is left after headers and adverts.
-const videoShare = 0.9
+// Many a newcomer takes its first rush of blocks for a narrow download. It knows better after misjudging.
+const misjudging = 25 * time.Second
 
 // forCensus returns what the origin needs of the viewer to size the ladder.
-func (p *Peer) forCensus() wire.Means {
-	m := wire.Means{Supply: p.tide.Supply(), Tide: p.tide.Level(), Most: videoShare * p.downlink.Rate()}
+func (p *Peer) forCensus(now mesh.Time) wire.Means {
+	m := wire.Means{Supply: p.tide.Supply(), Tide: p.tide.Level()}
+	if now-p.joined > misjudging {
+		m.Most = p.downlink.Bar()
+	}
 	if chosen := float64(p.cfg.MostKbps) * mesh.Kbps; chosen > 0 && (m.Most == 0 || chosen < m.Most) {
 		m.Most = chosen
 	}

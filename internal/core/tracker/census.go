@@ -68,6 +68,7 @@ type census struct {
 type seat struct {
 	lot
 	source    uint32
+	seated    mesh.Time
 	reported  mesh.Time
 	recalled  int // the floor that its first Hello quoted
 	state     mesh.State
@@ -96,7 +97,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		return t.rank >= c.cutoff && c.hear(now, m)
 	}
 	if s == nil {
-		s = c.seats.put(m.Addr, seat{lot: t, recalled: m.Floor})
+		s = c.seats.put(m.Addr, seat{lot: t, seated: now, recalled: m.Floor})
 		c.heads[t.rank]++
 		c.resize(now)
 	} else if floor := c.floor(now); t.rank >= floor {

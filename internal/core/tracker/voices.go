@@ -10,7 +10,7 @@ func (t *Tracker) Voices(now mesh.Time) (voices []ladder.Voice) {
 	c := t.census
 	for _, s := range c.seats.values {
 		if now-s.reported <= freshFor {
-			voices = append(voices, ladder.Voice{Means: s.means, At: s.reported, Source: s.source, Layers: s.layers})
+			voices = append(voices, ladder.Voice{Means: s.means, At: s.reported, Since: s.seated, Source: s.source, Layers: s.layers})
 		}
 	}
 	return voices

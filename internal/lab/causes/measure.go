@@ -38,13 +38,26 @@ var Measures = []Measure{
 	{"lost_%", 1, 0, 3, lost},
 	{"backlog_%", 1, 0, 1, backlog},
 	{"efficiency", -1, 0.005, 3, figure("efficiency")},
-	{"quality", -1, 0.005, 3, figure("quality")},
+	{"quality", -1, 0.005, 3, quality},
 	{"picture_s", 1, 0.1, 2, meanWait},
-	{"switches", 1, 0.2, 2, figure("switches_per_min")},
+	{"switches", 1, 0.2, 2, switches},
 }
 
 func figure(name string) func(finished) float64 {
 	return func(f finished) float64 { return f.Figures[name] }
+}
+
+// quality is the score's. But a ladder that follows would earn full marks by asking for little, so that is judged by its picture.
+func quality(f finished) float64 {
+	if stream := f.Scenario.Stream; stream.Follows() {
+		return f.Figures["picture_kbps"] / float64(stream.MostKbps)
+	}
+	return f.Figures["quality"]
+}
+
+// switches is how often in a minute a viewer's picture changed, by its own choice or by the ladder's.
+func switches(f finished) float64 {
+	return f.Figures["switches_per_min"] + 60*f.Figures["ladder_changes"]/(f.Scenario.DurationS-f.Scenario.ScoreFromS)
 }
 
 // failed is 1 for a run that broke the promise of the base. The explorer also draws what nothing could serve, and excuses that.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/scenario"
@@ -47,6 +48,7 @@ type pulse struct {
 type answer struct {
 	N       int
 	Receipt ledger.Receipt
+	Advice  ladder.Rates
 	Error   string
 	Verdict int // one more than the error's place in verdicts, if it has one
 }
@@ -116,8 +118,9 @@ func (m *machine) take(p *link.Packet) {
 			var h handover
 			m.fail(json.Unmarshal(body, &h))
 			m.asked = h.N
+			m.feeder.use(h.N, h.Ladder)
 			own.submit(steady, h, m.feeder.encode(h.N), func(r ledger.Receipt, err error) {
-				a := answer{N: h.N, Receipt: r, Verdict: 1 + slices.IndexFunc(verdicts, func(v error) bool { return errors.Is(err, v) })}
+				a := answer{N: h.N, Receipt: r, Advice: own.advice(), Verdict: 1 + slices.IndexFunc(verdicts, func(v error) bool { return errors.Is(err, v) })}
 				if err != nil {
 					a.Error = err.Error()
 				}
@@ -146,7 +149,7 @@ func (m *machine) hearFrom(p *link.Packet) {
 	case postAnswer:
 		var a answer
 		m.fail(json.Unmarshal(head[1:], &a))
-		m.feeder.hear(m, a.N, a.Receipt, a.err())
+		m.feeder.hear(m, a.N, a.Receipt, a.Advice, a.err())
 	}
 }
 

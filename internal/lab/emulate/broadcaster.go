@@ -76,8 +76,9 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 		b.members = append(b.members, b.newMachine(i, disk))
 	}
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
-		format: s.Plan.Format(), jitter: s.Plan.Stream.SizeJitter, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
+		format: s.Plan.Format(), stream: s.Plan.Stream, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
 	}}
+	b.feeder.resume(cfg.Resume)
 	b.puller = puller{Broadcaster: b, waiting: map[cdn.Object][]mesh.Addr{}, refusals: map[cdn.Object]cached{}}
 	for _, line := range cfg.Resume {
 		b.lines, b.earlier = append(b.lines, notedLine{Segment: line}), line.SentBytes

@@ -10,18 +10,21 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/scenario"
 )
 
 // encoder makes random segments on a timetable. Each is
-// a function of the secret and its place, so it keeps any number that are not
+// a function of the secret and its place and ladder, so it keeps any number that are not
 // yet acknowledged without holding them.
 type encoder struct {
 	format stream.Format
-	jitter float64
+	stream scenario.Stream
 	secret []byte
 	period int
 	feed   func(n int) [][]byte
 	start  mesh.Time
+
+	changes []change // of the ladder, if it follows the audience
 }
 
 // ready returns when the n'th segment is, or was, ready.
@@ -38,6 +41,9 @@ func (e *encoder) encode(n int) [][]byte {
 // describe returns the harness's own note of them.
 func (e *encoder) describe(n int, layers [][]byte) record.Segment {
 	line := record.Segment{HandedMs: record.Millis(e.ready(n))}
+	if e.stream.Follows() {
+		line.LayersKbps = e.ladderOf(n)
+	}
 	var sum uint32
 	for _, layer := range layers {
 		sum = crc32.Update(sum, castagnoli, layer)
@@ -48,8 +54,16 @@ func (e *encoder) describe(n int, layers [][]byte) record.Segment {
 
 func (e *encoder) noise(n int) (layers [][]byte) {
 	noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.secret, n)))
-	for _, kbps := range e.format.Ladder {
-		scale := 1 + e.jitter*(2*rand.New(noise).Float64()-1)
+	f := stream.Format{Ladder: e.ladderOf(n)}
+	for j, kbps := range f.Ladder {
+		if f.Omits(j) {
+			layers = append(layers, nil)
+			continue
+		}
+		scale := 1 + e.stream.SizeJitter*(2*rand.New(noise).Float64()-1)
+		if j > 0 {
+			scale *= e.swell(n)
+		}
 		layer := make([]byte, max(1, int(math.Round(float64(kbps)*mesh.Kbps*e.format.Segment.Seconds()*scale))))
 		if noise.Read(layer); e.period > 0 {
 			for i := e.period; i < len(layer); i++ {

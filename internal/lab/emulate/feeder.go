@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/ledger"
@@ -51,11 +52,13 @@ type handover struct {
 	N, Skipped int
 	Receipt    ledger.Receipt
 	Ahead      bool
+	Ladder     []int
 }
 
 func (p *process) submit(steady mesh.Time, h handover, layers [][]byte, done func(ledger.Receipt, error)) {
 	p.ledger.Submit(steady, ledger.Handover{
 		Feed: "lab", Index: strconv.Itoa(h.N), Layers: layers, Age: p.now - p.feeder.ready(h.N), Skipped: h.Skipped, Receipt: h.Receipt, Ahead: h.Ahead,
+		Ladder: h.Ladder, Coding: p.feeder.coding(h.N),
 	}, done)
 }
 
@@ -118,6 +121,7 @@ func (f *feeder) send(m *machine) {
 }
 
 func (f *feeder) hand(m *machine, h handover, layers [][]byte) {
+	h.Ladder = f.ladderOf(h.N)
 	if m.far != nil {
 		f.postJSON(encoderAddr, m.addr(), postHandover, h) // that process can make the same layers
 		return
@@ -128,7 +132,7 @@ func (f *feeder) hand(m *machine, h handover, layers [][]byte) {
 		}
 		p.submit(steady, h, layers, func(r ledger.Receipt, err error) {
 			if !m.cut {
-				f.hop(func() { f.hear(m, h.N, r, err) })
+				f.hop(func() { f.hear(m, h.N, r, p.advice(), err) })
 			} else if f.asked == p {
 				f.asked = nil
 			}
@@ -142,7 +146,8 @@ func (f *feeder) hand(m *machine, h handover, layers [][]byte) {
 }
 
 // hear takes a member's answer about the n'th segment.
-func (f *feeder) hear(from *machine, n int, r ledger.Receipt, err error) {
+func (f *feeder) hear(from *machine, n int, r ledger.Receipt, advice ladder.Rates, err error) {
+	f.heed(advice)
 	switch f.answered = from; {
 	case err == nil && n >= f.next:
 		if f.batch.receipts[n] = r; n == f.next {

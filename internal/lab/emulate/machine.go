@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/member"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
@@ -97,6 +98,9 @@ func (m *machine) start() {
 	}
 	s, p := m.env, &process{machine: m}
 	cfg := ledger.Config{Key: s.Key, Name: s.Stream.Name, Format: s.Plan.Format(), New: m.noted == 0, Self: m.address, Boot: "lab"}
+	if s.Plan.Stream.Follows() {
+		cfg.Format.Ladder = nil
+	}
 	for _, other := range m.members {
 		cfg.Members = append(cfg.Members, other.address)
 	}
@@ -223,6 +227,7 @@ func (p *process) startCore() {
 	cfg := member.Config{
 		Seeder:  seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
 		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Crowded: p.link.Crowded, Clock: p.clockName},
+		Ladder:  ladder.Config{MostKbps: s.Plan.Stream.MostKbps},
 	}
 	if len(p.members) > 1 {
 		cfg.Tracker.Share = p.share

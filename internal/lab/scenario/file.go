@@ -19,6 +19,8 @@ import (
 type Overrides struct {
 	Viewers *int   `placeholder:"N" help:"Replace the scenario's audience size."`
 	Seed    *int64 `placeholder:"N" help:"Replace the scenario's seed."`
+
+	UploadFactor *float64 `placeholder:"X" help:"Multiply every viewer's upload."`
 }
 
 // Load reads a scenario file or, if there is no such file, the built-in
@@ -39,12 +41,20 @@ func Load(name string, o Overrides) (*Scenario, error) {
 	if err == nil {
 		s.Name = cmp.Or(s.Name, strings.TrimSuffix(filepath.Base(name), ".toml"))
 		s.Viewers, s.Seed = *cmp.Or(o.Viewers, &s.Viewers), *cmp.Or(o.Seed, &s.Seed)
+		s.scaleUploads(*cmp.Or(o.UploadFactor, new(1.0)))
 		err = s.Validate()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", name, err)
 	}
 	return s, nil
+}
+
+func (s *Scenario) scaleUploads(factor float64) {
+	for _, c := range s.Classes {
+		c.UploadMbps[0] *= factor
+		c.UploadMbps[1] *= factor
+	}
 }
 
 // Builtin returns the names of the scenarios that need no file.

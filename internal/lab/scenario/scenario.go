@@ -39,6 +39,9 @@ type Stream struct {
 	DelayMs    float64   `toml:"delay_ms"`
 	LayersKbps []float64 `toml:"layers_kbps"`
 	SizeJitter float64   `toml:"size_jitter,omitempty"`
+	Groups     bool      `toml:"groups,omitempty"`    // the upper layers have a key frame only every 2 s
+	MostKbps   int       `toml:"most_kbps,omitempty"` // if set, the ladder follows the audience, up to so much in all
+	Worth      []Range   `toml:"worth,omitempty"`     // pairs of a rendition's rate, and the rate of x264 that looks as good
 }
 
 // Origin is the broadcaster.

@@ -75,6 +75,7 @@ func (s *Scenario) Validate() error {
 	err := s.Format().Validate()
 	c.that(err == nil, "%v", err)
 	c.within("size_jitter", s.Stream.SizeJitter, 0, 0.99)
+	c.following(s.Stream)
 
 	c.table = "[origin]: "
 	c.within("upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)

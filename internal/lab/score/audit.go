@@ -38,7 +38,7 @@ func (s *scorer) wellFormed() bool {
 	}
 	layers := len(s.Scenario.Stream.LayersKbps)
 	for _, segment := range s.Segments {
-		if len(segment.Bytes) != layers || len(segment.CRC) != layers {
+		if len(segment.Bytes) != layers || len(segment.CRC) != layers || segment.LayersKbps != nil && len(segment.LayersKbps) != layers {
 			s.Violations.add(Malformed, "segment %d does not have the stream's %d layers", segment.Seq, layers)
 		}
 	}

@@ -52,7 +52,7 @@ func (s *service) auditCDN(v *record.Viewer) {
 		}
 	}
 	// A window before its first picture, and one as it leaves, belong to no play.
-	unlisted := 2 * bytesIn(windowMs, s.ladder[len(run.Stream.LayersKbps)])
+	unlisted := 2 * bytesIn(windowMs, max(s.ladder[len(run.Stream.LayersKbps)], float64(run.Stream.MostKbps)))
 	if v.CDNBytes < listed || float64(v.CDNBytes-listed) > unlisted || v.CDNBytes > 0 && run.CDN.Fill == "" {
 		s.found.add(WrongCDN, "viewer %d had %d bytes in all, and its plays list %d", v.ID, v.CDNBytes, listed)
 	}

@@ -21,6 +21,9 @@ var Glossary = []Term{
 	{"quality", "bits played on time, from wherever, of the most that the downloads allowed"},
 	{"cdn_share", "video fetched from the CDN, for each byte played"},
 	{"mean_kbps", "the rate that the average live viewer played"},
+	{"picture_kbps", "what the picture that was shown is worth, as a geometric mean"},
+	{"picture_worst_tenth_kbps", "the same, for the tenth of viewers whose picture was worst"},
+	{"ladder_changes", "times that a ladder which follows the audience changed"},
 	{"worst_1pct", "what the unluckiest 1% played, of their fair share"},
 	{"switches_per_min", "changes in the number of layers, for each viewer"},
 	{"base_on_time", "base segments played, of those owed"},
@@ -96,6 +99,7 @@ func (s *scorer) summarise() {
 	s.summariseMoments(scored)
 	s.summariseOutcomes()
 	s.summariseUpload()
+	s.summarisePicture(scored)
 }
 
 func (s *scorer) summariseMoments(scored []*Moment) {

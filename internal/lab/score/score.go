@@ -31,6 +31,8 @@ type Moment struct {
 	OffAir bool // the origin was down for too much of its delay
 
 	Kbps       byLayers[float64] // the segment's own rate
+	Nominal    byLayers[float64] // the ladder's
+	LogWorth   byLayers[float64] // the logarithm of what the picture is worth
 	Live       int
 	UploadKbps float64 // the live viewers' and the origin's
 	BoundKbps  float64 // the most that they could have played together
@@ -69,6 +71,7 @@ type Outcome struct {
 	Misses       []int // the indexes of the segments missed
 	// Sums over those segments, in kbit/s: divide by Owed for means.
 	Played, Fair, Cap float64
+	LogWorth          float64 // the like sum of Moment.LogWorth
 
 	Evicted  bool
 	Newcomer bool    // it counts towards the times to a first picture
@@ -90,7 +93,7 @@ const NoPicture = 999
 type scorer struct {
 	*record.Record
 	*Score
-	ladder  byLayers[float64] // nominal rates
+	ladder  byLayers[float64] // the scenario's nominal rates
 	outages []window
 }
 
@@ -106,6 +109,7 @@ func Of(r *record.Record) *Score {
 	if s.wellFormed() {
 		s.auditOrigin()
 		s.auditAudience()
+		s.describeSegments()
 		s.measureSupply()
 		s.measureService()
 		s.summarise()

@@ -23,6 +23,19 @@ type supply struct {
 	upload        float64
 }
 
+// describeSegments gives each its rates, and its worth.
+func (s *scorer) describeSegments() {
+	s.Moments = make([]Moment, len(s.Segments))
+	for i, segment := range s.Segments {
+		m := &s.Moments[i]
+		m.Segment, m.Nominal = segment, s.ladderOf(&segment)
+		m.LogWorth = s.appraise(m)
+		for j := range m.Bytes {
+			m.Kbps[j+1] = float64(m.Size(j+1)) * 8 / s.Scenario.Stream.SegmentMs
+		}
+	}
+}
+
 // measureSupply works out what was possible for each segment.
 func (s *scorer) measureSupply() {
 	parts := eachShard(s, func(_ int, viewers []*record.Viewer) []supply {
@@ -30,7 +43,7 @@ func (s *scorer) measureSupply() {
 		for _, v := range viewers {
 			blocked := s.blocked(v)
 			for i := range s.Segments {
-				if most, upload := s.capacity(v, flight(&s.Segments[i])); most > 0 && blocked {
+				if most, upload := s.capacity(v, flight(&s.Segments[i]), &s.Moments[i].Nominal); most > 0 && blocked {
 					supplies[i].blocked[most]++
 				} else if most > 0 {
 					supplies[i].caps[most]++
@@ -43,17 +56,11 @@ func (s *scorer) measureSupply() {
 
 	run, queueUntil := s.Scenario, 0.0
 	tightCover, _ := allowances(run.Network.Wire)
-	s.Moments = make([]Moment, len(s.Segments))
 	for i, segment := range s.Segments {
 		m := &s.Moments[i]
-		m.Segment, m.UploadKbps = segment, run.Origin.UploadMbps*1000
+		m.UploadKbps = run.Origin.UploadMbps * 1000
 		m.OffAir = s.downtime(flight(&segment)) > offAirMs
 		m.Scored = !m.OffAir && m.DueMs >= run.ScoreFromS*1000 && m.DueMs+playSlackMs < run.DurationS*1000
-		bytes := 0
-		for j, n := range m.Bytes {
-			bytes += n
-			m.Kbps[j+1] = float64(bytes) * 8 / run.Stream.SegmentMs
-		}
 
 		var caps byLayers[int]
 		for _, part := range parts {

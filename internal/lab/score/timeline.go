@@ -71,10 +71,10 @@ func link(v *record.Viewer, w window) (upload, download float64) {
 	return upload, download
 }
 
-// capacity returns the layers that a viewer's download had room for throughout
+// capacity returns the layers of a ladder that a viewer's download had room for throughout
 // a window, and its upload. A viewer with room for none, one who is not honest
 // and one who was out of touch are not live, and have a cap of 0.
-func (s *scorer) capacity(v *record.Viewer, w window) (most int, upload float64) {
+func (s *scorer) capacity(v *record.Viewer, w window, ladder *byLayers[float64]) (most int, upload float64) {
 	blocked := s.blocked(v)
 	if !inTouch(v, w) || v.Behaviour != scenario.Honest || blocked && !s.hasCDN(w) {
 		return 0, 0
@@ -83,7 +83,7 @@ func (s *scorer) capacity(v *record.Viewer, w window) (most int, upload float64)
 	if s.keepsUpload(v) {
 		upload = 0
 	}
-	for most = len(s.Scenario.Stream.LayersKbps); most > 0 && s.ladder[most] > usable*download; {
+	for most = len(s.Scenario.Stream.LayersKbps); most > 0 && ladder[most] > usable*download; {
 		most--
 	}
 	if blocked && s.Scenario.CDN.Fill == scenario.FillBase {

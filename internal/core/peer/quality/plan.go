@@ -91,8 +91,8 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 			p.damper = damper{}
 		}
 		before := p.Layers()
-		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now)))
-		p.damper.moved(now, before, p.Layers())
+		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, f)))
+		p.damper.moved(now, f, before, p.Layers())
 	}
 	p.apply(now, v, m.Layers)
 }
