@@ -8,7 +8,7 @@ const (
 	// Tops are tried in steps of topStep, in whole tens of kbit/s.
 	topStep = 1.01
 	// A bit of the base is worth baseWorth of another rendition's, since it has the sound too, and more key frames.
-	baseWorth = 0.75
+	baseWorth = 0.8
 	// A top is at least leastGap times its middle, or the two would look much alike.
 	leastGap = 1.5
 	// To add, drop or resize the middle must gain reshapeGain, since each narrow download then changes its picture.

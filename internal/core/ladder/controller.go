@@ -6,8 +6,9 @@ import (
 	"layermesh/internal/core/mesh"
 )
 
-// DefaultMostKbps is the most that the renditions may come to together, unless the operator says otherwise.
-const DefaultMostKbps = 4000
+// The most that the renditions may come to together is DefaultMostKbps, unless the operator sets another limit.
+// The least leaves room for a top rendition, and the highest is within what viewers can report.
+const DefaultMostKbps, LeastLimit, HighestLimit = 4000, 800, 20_000
 
 const (
 	// reviewEvery is a little under a second, so that segments of that length each bring a review.
@@ -140,7 +141,7 @@ func (c *Controller) track(now mesh.Time, s Situation) {
 		}
 	}
 	c.reviewed, c.status.Made = now, s.Made
-	c.status.Ignored = now-c.changed > riseEvery && s.Made != c.status.Advice
+	c.status.Ignored = now-c.changed > riseEvery && !s.Made.near(c.status.Advice)
 }
 
 // room returns what can reach the audience, if that is known. Viewers take no more than the tide,

@@ -32,3 +32,9 @@ func Of(m *stream.Manifest) Rates {
 	}
 	return r
 }
+
+// near reports whether two sets of rates differ by no more than an encoder's rounding.
+func (r Rates) near(other Rates) bool {
+	const rounding = 10
+	return r.Base == other.Base && max(r.Middle-other.Middle, other.Middle-r.Middle, r.Top-other.Top, other.Top-r.Top) < rounding
+}

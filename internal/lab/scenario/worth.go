@@ -3,6 +3,8 @@ package scenario
 import (
 	"math"
 	"slices"
+
+	"layermesh/internal/core/ladder"
 )
 
 // Follows reports whether the ladder follows the audience. LayersKbps is then only how it begins.
@@ -31,7 +33,7 @@ func (s Stream) WorthOf(kbps float64) float64 {
 func (c *checker) following(s Stream) {
 	if s.Follows() {
 		c.that(len(s.LayersKbps) == 3, "most_kbps needs three layers_kbps to begin with: the base, the middle or 1 for none, and the top")
-		c.within("most_kbps", float64(s.MostKbps), 1000, 1_000_000)
+		c.within("most_kbps", float64(s.MostKbps), ladder.LeastLimit, ladder.HighestLimit)
 	}
 	c.that(s.MostKbps >= 0, "most_kbps is %d; leave it out for a fixed ladder", s.MostKbps)
 	before := 0.0

@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
@@ -63,6 +64,7 @@ type Snapshot struct {
 	Tag     string // of the name and the key together
 	Link    string
 	Format  stream.Format // with no ladder until the broadcast has one
+	Ladder  ladder.Status // what encoders are advised, and why
 	Status  Status
 	Problem string // what is wrong and what to do, if anything
 

@@ -115,7 +115,7 @@ func (c *Channel) assemble() {
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, Upload: cfg.Upload(), OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Stack: c.house.stack, Gate: c.house.gate, Log: c.log,
 		Connections: filepath.Join(c.folder.Path, "connections"),
-		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed,
+		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Ladder: cfg.Ladder(),
 	}, c.seat)
 	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})
 	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}

@@ -74,7 +74,7 @@ func (c *Channel) snapshot() dashboard.Snapshot {
 	snap := dashboard.Snapshot{
 		At: node.Now(), Name: c.broadcast.Name, Tag: c.roster.Bare().TagText(), Link: c.tender.Text(), Format: st.Format, Programme: &st.Programme,
 		Status: now.Status, Problem: now.Problem, Seq: now.Seq, Archive: c.library.Status(),
-		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census,
+		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census, Ladder: c.seeding.Ladder(),
 		Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: c.cfg.RelayKeys,
 		CDN: dashboard.CDN{Address: list.CDN, Cap: c.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(c.seat.Bulletin(stream.Allowance).Body), Problem: c.prober.Problem()},
 	}
@@ -118,7 +118,7 @@ func (c *Channel) sharedSettings() map[string]string {
 		return fmt.Sprintf("%.4x", sha256.Sum256([]byte(token)))
 	}
 	return map[string]string{
-		"the release": version.String(), "segment_ms": fmt.Sprint(cfg.SegmentMs), "delay_ms": fmt.Sprint(cfg.DelayMs), "layers_kbps": fmt.Sprint(cfg.LayersKbps),
+		"the release": version.String(), "segment_ms": fmt.Sprint(cfg.SegmentMs), "delay_ms": fmt.Sprint(cfg.DelayMs), "layers_kbps": fmt.Sprint(cfg.LayersKbps), "most_kbps": fmt.Sprint(cfg.MostKbps),
 		"ice": fmt.Sprint(cfg.ICE), "page": cfg.Page, "unlisted": fmt.Sprint(cfg.Unlisted), "ticket_issuer": cfg.TicketIssuer, "ticket_url": cfg.TicketURL,
 		"cdn_fill": cfg.CDNFill, "cdn_mbps": fmt.Sprint(cfg.CDNMbps), "rewind_s": fmt.Sprint(cfg.RewindS),
 		"relay_keys":                            fmt.Sprint(slices.Sorted(slices.Values(cfg.RelayKeys))),

@@ -69,7 +69,7 @@ func (c *Channel) ingestHandler() http.Handler {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
 		})
 	}
-	return &ingest.Handler{Stream: c.broadcast.Identity(), Token: c.ingestToken, Ledger: c.intake, Secret: c.secrecy.IsKept, WasPublic: c.secrecy.WasPublic}
+	return &ingest.Handler{Stream: c.broadcast.Identity(), Token: c.ingestToken, Ledger: c.intake, Secret: c.secrecy.IsKept, WasPublic: c.secrecy.WasPublic, Advice: c.seeding.Advice}
 }
 
 // unlessLost refuses while no member has a trace of the broadcast. Their log is then empty, and the broadcast may not be.

@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/member"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
@@ -32,6 +34,7 @@ type presence struct {
 	loop     *node.Loop
 	children *recall.Keeper
 	socket   http.Handler // of its tracker, if viewers can reach that
+	advice   atomic.Pointer[ladder.Status]
 
 	// These belong to the loop.
 	*member.Member
@@ -61,6 +64,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		parts := member.Config{
 			Seeder:  seeder.Config{Stream: id, Format: format, Upload: paced * cfg.Upload, Meter: cfg.Stack.Sent, SourceOf: g.endpoint.SourceOf, StoodStill: g.endpoint.StoodStill},
 			Tracker: tracker.Config{Stream: id, Upload: cfg.Upload, PanelKey: panelKey(cfg.Key, id), Clock: g.loop.ClockName, Elsewhere: cfg.IsRelay},
+			Ladder:  cfg.Ladder,
 		}
 		if s.seat.CanBeJoined() {
 			parts.Tracker.Share = func(message []byte) {
@@ -127,6 +131,7 @@ func (g *presence) follow(news keeper.Signed, st ledger.Status, ahead time.Durat
 		for _, seg := range news.Segments {
 			g.Announce(now, seg)
 		}
+		g.advise(now, st.Format)
 		if st.Last != g.last {
 			g.last = st.Last
 			g.Tracker.Announce(st.Last)

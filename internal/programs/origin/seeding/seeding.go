@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
@@ -39,6 +40,7 @@ type Config struct {
 	OwnTracker  bool    // viewers can reach the tracker,
 	URL         string  // at this address
 	Connections string  // the file in which its children's are kept
+	Ladder      ladder.Config
 	Stack       *rtc.Stack
 	Gate        Gate
 	Log         *slog.Logger

@@ -21,6 +21,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
 	"layermesh/internal/core/stream"
@@ -52,6 +53,7 @@ type Config struct {
 	SegmentMs  int32   `toml:"segment_ms"`
 	DelayMs    int32   `toml:"delay_ms"`
 	LayersKbps []int   `toml:"layers_kbps"`
+	MostKbps   int     `toml:"most_kbps"`
 	HistoryS   int32   `toml:"history_s"`
 	RecoverS   int32   `toml:"recover_s"`
 	ArchiveGB  float64 `toml:"archive_gb"`
@@ -119,7 +121,7 @@ type Config struct {
 // Default returns the settings of an origin that is told nothing.
 func Default() Config {
 	return Config{
-		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000,
+		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000, MostKbps: ladder.DefaultMostKbps,
 		HistoryS: 120, ArchiveGB: 20, RewindS: 14400, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: FillBase,
 		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text",
 	}
@@ -198,8 +200,8 @@ func IsName(name string) bool { return namePattern.MatchString(name) }
 // Validate says what, if anything, makes the settings unusable.
 func (c Config) Validate() error {
 	f := ledger.WithLadder(c.Format())
-	if err := f.Validate(); err != nil {
-		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
+	if err := c.checkStream(f); err != nil {
+		return err
 	}
 	switch small, group := c.Carries(f), c.checkGroup(); {
 	case c.Data == "":

@@ -1,0 +1,27 @@
+package settings
+
+import (
+	"fmt"
+
+	"layermesh/internal/core/ladder"
+	"layermesh/internal/core/stream"
+)
+
+// Ladder returns how the ladder is to follow the audience. It does not if the settings fix it, or there is no encoder.
+func (c Config) Ladder() ladder.Config {
+	if len(c.LayersKbps) > 0 || c.Synthetic {
+		return ladder.Config{}
+	}
+	return ladder.Config{MostKbps: c.MostKbps}
+}
+
+// checkStream says what is wrong with the settings of the video.
+func (c Config) checkStream(f stream.Format) error {
+	if err := f.Validate(); err != nil {
+		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
+	}
+	if c.MostKbps < ladder.LeastLimit || c.MostKbps > ladder.HighestLimit {
+		return fmt.Errorf("most_kbps is %d; use from %d to %d, or fix the rates with layers_kbps", c.MostKbps, ladder.LeastLimit, ladder.HighestLimit)
+	}
+	return nil
+}
