@@ -5,5 +5,10 @@
 declare const player: Player | null;
 declare const video: HTMLVideoElement | null | undefined;
 
-interface Window { expected?(error: Event): boolean }
+interface Window {
+  expected?(error: Event): boolean;
+  layermeshHost?: { play(segment: Handed): void };
+  seen?: { Errors: string[] };
+  reported: unknown[]; presented: unknown[]; warned: unknown[];
+}
 interface HTMLVideoElement { webkitAudioDecodedByteCount: number; webkitVideoDecodedByteCount: number }

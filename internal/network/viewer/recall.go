@@ -125,59 +125,78 @@ func (r *Recaller) Reach(stop <-chan struct{}) (reach objects.Reach, err error) 
 	return reach, err
 }
 
-// Segment returns one with up to so many of its layers, and how many those are.
-func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int) (stream.Segment, int, error) {
+// Recalled is an older segment.
+type Recalled struct {
+	stream.Segment
+	Layers int // to be shown
+	Held   int // that came, or were not fetched only because they could not have been shown
+}
+
+// Segment returns one with up to so many of its layers, for a decoder that has got to a playhead.
+func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int, last stream.Playhead) (Recalled, error) {
 	all, listed := r.servers()
 	var failures []error
 	for _, s := range all {
-		seg, layers, err := r.segmentFrom(stop, s, seq, most)
+		found, err := r.segmentFrom(stop, s, seq, most, last)
 		select {
 		case <-stop: // which says nothing of the server
-			return seg, layers, ErrUnavailable
+			return found, ErrUnavailable
 		default:
 		}
 		if err = r.absences.weigh(s.address, err); err == nil {
 			r.c.v.loop.Do(func(mesh.Time) { r.last = s.address })
-			return seg, layers, nil
+			return found, nil
 		}
 		failures = append(failures, err)
 	}
-	return stream.Segment{}, 0, verdict(failures, listed)
+	return Recalled{}, verdict(failures, listed)
 }
 
-func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int) (seg stream.Segment, layers int, err error) {
+func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int, last stream.Playhead) (seg Recalled, err error) {
 	if r.lot < s.allowance.NoReplays {
-		return seg, 0, errBusy
+		return seg, errBusy
 	}
 	id := r.c.v.link.Stream
 	pass, err := r.pass(stop, s, seq)
 	if err != nil {
-		return seg, 0, err
+		return seg, err
 	}
 	raw, err := r.get(stop, s, pass.Name(objects.Object{Kind: objects.Manifest, Seq: seq}), stream.MaxManifestLen, 0)()
 	if err != nil {
-		return seg, 0, err
+		return seg, err
 	}
 	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
-		return seg, 0, ErrDamaged
+		return seg, ErrDamaged
 	}
 	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
 		most--
 	}
+	most = min(max(most, 1), len(seg.Sizes))
+	wanted, _ := last.Could(seg.Manifest, most)
+	seg.Pieces = make([][]byte, seg.Manifest.Pieces())
+	seg.Held, err = r.layersFrom(stop, s, pass, seg.Segment, wanted)
+	seg.Layers, _ = last.Could(seg.Manifest, seg.Held)
+	if seg.Held == wanted {
+		seg.Held = most
+	}
+	return seg, err
+}
+
+// layersFrom fills in so many of a segment's lowest layers, and returns how many of them came.
+func (r *Recaller) layersFrom(stop <-chan struct{}, s server, pass objects.Pass, seg stream.Segment, wanted int) (layers int, err error) {
 	var drawn wire.Drawn
 	var answers []func() ([]byte, error)
-	for j, size := range seg.Sizes[:min(max(most, 1), len(seg.Sizes))] {
-		answers = append(answers, r.get(stop, s, pass.Name(objects.Object{Kind: objects.Layer, Seq: seq, Layer: j + 1}), size, seg.Format.Segment))
+	for j, size := range seg.Sizes[:wanted] {
+		answers = append(answers, r.get(stop, s, pass.Name(objects.Object{Kind: objects.Layer, Seq: seg.Seq, Layer: j + 1}), size, seg.Format.Segment))
 	}
-	seg.Pieces = make([][]byte, seg.Manifest.Pieces())
 	for j, answer := range answers {
 		body, failure := answer()
 		if j == 0 {
-			drawn.Base, err = uint64(len(raw)+len(body)), failure
+			drawn.Base, err = uint64(len(seg.Raw)+len(body)), failure
 		} else {
 			drawn.Upper += uint64(len(body))
 		}
-		if layers == j && objects.Fill(id, seg, j+1, body) {
+		if layers == j && objects.Fill(r.c.v.link.Stream, seg, j+1, body) {
 			layers++
 		}
 	}
@@ -187,7 +206,7 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 	if layers == 0 && err == nil {
 		err = ErrDamaged
 	}
-	return seg, layers, err
+	return layers, err
 }
 
 // pass returns that of a segment, which is empty at an open broadcast.

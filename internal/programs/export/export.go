@@ -24,6 +24,9 @@ const syncEvery = 8 << 20
 // latecomersWithin is how long segments that nobody has listed are looked for. They are mostly not there, and a member may be away.
 const latecomersWithin = 2 * time.Second
 
+// samples is about how many places in a match its size is judged by.
+const samples = 8
+
 // leastPause is the shortest that a report can show, since it gives tenths of a second.
 const leastPause = 50 * time.Millisecond
 
@@ -146,7 +149,7 @@ func (s *Selection) firstOf(ctx context.Context, held archive.Spans) *stream.Man
 	return m
 }
 
-// Trim keeps the segments that lie between two moments. Either may be the zero one.
+// Trim keeps the segments that lie between two moments, from the key frame that the first needs. Either may be the zero one.
 func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 	want := s.want
 	began, known := s.began()
@@ -154,7 +157,7 @@ func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 		return ErrNoStart
 	}
 	if from != (Moment{}) {
-		want.First = max(want.First, s.firstAfter(ctx, from.due(began, s.sample.Format)))
+		want.First = max(want.First, s.groupStart(ctx, s.firstAfter(ctx, from.due(began, s.sample.Format))))
 	}
 	if to != (Moment{}) {
 		want.Last = min(want.Last, s.firstAfter(ctx, to.due(began, s.sample.Format))-1)
@@ -169,6 +172,15 @@ func (s *Selection) Trim(ctx context.Context, from, to Moment) error {
 		return ErrEmpty
 	}
 	return nil
+}
+
+// groupStart returns the first number of a segment's group, within its run.
+func (s *Selection) groupStart(ctx context.Context, seq uint32) uint32 {
+	m := s.firstOf(ctx, s.held.Within(archive.Span{First: seq, Last: seq}))
+	if m == nil || m.Run.Count == 0 {
+		return seq
+	}
+	return seq - min(uint32(m.Run.Group.Place), m.Run.Count-1)
 }
 
 // began returns when the first segment that is wanted was due. If that has gone, a later one can tell only if there was no break between them.
@@ -199,21 +211,30 @@ func (s *Selection) firstAfter(ctx context.Context, due mesh.Time) uint32 {
 	return next.Seq - uint32(min(int64((next.Due-due)/length), int64(next.Seq-least)))
 }
 
-// Measure returns the most layers that any segment has, and about how many bytes a file of one layer will have, at most. Each match may have a ladder of its own.
+// Measure returns the most layers that any segment has, and about how many bytes a file of one layer will have.
+// Each match may have a ladder of its own, whose rates may change, so it looks at several places in each.
 func (s *Selection) Measure(ctx context.Context, layer int) (layers int, size float64) {
 	rest := s.held
 	for _, match := range slices.Backward(append([]programme.Match{{First: 1}}, s.known.Programme().Matches...)) {
 		part := rest.Within(archive.Span{First: match.First, Last: archive.All.Last})
-		if m := s.firstOf(ctx, part); m != nil {
-			f, top := m.Format, min(layer, len(m.Sizes))
-			layers, size = max(layers, len(m.Sizes)), size+float64(part.Len())*f.Segment.Seconds()*(f.Rate(top)-f.Rate(max(top-1, 1))+f.Rate(1))
+		for from, step := 0, max(part.Len()/samples, 1); from < part.Len(); from += step {
+			stretch := part.Within(archive.Span{First: part.At(from), Last: part.At(min(from+step, part.Len()) - 1)})
+			if m := s.firstOf(ctx, stretch); m != nil {
+				layers, size = max(layers, len(m.Sizes)), size+float64(stretch.Len())*nominalSize(m, layer)
+			}
 		}
 		rest = rest.Without(part)
 	}
 	return layers, size
 }
 
-// Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole.
+// nominalSize returns the bytes of a segment's base, and of the rendition that a layer shows.
+func nominalSize(m *stream.Manifest, layer int) float64 {
+	f, top := m.Format, min(layer, len(m.Sizes))
+	return f.Segment.Seconds() * (f.Rate(top) - f.Rate(max(m.RenditionOf(top-1), 1)) + f.Rate(1))
+}
+
+// Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole, after which it has the base until a key frame.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
 	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed, skipped: s.known.Skipped(), restores: s.known.Restores()}
 	synced := int64(0)
@@ -305,14 +326,13 @@ type writer struct {
 	next   uint32           // the first number that is not accounted for
 	last   *stream.Manifest // that was read
 
+	playhead stream.Playhead
+
 	witnessed, skipped, restores archive.Spans // as in [archive.Catalogue]
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
-	layer = min(layer, len(seg.Sizes))         // each match may have a ladder of its own
-	for layer > 1 && seg.Sizes[layer-1] == 0 { // an encoder may leave a layer empty
-		layer--
-	}
+	layer, playhead := w.playhead.Show(seg.Manifest, layer)
 	if w.last != nil {
 		w.explainGap(w.last, seg.Manifest)
 	}
@@ -329,7 +349,7 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	}
 	w.noteGaps(seg)
 	w.next, w.Span, w.Length = seg.Seq+1, archive.Span{First: cmp.Or(w.Span.First, seg.Seq), Last: seg.Seq}, w.movie.Length()
-	w.Segments++
+	w.Segments, w.playhead = w.Segments+1, playhead
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/clip"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
 )
@@ -63,10 +64,13 @@ func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording
 			continue
 		}
 		h := stream.Heading{Seq: last.Seq + 1, Due: time.Duration(kickOff.UnixNano()) + time.Duration(n+1)*f.Segment + f.Delay, Format: f}
-		switch last = h.After(last, stream.Contents{Empty: letter == '_', Breaks: n > 0 && story[n-1] == 'p'}); letter {
+		var layers [][]byte
+		if letter == 'v' || letter == 'x' {
+			layers = video(n)
+		}
+		switch last = h.After(last, stream.Contents{Empty: letter == '_', Breaks: n > 0 && story[n-1] == 'p', Coding: must(media.ReadCoding(layers))}); letter {
 		case 'v':
-			layers := video(n)
-			last.Format.Ladder = f.Ladder[:len(layers)]
+			last.Format.Ladder = append(clip.Ladder(), 100)[:len(layers)]
 			must(0, a.Put(label, must(last.Sign(key, id.Name, layers))))
 		case 'n':
 			must(0, a.Put(label, must(last.Sign(key, id.Name, [][]byte{{1}, {2}, {3}}))))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
@@ -53,7 +54,7 @@ func testAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) 
 	})
 	past := v.Recaller(func(wire.Carrier, int) {})
 	replays := func() bool {
-		_, _, err := past.Segment(nil, 1, 1)
+		_, err := past.Segment(nil, 1, 1, stream.Playhead{})
 		return err == nil
 	}
 	await(t, "a replay", replays)

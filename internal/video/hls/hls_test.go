@@ -94,7 +94,11 @@ func facts(playlist string) map[int]string {
 // Players behind a cache see the servers' playlists by turns, and RFC 8216, 6.2.1 lets nothing about a listed segment change.
 func TestNoServerContradictsAnotherWhateverItMissed(t *testing.T) {
 	t.Parallel()
-	all, said, sums := broadcast(36_000, "vvvlllvveeevpvjvvlpveevvvv"), map[int]string{}, map[string][32]byte{}
+	wantNoContradiction(t, broadcast(36_000, "vvvlllvveeevpvjvvlpveevvvv"))
+}
+
+func wantNoContradiction(t *testing.T, all []stream.Segment) {
+	said, sums := map[int]string{}, map[string][32]byte{}
 	for seed := range uint64(40) {
 		bubble.Test(t, func(t *testing.T) {
 			random, s, end := rand.New(rand.NewPCG(seed, 0)), newSite(nil, nil), 0

@@ -71,8 +71,15 @@ func (s *Server) Lacks() (numbers []uint32) {
 }
 
 // horizon returns the last segment that can be listed, and the timeline that has it. The caller holds the lock.
-func (s *Server) horizon() (_ timeline, last uint32, _ finality) {
-	last = s.timeline.due(s.now())
+func (s *Server) horizon() (known timeline, last uint32, over finality) {
+	known, last, over = s.horizonAt(s.timeline.due(s.now()))
+	if over == running {
+		return s.horizonAt(s.timeline.whole(last))
+	}
+	return known, last, over
+}
+
+func (s *Server) horizonAt(last uint32) (timeline, uint32, finality) {
 	switch _, ended := s.endings.around(last); {
 	case last == 0 || ended.Last == 0:
 	case last == ended.Last, s.empty.Seq >= ended.Last && s.empty.Seq-s.empty.Run.Vacant == s.timeline.upTo(last, 1)[0].index: // the rest have no video

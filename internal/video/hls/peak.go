@@ -22,8 +22,13 @@ const (
 )
 
 // averageBits returns the nominal bits a second of the j'th variant, counting from 0.
-func averageBits(f stream.Format, j int) float64 {
-	return float64(1000*f.Ladder[j]+min(j, 1)*soundBits)*packaging + packetPadding + countPadding/f.Segment.Seconds()
+func averageBits(f stream.Format, adds stream.Layers, j int) float64 {
+	kbps := f.Ladder[j]
+	if adds.Has(j) {
+		j--
+		kbps += f.Ladder[j]
+	}
+	return float64(1000*kbps+min(j, 1)*soundBits)*packaging + packetPadding + countPadding/f.Segment.Seconds()
 }
 
 // peak is the highest rate that one variant has had.

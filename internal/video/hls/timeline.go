@@ -16,7 +16,10 @@ const mostRuns = 4 * stream.MaxWindow
 // entry is all that a playlist says of a segment. It is made from signed fields alone.
 type entry struct {
 	seq    uint32
-	index  uint32 // its media sequence number, which leaves out numbers without video
+	index  uint32 // its place among the segments that have video
+	number uint32 // its part's media sequence number
+	into   uint32 // how many segments of that part come before it
+	ends   bool   // it is the last of its group
 	breaks uint32 // its discontinuity sequence number
 	run    mesh.Time
 	date   mesh.Time
@@ -25,12 +28,28 @@ type entry struct {
 
 // entryOf returns the entry of the count'th segment of a heading's run.
 func entryOf(h stream.Heading, count uint32) entry {
-	seq := h.Seq - h.Run.Count + count
-	return entry{seq, seq - h.Run.Vacant, h.Breaks, h.Run.Due, h.Run.Due + time.Duration(count-1)*h.Length(), h.Length()}
+	h = moved(h, count)
+	r := h.Run
+	return entry{
+		seq: h.Seq, index: h.Seq - r.Vacant, number: h.Seq - r.Vacant - r.Joined, into: min(uint32(r.Group.Place), count-1), ends: r.Group.Next().Place == 0,
+		breaks: h.Breaks, run: r.Due, date: r.Due + time.Duration(count-1)*h.Length(), length: h.Length(),
+	}
 }
 
+// moved returns a heading with the number, and the places in its run and its group, of that run's count'th segment.
+func moved(h stream.Heading, count uint32) stream.Heading {
+	steps, length := int64(count)-int64(h.Run.Count), int64(max(h.Run.Group.Length, 1))
+	ahead := int64(h.Run.Group.Place) + steps
+	place := (ahead%length + length) % length
+	groups := (ahead - place) / length
+	h.Seq, h.Run.Count, h.Run.Group.Place = h.Seq+uint32(steps), count, uint8(place)
+	h.Run.Joined += uint32(steps - groups)
+	return h
+}
+
+// object returns the address of the entry's part.
 func (e entry) object(variant int) objects.Object {
-	return objects.Object{Kind: objects.HLS, Seq: e.seq, Layer: variant, Run: e.run}
+	return objects.Object{Kind: objects.HLS, Seq: e.seq - e.into, Layer: variant, Run: e.run}
 }
 
 // timeline is the newest heading of each run that is known, oldest first. Any one of them tells all of its run so far.
@@ -106,10 +125,22 @@ func (t timeline) upTo(last uint32, most int) (entries []entry) {
 	return entries
 }
 
+// whole returns the last number, up to a given one, that is known to end a part, or 0.
+func (t timeline) whole(last uint32) uint32 {
+	at := t.upTo(last, 1)
+	if len(at) == 0 || at[0].ends {
+		return last
+	}
+	if before := t.upTo(last, int(at[0].into)+2); len(before) > int(at[0].into)+1 {
+		return before[0].seq
+	}
+	return 0
+}
+
 // stretched returns a timeline in which the run of one segment is the last, and goes on to a later number.
 func (t timeline) stretched(from, to uint32) timeline {
 	t = slices.DeleteFunc(slices.Clone(t), func(h stream.Heading) bool { return firstOf(h) > from })
 	h := &t[len(t)-1]
-	h.Seq, h.Run.Count = to, h.Run.Count+to-h.Seq
+	*h = moved(*h, h.Run.Count+to-h.Seq)
 	return t
 }

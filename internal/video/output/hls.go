@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/video/media"
 )
@@ -33,7 +34,7 @@ type HLS struct {
 	started chan struct{} // closed by the first fragment
 
 	mu     sync.Mutex
-	target float64 // the target duration, in seconds, which may not change
+	target float64 // the target duration, in seconds, which changes only if an encoder with groups takes over from one without
 	listed int
 	first  int // the number of kept[0]
 	kept   []served
@@ -41,6 +42,11 @@ type HLS struct {
 	final  []byte // the last playlist, which is still served
 	linger int    // until so many more fragments have come
 	ended  bool   // with the last of those
+
+	gathering bool
+	gathered  media.Fragment // the start of a group, which is not listed yet
+	group     stream.Group   // of its last segment
+	longest   time.Duration  // that it can become
 }
 
 // served is a fragment, with the header of the first of its run. That does for all, until the sound changes its format.
@@ -53,10 +59,32 @@ type served struct {
 // from one of these origins, such as https://example.org.
 func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, started: make(chan struct{})} }
 
-// Add appends a fragment to the playlist.
-func (h *HLS) Add(f media.Fragment) {
+// Add takes a segment's fragment. A player may begin at any that is listed, so those of one group are listed as one, which begins with a key frame.
+func (h *HLS) Add(f media.Fragment, g stream.Group) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if g != h.group.Next() || f.Sound != h.gathered.Sound {
+		h.flush()
+	}
+	h.group, h.longest = g, time.Duration(max(g.Length, 1))*f.Length
+	if h.gathering {
+		f.Init, f.Data, f.Length = h.gathered.Init, slices.Concat(h.gathered.Data, f.Data), h.gathered.Length+f.Length
+	}
+	h.gathered, h.gathering = f, true
+	if g.Next().Place == 0 {
+		h.flush()
+	}
+}
+
+// flush lists whatever has been gathered. The caller holds the lock.
+func (h *HLS) flush() {
+	if h.gathering {
+		h.list(h.gathered)
+	}
+	h.gathered, h.gathering = media.Fragment{}, false
+}
+
+func (h *HLS) list(f media.Fragment) {
 	next := served{Fragment: f}
 	if h.kept == nil {
 		close(h.started)
@@ -66,9 +94,10 @@ func (h *HLS) Add(f media.Fragment) {
 		next.Init, next.run = last.Init, last.run
 	}
 	if h.kept == nil || h.ended {
-		h.start, h.ended = h.first+len(h.kept), false
-		h.target = max(1, math.Round(f.Length.Seconds()))
-		h.listed = max(leastListed, int(math.Ceil(3*h.target/f.Length.Seconds())))
+		h.start, h.ended, h.target = h.first+len(h.kept), false, 0
+	}
+	if target := max(1, math.Round(h.longest.Seconds())); h.target == 0 || target > h.target && h.group.Length > 1 {
+		h.target, h.listed = target, max(leastListed, int(math.Ceil(3*target/h.longest.Seconds())))
 	}
 	h.linger--
 	h.kept = append(h.kept, next)
@@ -81,6 +110,7 @@ func (h *HLS) Add(f media.Fragment) {
 func (h *HLS) End() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.flush()
 	h.ended = h.kept != nil
 }
 
@@ -88,6 +118,7 @@ func (h *HLS) End() {
 func (h *HLS) EndNow() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.flush()
 	if h.kept != nil && !h.ended {
 		h.ended, h.linger = true, 0
 		h.final, h.linger = h.playlist(), h.listed/2

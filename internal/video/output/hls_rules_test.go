@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/video/media"
 )
 
@@ -16,7 +17,7 @@ func TestTheHLSAddressListsAndKeepsEnoughOfSegmentsOfAnyLength(t *testing.T) {
 	for length := 200 * time.Millisecond; length <= 4*time.Second; length += 100 * time.Millisecond {
 		h := NewHLS()
 		for range 100 {
-			h.Add(media.Fragment{Data: []byte("video"), Length: length})
+			h.Add(media.Fragment{Data: []byte("video"), Length: length}, stream.Group{})
 		}
 		body, _ := h.find(PlaylistPath)
 		var target, first int

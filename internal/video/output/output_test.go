@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -23,7 +24,7 @@ import (
 var small = media.Size{Width: 320, Height: 180}
 
 // play plays the clip with the given layers of each segment; 0 is a skip.
-func play(t *testing.T, add func(media.Fragment), played ...int) {
+func play(t *testing.T, add func(media.Fragment, stream.Group), played ...int) {
 	var m media.Muxer
 	for n, layers := range played {
 		if layers > 0 {
@@ -31,7 +32,7 @@ func play(t *testing.T, add func(media.Fragment), played ...int) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			add(f)
+			add(f, stream.Group{})
 		}
 	}
 }
@@ -39,7 +40,7 @@ func play(t *testing.T, add func(media.Fragment), played ...int) {
 func TestFFmpegLosesNothingThroughChangesOfQualityAndASkip(t *testing.T) {
 	var written bytes.Buffer
 	played, p := []int{1, 3, 2, 3, 0, 1, 3}, NewPipe(&written)
-	play(t, func(f media.Fragment) { p.Write(t.Context(), f) }, played...)
+	play(t, func(f media.Fragment, _ stream.Group) { p.Write(t.Context(), f) }, played...)
 	file := written.Bytes()
 	var alone [][]byte
 	for n, layers := range played {
@@ -123,7 +124,7 @@ func TestFFmpegPlaysTheHLSAddress(t *testing.T) {
 func TestTheHLSAddressGivesAnotherHeaderWhenTheSoundChanges(t *testing.T) {
 	h := NewHLS()
 	for n, rate := range []int{48000, 48000, 44100, 44100} {
-		h.Add(media.Fragment{Init: fmt.Append(nil, "header ", n), Sound: media.SoundFormat{Rate: rate}})
+		h.Add(media.Fragment{Init: fmt.Append(nil, "header ", n), Sound: media.SoundFormat{Rate: rate}}, stream.Group{})
 	}
 	list, _ := h.find(PlaylistPath)
 	if header, _ := h.find("/init-1.mp4"); string(header) != "header 2" || !bytes.Contains(list, []byte("/1.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"/init-1.mp4\"")) {

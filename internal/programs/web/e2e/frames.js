@@ -5,6 +5,8 @@
 const seqs = new WeakMap();
 /** @type {{ seq?: number, end: number }[]} */
 const ends = [];
+/** @type {number | undefined} */
+let seq;
 const pictures = new WeakSet();
 const { appendBuffer } = SourceBuffer.prototype, { addSourceBuffer } = MediaSource.prototype;
 /** @type {Record<string, unknown[]>} */
@@ -29,10 +31,11 @@ MediaSource.prototype.addSourceBuffer = function (/** @type {string} */ type) {
   return buffer;
 };
 SourceBuffer.prototype.appendBuffer = function (/** @type {Bytes} */ bytes) {
+  seq = seqs.get(bytes.buffer) ?? seq; // pictures that were merged have bytes of their own, but their sound has not
   if (pictures.has(this) && String.fromCharCode(...bytes.subarray(4, 8)) === "moof") {
     this.addEventListener("updateend", () => {
       try {
-        ends.push({ seq: seqs.get(bytes.buffer), end: this.buffered.end(this.buffered.length - 1) });
+        ends.push({ seq, end: this.buffered.end(this.buffered.length - 1) });
       } catch {} // it was refused
     }, { once: true });
   }
@@ -40,11 +43,11 @@ SourceBuffer.prototype.appendBuffer = function (/** @type {Bytes} */ bytes) {
 };
 
 /** @type {VideoFrameRequestCallback} */
-function frame(_, { mediaTime, expectedDisplayTime }) {
+function frame(_, { mediaTime, expectedDisplayTime, height }) {
   if (!video) return;
   video.requestVideoFrameCallback(frame);
   const own = ends.findLast(({ end }) => end - 1 < mediaTime + 0.002); // after a skip, two may overlap
-  if (own && !video.paused) presented.push({ Seq: own.seq, Into: 1 - (own.end - mediaTime), At: performance.timeOrigin + expectedDisplayTime });
+  if (own && !video.paused) presented.push({ Seq: own.seq, Height: height, Into: 1 - (own.end - mediaTime), At: performance.timeOrigin + expectedDisplayTime });
 }
 const begin = setInterval(() => video && (clearInterval(begin), video.requestVideoFrameCallback(frame)), 20);
 

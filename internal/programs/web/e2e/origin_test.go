@@ -107,6 +107,15 @@ func (o *origin) playClip() (held *atomic.Bool) { return o.playClipWith(func([][
 
 // playClipWith has a function change each segment's layers first.
 func (o *origin) playClipWith(change func(layers [][]byte)) (held *atomic.Bool) {
+	return o.feed(func(n int) ingest.Segment {
+		layers := clip.Segment(n, o.ladder)
+		change(layers)
+		return ingest.Segment{Layers: layers}
+	})
+}
+
+// feed gives the origin a segment each second, in the same way.
+func (o *origin) feed(segment func(n int) ingest.Segment) (held *atomic.Bool) {
 	ctx, held := o.t.Context(), new(atomic.Bool)
 	feed := ingest.NewFeed(must(ingest.NewClient(o.admin, must(ingest.ReadToken(o.token)))), slog.New(slog.DiscardHandler))
 	feed.Acked = func(_ ingest.Segment, ack ingest.Ack) {
@@ -118,9 +127,7 @@ func (o *origin) playClipWith(change func(layers [][]byte)) (held *atomic.Bool) 
 	go func() {
 		for n, second := 0, time.Tick(time.Second); ctx.Err() == nil; n++ {
 			if !held.Load() {
-				layers := clip.Segment(n, o.ladder)
-				change(layers)
-				feed.Add(layers)
+				feed.AddSegment(segment(n))
 			}
 			<-second
 		}

@@ -101,6 +101,13 @@ func TestALatecomerRewindsThroughARelayThatCameLateToo(t *testing.T) {
 // behindACDN returns an origin whose CDN gives the first segment's manifest for the second's. It may change any answer, or refuse with a status.
 func behindACDN(t *testing.T, fill string, change func(name string, body []byte) (refusal int)) *origin {
 	t.Parallel()
+	o := startBehindACDN(t, small, fill, change)
+	o.playClip()
+	return o
+}
+
+// startBehindACDN is the same for any ladder, and feeds it nothing.
+func startBehindACDN(t *testing.T, ladder []int, fill string, change func(name string, body []byte) (refusal int)) *origin {
 	var pull atomic.Value
 	cdn := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		address, _ := pull.Load().(string)
@@ -116,9 +123,8 @@ func behindACDN(t *testing.T, fill string, change func(name string, body []byte)
 		w.Write(body)
 	}))
 	t.Cleanup(cdn.Close)
-	o := startOrigin(t, small, 30, "CDN="+cdn.URL, "CDN_FILL="+fill)
+	o := startOrigin(t, ladder, 30, "CDN="+cdn.URL, "CDN_FILL="+fill)
 	pull.Store(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(filepath.Dir(o.token), "pull.url"))))))
-	o.playClip()
 	return o
 }
 

@@ -36,7 +36,7 @@ function find(view, box, ...path) {
   return box;
 }
 
-// samples returns where a fragment's samples are, and their times in seconds.
+// samples returns where a fragment's samples are, their times in seconds, and the same in ticks as its boxes give them.
 /**
  * @param {DataView} view
  * @param {Box} moov
@@ -60,7 +60,7 @@ function samples(view, moov, moof) {
   let offset = moof.start - HEAD + ([0x1, 0x4].map(field)[0] ?? 0);
   return Array.from({ length: Math.min(view.getUint32(trun + 4), view.byteLength) }, () => {
     const [length = usualLength, size = usualSize, , delay = 0] = [0x100, 0x200, 0x400, 0x800].map(field);
-    const sample = { offset, size, start: (ticks + delay) / scale, end: (ticks + delay + length) / scale };
+    const sample = { offset, size, start: (ticks + delay) / scale, end: (ticks + delay + length) / scale, ticks, delay, length };
     [offset, ticks] = [offset + size, ticks + length];
     return sample;
   });
@@ -75,25 +75,80 @@ function* tracks(layer) {
     if (box.type === "moof") moof = box;
     if (box.type === "mdat") {
       if (!moov || !moof) return;
-      yield { header: layer.subarray(start, moov.end), fragment: layer.subarray(moov.end, box.end), view, samples: samples(view, moov, moof) };
+      const id = view.getUint32(find(view, moof, "traf", "tfhd").start + 4);
+      yield { id, header: layer.subarray(start, moov.end), fragment: layer.subarray(moov.end, box.end), view, samples: samples(view, moov, moof) };
       start = box.end;
     }
   }
 }
 
-// choose returns the pictures of the top layer and the sound of the base, or
-// nothing if the layers are not video.
+/** @param {Uint8Array[]} parts */
+function concat(...parts) {
+  const bytes = new Uint8Array(parts.reduce((sum, part) => sum + part.length, 0));
+  let at = 0;
+  for (const part of parts) {
+    bytes.set(part, at);
+    at += part.length;
+  }
+  return bytes;
+}
+
 /**
- * @param {Bytes} base
- * @param {Bytes} top
+ * build returns a box that has some words of 32 bits, and then some bytes.
+ * @param {string} type
+ * @param {number[]} words
+ * @param {Uint8Array[]} inner
+ */
+function build(type, words, ...inner) {
+  const bytes = concat(new Uint8Array(HEAD + 4 * words.length), ...inner), view = new DataView(bytes.buffer);
+  [bytes.length, 0, ...words].forEach((word, i) => view.setUint32(4 * i, word));
+  bytes.set(new TextEncoder().encode(type), 4);
+  return bytes;
+}
+
+// A box's version and flags: offsets count from the moof; times have 64 bits; and each sample has every field, with a signed delay.
+const FROM_MOOF = 0x20000, WIDE = 0x1000000, EVERY_FIELD = 0x1000f01;
+// A sample's flags.
+const KEY = 0x2000000, NOT_KEY = 0x1010000;
+
+/**
+ * merge puts a rendition's unreferenced frames back among its others, in the order in which they are decoded.
+ * @param {Track} kept
+ * @param {Track} added
+ * @param {boolean} continues
+ */
+function merge(kept, added, continues) {
+  const all = [kept, added].flatMap(({ view, samples }) => samples.map((s) => ({ ...s, data: new Uint8Array(view.buffer, view.byteOffset + s.offset, s.size) })));
+  all.sort((a, b) => a.ticks - b.ticks);
+  const { ticks } = all[0], end = kept.samples.reduce((sum, s) => sum + s.length, kept.samples[0].ticks);
+  const fields = all.flatMap((s, i) => [(all[i + 1]?.ticks ?? end) - s.ticks, s.size, i || continues ? NOT_KEY : KEY, s.delay]);
+  /** @param {number} offset */
+  const moof = (offset) => build("moof", [], build("mfhd", [0, 1]), build("traf", [],
+    build("tfhd", [FROM_MOOF, kept.id]), build("tfdt", [WIDE, ticks / 2 ** 32, ticks % 2 ** 32]), build("trun", [EVERY_FIELD, all.length, offset, ...fields])));
+  const [whole] = tracks(concat(kept.header, moof(moof(0).length + HEAD), build("mdat", [], ...all.map((s) => s.data))));
+  return whole;
+}
+
+/**
+ * choose returns the pictures of the top layer, and the base's pictures and sound, or nothing if the layers are not video.
+ * @param {Layers} layers
  * @returns {Tracks | undefined}
  */
-export function choose(base, top) {
+export function choose({ base, top, added, continues = false }) {
   try {
-    const [video] = tracks(top), [, sound] = tracks(base);
-    if (video?.samples.length && sound?.samples.length) return { video, sound };
+    const [own] = tracks(top), [lowest, sound] = tracks(base), [more] = added ? tracks(added) : [];
+    const video = more ? merge(own, more, continues) : own;
+    if (video?.samples.length && lowest?.samples.length && sound?.samples.length) return { video, lowest, sound };
   } catch {} // a box is missing, or is too short
 }
+
+/**
+ * baseOf returns a segment with only its base.
+ * @template {Layers} T
+ * @param {T} segment
+ * @returns {T}
+ */
+export const baseOf = (segment) => ({ ...segment, layers: 1, top: segment.base, added: undefined, rendition: 0, continues: false });
 
 // messages returns a base's emsg boxes of version 0, with their times in seconds.
 /** @param {Bytes} base */

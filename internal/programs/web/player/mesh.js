@@ -144,12 +144,11 @@ function downloadRate() {
 
 // Go holds what it has handed over until its own collector runs. So the bytes are moved, with no copy, and it is left an empty buffer.
 /** @param {Handed} segment */
-function takeOver({ layers, base, top }) {
+function takeOver({ layers, base, top, added }) {
   if (!layers) return {};
-  const spans = [base, top].map(({ byteOffset, length }) => [byteOffset, length]);
+  const spans = Object.entries({ base, top, added }).flatMap(([name, layer]) => (layer ? { name, at: layer.byteOffset, length: layer.length } : []));
   const moved = structuredClone(base.buffer, { transfer: [base.buffer] });
-  [base, top] = spans.map(([at, length]) => new Uint8Array(moved, at, length));
-  return { base, top };
+  return Object.fromEntries(spans.map(({ name, at, length }) => [name, new Uint8Array(moved, at, length)]));
 }
 
 // A browser with no WebRTC may yet play from a relay.

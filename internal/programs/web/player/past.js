@@ -2,6 +2,7 @@
 //
 // A position is a segment's number, and how much of that segment has gone.
 
+import { baseOf } from "./cmaf.js";
 import { Recent } from "./recent.js";
 import { now } from "./timers.js";
 
@@ -108,6 +109,14 @@ export class Past {
     this.#recent.add(segment, this.length);
   }
 
+  /**
+   * keyOf returns the number from which a replay should be decoded, to show a segment as it was shown live.
+   * @param {number} seq
+   */
+  keyOf(seq) {
+    return this.#recent.keyOf(seq);
+  }
+
   refuseUpperLayers() {
     this.#refused = now();
   }
@@ -156,20 +165,22 @@ export class Past {
    * @param {number} seq
    * @param {number} inHand seconds
    * @param {AbortSignal} signal
+   * @param {Pick<Layers, "seq" | "rendition">} [last] what the decoder has had
    * @returns {Promise<import("./recent.js").Older | "ahead" | null | false | undefined>}
    */
-  async find(seq, inHand, signal) {
+  async find(seq, inHand, signal, last) {
     const own = this.#recent.from(seq), peer = this.#peer();
     const wary = now() < this.#refused + WARY;
-    if (own?.seq === seq) return (this.#layers = own.layers), wary ? { ...own, layers: 1, top: own.base } : own;
+    if (own?.seq === seq) return (this.#layers = own.layers), wary ? baseOf(own) : own;
     if (this.#isAhead(seq)) return "ahead";
     if (!peer || signal.aborted) return undefined;
 
     const began = now(), layers = wary ? 1 : Math.min(this.#layers, this.#mostLayers()), settled = this.#isSettled(seq);
-    /** @type {Handed | null | false | undefined} */
-    const found = await ask((done) => peer.recall.segment(done, seq, layers), signal);
+    /** @type {Recalled | null | false | undefined} */
+    const found = await ask((done) => peer.recall.segment(done, seq, layers, last?.seq ?? 0, last?.rendition ?? 0), signal);
     const took = (now() - began) / this.length / (inHand > AMPLE * this.length ? 2 : 1);
-    if (found) this.#layers = Math.max(took < QUICK ? found.layers + 1 : took > SLOW ? Math.ceil(found.layers / Math.max(took, 1)) - 1 : found.layers, 1);
+    const held = found ? found.held : 0;
+    if (found) this.#layers = Math.max(took < QUICK ? held + 1 : took > SLOW ? Math.ceil(held / Math.max(took, 1)) - 1 : held, 1);
     else if (found === undefined && !signal.aborted) this.#layers = 1;
     return found === null && !settled ? undefined : found;
   }

@@ -23,7 +23,7 @@ function isSparing() {
 const recalled = (key) => [parseFloat(recall(key))].find((kbps) => kbps >= 0);
 
 /** @param {Quality} quality */
-const name = ({ lines, kbps }) => (lines ? `${lines}p` : `${kbps / 1000} Mbps`);
+const name = ({ lines, kbps, fewerFrames }) => (lines ? `${lines}p${fewerFrames ? ", less smooth" : ""}` : `${kbps / 1000} Mbps`);
 
 /** @param {Quality} quality */
 const hourly = ({ kbps }) => `${size(125 * kbps * 3600)} an hour`;
@@ -51,9 +51,19 @@ export class Qualities {
     };
   }
 
-  /** How many layers the cap allows. */
-  get layers() {
+  /** How many of those the cap allows. */
+  get allowed() {
     return this.maxKbps === Infinity ? Infinity : Math.max(this.offered.filter(({ kbps }) => kbps <= this.maxKbps).length, 1);
+  }
+
+  /** How many layers that is. */
+  get layers() {
+    return this.offered[this.allowed - 1]?.layers ?? this.allowed;
+  }
+
+  /** How many layers the best has. */
+  get ladder() {
+    return this.offered.at(-1)?.layers ?? this.offered.length;
   }
 
   /** @param {number} kbps */
@@ -83,7 +93,7 @@ export class Qualities {
   }
 
   #show() {
-    const { picker, picked, quality } = this.#ui, [top, ...lower] = this.offered.toReversed(), cap = this.offered[this.layers - 1] ?? top;
+    const { picker, picked, quality } = this.#ui, [top, ...lower] = this.offered.toReversed(), cap = this.offered[this.allowed - 1] ?? top;
     picker.hidden = !lower.length;
     if (picker.hidden) return;
     quality.replaceChildren(

@@ -4,7 +4,10 @@
 export const KEPT = 120;
 const MOST_BYTES = 100e6;
 
-/** @typedef {Pick<Handed, "seq" | "layers" | "base" | "top" | "vacant">} Older */
+/** @typedef {Layers & Pick<Handed, "vacant">} Older */
+
+/** @param {Older} segment */
+const bytesOf = ({ base, top, added }) => base.length + top.length + (added?.length ?? 0);
 
 export class Recent {
   /** @type {Older[]} In order, with gaps where segments were skipped. */
@@ -15,13 +18,14 @@ export class Recent {
    * @param {DueSegment} segment
    * @param {number} length of each, in seconds
    */
-  add({ seq, layers, base, top, vacant }, length) {
+  add({ seq, layers, base, top, added, rendition, continues, vacant }, length) {
     if (this.from(seq)) return;
-    this.#segments.push({ seq, layers, base, top, vacant });
-    this.#bytes += base.length + top.length;
+    const kept = { seq, layers, base, top, added, rendition, continues, vacant };
+    this.#segments.push(kept);
+    this.#bytes += bytesOf(kept);
     while (this.#bytes > MOST_BYTES || (this.#segments.length - 1) * length > KEPT) {
       const [oldest] = this.#segments.splice(0, 1);
-      this.#bytes -= oldest.base.length + oldest.top.length;
+      this.#bytes -= bytesOf(oldest);
     }
   }
 
@@ -39,6 +43,15 @@ export class Recent {
    */
   before(seq) {
     return this.#segments.findLast((s) => s.seq < seq);
+  }
+
+  /**
+   * keyOf returns the number of the segment with the key frame that another needs, as far back as they are kept.
+   * @param {number} seq
+   */
+  keyOf(seq) {
+    while (this.from(seq)?.continues && this.from(seq)?.seq === seq && this.before(seq)?.seq === seq - 1) seq--;
+    return seq;
   }
 
   clear() {

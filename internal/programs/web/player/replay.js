@@ -1,6 +1,6 @@
 // Plays a <video> from a position in the past. There is no timetable here: it keeps a few seconds in hand, and waits if those run out.
 
-import { choose } from "./cmaf.js";
+import { baseOf, choose } from "./cmaf.js";
 import { Source } from "./source.js";
 import { now, sleep } from "./timers.js";
 
@@ -38,6 +38,7 @@ export class Replay {
   #absent = new Set();
   #lost = 0; // seconds, since the last that was placed
   #upper = false; // an upper layer has gone to the decoder
+  #begun = false; // the video has been set to where it begins
   #ahead = false; // the next is not yet due
   #fed = now(); // when the video last had something to show
 
@@ -54,7 +55,7 @@ export class Replay {
     this.#captions = captions;
     this.#listener = listener;
     this.#from = from;
-    this.#last = { seq: Math.floor(from) - 1 };
+    this.#last = { seq: past.keyOf(Math.floor(from)) - 1 };
     const { signal } = this.#stopped, fail = () => signal.aborted || this.#fail();
     video.addEventListener("error", fail, { signal });
     this.#fetch(signal).catch(fail);
@@ -109,7 +110,7 @@ export class Replay {
   async #following(signal) {
     const first = await this.#past.from(this.#last.seq + 1);
     if (first === undefined) return;
-    const find = (/** @type {number} */ seq) => (this.#absent.has(seq) ? null : this.#past.find(seq, this.#inHand, signal));
+    const find = (/** @type {number} */ seq) => (this.#absent.has(seq) ? null : this.#past.find(seq, this.#inHand, signal, this.#source.last));
     let seq = first, best;
     for (let misses = 1; !(best = await find(seq)); seq += Math.ceil(misses++ / LONG_HOLE)) {
       if (best === undefined) return;
@@ -143,19 +144,23 @@ export class Replay {
    * @param {import("./recent.js").Older} segment
    * @param {AbortSignal} signal
    */
-  async #append({ seq, layers, base, top }, signal) {
-    const video = this.#video, tracks = choose(base, top) ?? choose(base, base);
+  async #append(segment, signal) {
+    const whole = this.#source.takes(segment) && choose(segment);
+    if (!whole) segment = baseOf(segment);
+    const video = this.#video, { seq, layers, base } = segment, tracks = whole || choose(segment);
     if (!tracks) return;
     this.#upper ||= layers > 1;
     // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.
     const { samples } = tracks.sound, start = this.#end, shift = start - samples[0].start;
     this.#captions.add(tracks.video, shift).catch((error) => console.warn("no captions:", error));
-    await this.#source.append(tracks, shift);
+    await this.#source.append(segment, tracks, shift);
     if (signal.aborted) return;
     this.#end = samples[samples.length - 1].end + shift;
+    if (seq < Math.floor(this.#from)) return; // it is only for the decoder
     this.#placed.push({ seq, layers, base, start, lost: this.#lost });
     this.#lost = 0;
-    if (start === BEGINNING) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
+    if (!this.#begun) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
+    this.#begun = true;
     const before = video.currentTime - Math.max(HISTORY, 2 * this.#past.length);
     if (before - this.#placed[0].start > HISTORY) {
       this.#placed = this.#placed.filter((s) => s.start >= before);

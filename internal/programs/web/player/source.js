@@ -27,9 +27,9 @@ class Lane {
    * @param {Track} track
    * @param {number} shift
    */
-  async append({ header, fragment }, shift) {
-    // A header sets the decoder up afresh, so it is given only for another rendition.
-    if (header.length !== this.#header.length || header.some((byte, i) => byte !== this.#header[i])) {
+  async append({ header, fragment }, shift, continues = false) {
+    // A header sets the decoder up afresh, so it is given only for another rendition, and only before a key frame.
+    if (!continues && (header.length !== this.#header.length || header.some((byte, i) => byte !== this.#header[i]))) {
       await this.#update((b) => b.appendBuffer(header));
       this.#header = header.slice();
     }
@@ -59,6 +59,8 @@ export class Source {
   #source;
   /** @type {Lane[] | undefined} For pictures and for sound, once it is open. */
   lanes;
+  /** @type {Pick<Layers, "seq" | "rendition"> | undefined} The segment that its decoder was last given. */
+  last;
 
   // A tab that has never been in front opens no media until it is, so that may take any time.
   /**
@@ -86,11 +88,21 @@ export class Source {
   }
 
   /**
+   * takes reports whether a segment's pictures can be decoded next. The peer has seen to that, unless one that it handed over never came here.
+   * @param {Layers} segment
+   */
+  takes({ seq, rendition, continues }) {
+    return !continues || (this.last?.seq === seq - 1 && this.last.rendition === rendition);
+  }
+
+  /**
+   * @param {Layers} segment
    * @param {Tracks} tracks
    * @param {number} shift
    */
-  append(tracks, shift) {
-    return Promise.all([tracks.video, tracks.sound].map((track, i) => this.lanes?.[i].append(track, shift)));
+  append({ seq, rendition, continues }, { video, sound }, shift) {
+    this.last = { seq, rendition };
+    return Promise.all([this.lanes?.[0].append(video, shift, continues), this.lanes?.[1].append(sound, shift)]);
   }
 
   // park has the video seek a picture that has not come, so that it shows no other. It can seek only where it is told that it may.

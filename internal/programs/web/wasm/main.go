@@ -7,6 +7,7 @@ package main
 
 import (
 	"bytes"
+	"slices"
 	"syscall/js"
 	"time"
 
@@ -159,29 +160,34 @@ func (p player) Play(now mesh.Time, play peer.Play) {
 func qualities(h stream.Heading) (all []any) {
 	lines := append(extras.Decode(h.Extras).Lines, make([]int, stream.MaxLayers)...)
 	for j := range h.Format.Ladder {
-		all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps})
+		if !h.Format.Omits(j) {
+			all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps, "layers": j + 1, "fewerFrames": h.Run.Adds.Has(j + 1)})
+		}
 	}
 	return all
 }
 
-// describe returns the lowest layers of a segment as the page takes them.
+// describe returns the layers that are to be shown of a segment, as the page takes them.
 func describe(seq uint32, seg stream.Segment, layers int) map[string]any {
-	// An encoder may leave a layer empty, and those below it are none the worse.
-	for layers > 1 && seg.Sizes[layers-1] == 0 {
-		layers--
-	}
 	segment := map[string]any{"seq": seq, "layers": layers}
-	if layers > 0 {
-		segment["ladder"], segment["delay"] = len(seg.Format.Ladder), seg.Format.Delay.Seconds()
-		segment["vacant"] = seg.Run.Vacant
-		// One buffer holds both, and the base only once if it is the top too.
-		data := bytes.Join(seg.Layer(0), nil)
-		baseEnd, topStart := len(data), 0
-		if layers > 1 {
-			data, topStart = append(data, bytes.Join(seg.Layer(layers-1), nil)...), baseEnd
-		}
-		both := toJS(data)
-		segment["base"], segment["top"] = both.Call("subarray", 0, baseEnd), both.Call("subarray", topStart)
+	if layers == 0 {
+		return segment
+	}
+	rendition := seg.RenditionOf(layers - 1)
+	segment["ladder"], segment["delay"], segment["vacant"] = len(seg.Format.Ladder), seg.Format.Delay.Seconds(), seg.Run.Vacant
+	segment["rendition"], segment["continues"] = rendition, seg.Run.Continues.Has(rendition)
+	// One buffer holds them all, and the base only once if it is the top too.
+	var data []byte
+	var spans [stream.MaxLayers][]any
+	for _, j := range slices.Compact([]int{0, rendition, layers - 1}) {
+		from := len(data)
+		data = append(data, bytes.Join(seg.Layer(j), nil)...)
+		spans[j] = []any{from, len(data)}
+	}
+	all := toJS(data)
+	segment["base"], segment["top"] = all.Call("subarray", spans[0]...), all.Call("subarray", spans[rendition]...)
+	if rendition < layers-1 {
+		segment["added"] = all.Call("subarray", spans[layers-1]...)
 	}
 	return segment
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall/js"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/viewer"
 )
 
@@ -17,9 +18,11 @@ func recallers(r *viewer.Recaller) map[string]any {
 			return map[string]any{"first": reach.First, "last": reach.Last, "length": reach.Segment.Seconds()}, err
 		}),
 		"segment": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
-			seq := uint32(args[0].Int())
-			seg, layers, err := r.Segment(stop, seq, args[1].Int())
-			return describe(seq, seg, layers), err
+			seq, last := uint32(args[0].Int()), stream.Playhead{Seq: uint32(args[2].Int()), Decoded: stream.Layers(0).With(args[3].Int())}
+			found, err := r.Segment(stop, seq, args[1].Int(), last)
+			segment := describe(seq, found.Segment, found.Layers)
+			segment["held"] = found.Held
+			return segment, err
 		}),
 	}
 }

@@ -39,7 +39,7 @@ interface GoPeer {
   /** Each returns a way to give up. The result is null if there is no such thing, false if there are only wrong copies, and undefined if it cannot be had now. */
   recall: {
     reach(done: (reach: Reach | null | false | undefined) => void): () => void;
-    segment(done: (segment: Handed | null | false | undefined) => void, seq: number, mostLayers: number): () => void;
+    segment(done: (segment: Recalled | null | false | undefined) => void, seq: number, mostLayers: number, lastSeq: number, lastRendition: number): () => void;
   };
   diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
   hls(): string;
@@ -59,8 +59,15 @@ interface GoPeer {
 /** The same, with the facts of its connections filled in. */
 interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explanation }
 
+/**
+ * What is to be shown of a segment. The top is the layer of a rendition, whose number counts from 0, and any added layer has more of its frames.
+ * If it continues, it can be decoded only straight after the same rendition of the segment before.
+ */
+interface Layers { seq: number; layers: number; base: Bytes; top: Bytes; added?: Bytes; rendition?: number; continues?: boolean }
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. So many numbers up to it are vacant, with no video. */
-interface Handed { seq: number; layers: number; ladder: number; delay: number; left: number; doubt?: number; vacant?: number; base: Bytes; top: Bytes }
+interface Handed extends Layers { ladder: number; delay: number; left: number; doubt?: number; vacant?: number }
+/** So many of its layers came, or were left only because they could not have been shown. */
+interface Recalled extends Handed { held: number }
 interface DueSegment extends Handed { due: number; qualities?: Quality[] }
 interface Outcome extends DueSegment { reason: Fault; start: number }
 /** A segment of a replay, where it starts in the video, and the seconds that were left out before it. */
@@ -69,9 +76,9 @@ interface Replayed extends Pick<Handed, "seq" | "layers" | "base" | "vacant"> { 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
 interface Placed { start: number; length: number; frame: number; due: number; doubt?: number; delay?: number }
 
-interface Sample { offset: number; size: number; start: number; end: number }
-interface Track { header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
-interface Tracks { video: Track; sound: Track }
+interface Sample { offset: number; size: number; start: number; end: number; ticks: number; delay: number; length: number }
+interface Track { id: number; header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
+interface Tracks { video: Track; lowest: Track; sound: Track }
 
 /** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
 type PipeListener = (kind: number, ...details: unknown[]) => unknown;

@@ -1,0 +1,53 @@
+package export
+
+import (
+	"math"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/video/media"
+	"layermesh/internal/video/media/mediatest"
+)
+
+func TestAnExportOfGroupsPlaysWholeFromAnyStart(t *testing.T) {
+	t.Parallel()
+	feed := slices.Concat(mediatest.Groups(t, 0, 6, 108, 180), mediatest.Groups(t, 6, 8, 0, 144))
+	// A hole takes one key frame and a pause another, and the ladder changes between them.
+	a := broadcast(t, "vvxvvvvvpvvvvv", func(n int) [][]byte { return feed[n].Layers })
+	for _, c := range []struct {
+		from  time.Duration
+		layer int
+		shown string // for each of the feed's segments
+	}{
+		{0, 4, "44-14444-14444"},
+		{0, 3, "33-13333-13333"},
+		{0, 2, "22-12211-11111"},
+		{3, 4, "---14444-14444"},
+		{5, 4, "----4444-14444"},
+		{9, 4, "---------14444"},
+		{13, 8, "------------44"},
+	} {
+		s := a.choose(t, archive.Span{First: 1, Last: 13})
+		must(0, s.Trim(t.Context(), Moment{given: true, into: c.from * time.Second}, Moment{}))
+		got, path := write(t, s, c.layer)
+		var want []string
+		for n, layers := range c.shown {
+			if layers != '-' {
+				want = append(want, feed[n].Shows[layers-'1']...)
+			}
+		}
+		if pictures := mediatest.DigestsAt(t, path); !slices.Equal(pictures, want) {
+			t.Errorf("%+v: got %d pictures, which are not the %d that were encoded", c, len(pictures), len(want))
+		}
+		if t.Failed() || c.layer != 4 {
+			continue
+		}
+		sound := float64(len(mediatest.FFmpeg(t, nil, "-i", path, "-f", "s16le", "-"))) / media.SampleLen / media.SampleRate
+		if info := must(os.Stat(path)); math.Abs(sound-float64(got.Segments)) > 0.05 || info.Size() != got.Bytes {
+			t.Errorf("%+v: %d segments have %.3f s of sound", c, got.Segments, sound)
+		}
+	}
+}
