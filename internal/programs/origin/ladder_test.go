@@ -11,19 +11,22 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/video/clip"
+	"layermesh/internal/video/media"
 )
 
 func segment(index, layers int) ingest.Segment {
 	return ingest.Segment{Feed: "test", Index: index, Ready: time.Now(), Layers: make([][]byte, layers)}
 }
 
-func TestTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
-	memnet.Test(t, testTheFirstEncoderChoosesTheLadderForGood)
+func TestTheFirstEncoderChoosesTheBaseForGood(t *testing.T) {
+	memnet.Test(t, testTheFirstEncoderChoosesTheBaseForGood)
 }
 
-func testTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
+func testTheFirstEncoderChoosesTheBaseForGood(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.LayersKbps, cfg.SegmentMs, cfg.DelayMs = nil, 1000, 100_000
 	s, chosen := start(t, cfg, false), []int{400, 1200, 2400}
@@ -38,7 +41,7 @@ func testTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 		if f := must(s.encoder().Format(t.Context())); !slices.Equal(f.Ladder, chosen) {
 			t.Fatalf("the ladder is %v", f.Ladder)
 		}
-		_, err := s.encoder(400, 1200, 3000).Put(t.Context(), segment(1, 3), "")
+		_, err := s.encoder(500, 1200, 2400).Put(t.Context(), segment(1, 3), "")
 		if r, ok := errors.AsType[*ingest.Refusal](err); !ok || r.Status != http.StatusBadRequest || !strings.Contains(r.Reason, "[400 1200 2400]") {
 			t.Fatalf("another ladder got %v", err)
 		}
@@ -48,6 +51,22 @@ func testTheFirstEncoderChoosesTheLadderForGood(t *testing.T) {
 	if ack := patiently(func() (ingest.Ack, error) { return s.encoder(chosen...).Put(t.Context(), segment(1, 3), "") }); ack.Seq != 2 {
 		t.Errorf("resumed with segment %d", ack.Seq)
 	}
+}
+
+func TestAGroupThatPlayersCouldNotFollowIsRefusedWithItsReason(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := testConfig(t)
+		cfg.LayersKbps, cfg.SegmentMs, cfg.DelayMs = nil, 1000, 8000
+		c, s := start(t, cfg, false).encoder(clip.Ladder()...), segment(0, 3)
+		for want, g := range map[string]stream.Group{"use at most 2": {Length: 3}, "beyond the end of its group": {Length: 2, Place: 2}} {
+			s.Layers = clip.Segment(0, clip.Ladder())
+			s.Layers[0] = media.MarkGroup(s.Layers[0], g)
+			_, err := c.Put(t.Context(), s, "")
+			if r, ok := errors.AsType[*ingest.Refusal](err); !ok || r.Status != http.StatusBadRequest || !strings.Contains(r.Reason, want) {
+				t.Errorf("%+v got %v", g, err)
+			}
+		}
+	})
 }
 
 func TestAFeedThatNamesNoLadderHasFiveLayers(t *testing.T) {

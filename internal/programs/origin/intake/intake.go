@@ -46,6 +46,11 @@ func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
 		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
 	}
+	var err error
+	h.Coding, err = media.ReadCoding(h.Layers)
+	if err != nil {
+		return ledger.Receipt{}, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+	}
 	st, began := in.Status(), node.Now()
 	if len(h.Layers) > 0 {
 		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)

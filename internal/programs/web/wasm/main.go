@@ -178,16 +178,14 @@ func describe(seq uint32, seg stream.Segment, layers int) map[string]any {
 	segment["rendition"], segment["continues"] = rendition, seg.Run.Continues.Has(rendition)
 	// One buffer holds them all, and the base only once if it is the top too.
 	var data []byte
-	var spans [stream.MaxLayers][]any
+	var starts [stream.MaxLayers]int
 	for _, j := range slices.Compact([]int{0, rendition, layers - 1}) {
-		from := len(data)
-		data = append(data, bytes.Join(seg.Layer(j), nil)...)
-		spans[j] = []any{from, len(data)}
+		starts[j], data = len(data), append(data, bytes.Join(seg.Layer(j), nil)...)
 	}
 	all := toJS(data)
-	segment["base"], segment["top"] = all.Call("subarray", spans[0]...), all.Call("subarray", spans[rendition]...)
+	segment["base"], segment["top"] = all.Call("subarray", 0, seg.Sizes[0]), all.Call("subarray", starts[layers-1])
 	if rendition < layers-1 {
-		segment["added"] = all.Call("subarray", spans[layers-1]...)
+		segment["added"], segment["top"] = segment["top"], all.Call("subarray", starts[rendition], starts[layers-1])
 	}
 	return segment
 }
