@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // groupCmd acts on the origin of this machine. Its subcommands are given it, for the settings.
@@ -27,21 +30,63 @@ type groupCmd struct {
 	Alone   groupAloneCmd   `cmd:"" help:"Go on with this member alone, when a majority is gone for good. Some segment numbers are passed over."`
 }
 
-// ask makes a change, unless that is nil, and prints the servers as they then are.
+// channels returns the settings of the one that is named, or else of all that the origin runs.
+func (c *groupCmd) channels() ([]settings.Config, error) {
+	whole, err := c.whole()
+	if err != nil {
+		return nil, err
+	} else if c.Channel == "" && len(whole.Tables) > 0 {
+		return whole.Channels()
+	}
+	one, err := c.settings()
+	return []settings.Config{one}, err
+}
+
+// ask makes a change on each channel, unless that is nil, and prints the servers as they then are. Each is asked whatever becomes of the others.
 func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *control.Change) error {
-	client, err := c.client()
+	channels, err := c.channels()
 	if err != nil {
 		return err
 	}
-	var g control.Group
-	if change == nil {
-		g, err = client.Group(ctx)
-	} else {
-		g, err = client.Change(ctx, *change)
+	groups, failures := make([]control.Group, len(channels)), make([]error, len(channels))
+	var asking sync.WaitGroup
+	for i, cfg := range channels {
+		asking.Go(func() { groups[i], failures[i] = c.askOne(ctx, cfg, change) })
 	}
+	asking.Wait()
+	if len(channels) == 1 && failures[0] != nil {
+		return failures[0]
+	} else if len(channels) == 1 {
+		return printGroup(stdout, groups[0])
+	}
+	var failed []string
+	for i, cfg := range channels {
+		fmt.Fprintf(stdout, "Channel %s\n", cfg.ChannelName())
+		if failures[i] != nil {
+			failed = append(failed, fmt.Sprintf("%s: %v", cfg.ChannelName(), failures[i]))
+			fmt.Fprintln(stdout, failures[i])
+		} else if err := printGroup(stdout, groups[i]); err != nil {
+			return err
+		}
+		fmt.Fprintln(stdout)
+	}
+	if len(failed) > 0 {
+		return fmt.Errorf("it failed on %d of %d channels; repeat it for each with --channel. %s", len(failed), len(channels), failed[0])
+	}
+	return nil
+}
+
+func (c *groupCmd) askOne(ctx context.Context, cfg settings.Config, change *control.Change) (control.Group, error) {
+	client, err := control.NewClient(cfg, c.Origin)
 	if err != nil {
-		return err
+		return control.Group{}, err
+	} else if change == nil {
+		return client.Group(ctx)
 	}
+	return client.Change(ctx, *change)
+}
+
+func printGroup(stdout io.Writer, g control.Group) error {
 	fmt.Fprintf(stdout, "%s: %s\n\n", g.Name, cmp.Or(g.Problem, strings.ReplaceAll(g.Status, "_", " ")))
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
 	for _, m := range g.Members {
@@ -72,40 +117,62 @@ type groupNewCmd struct {
 }
 
 func (c *groupNewCmd) Run(group *groupCmd, stdout io.Writer) error {
-	cfg, err := group.settings()
+	whole, err := group.whole()
 	if err != nil {
 		return err
 	}
-	if c.Name != nil && cfg.Name != "" && *c.Name != cfg.Name {
-		return fmt.Errorf("the settings name the broadcast %q; take the name out of them", cfg.Name)
+	channels, err := c.targets(group)
+	if err != nil {
+		return err
 	}
-	override(&cfg.Name, c.Name)
-	name, err := folder.NewGroup(cfg)
-	if err == nil {
-		fmt.Fprintf(stdout, "%s is ready to begin the broadcast %q.\nGive each other member what `layermesh group export` prints, with `layermesh group import`. Then start them all.\n", cfg.Data, name)
+	for _, cfg := range channels {
+		if c.Name != nil && !cfg.IsMain() {
+			return fmt.Errorf("the channel %q names its broadcasts itself; leave out --name", cfg.ChannelName())
+		} else if c.Name != nil && cfg.Name != "" && *c.Name != cfg.Name {
+			return fmt.Errorf("the settings name the broadcast %q; take the name out of them", cfg.Name)
+		}
 	}
-	return err
+	override(&whole.Name, c.Name)
+	for _, cfg := range channels {
+		name, err := folder.NewGroup(whole, cfg.ChannelName())
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(stdout, "%s is ready to begin the broadcast %q.\n", cfg.Data, name)
+	}
+	fmt.Fprintln(stdout, "Give each other member what `layermesh group export` prints, with `layermesh group import`. Then start them all.")
+	return nil
+}
+
+// targets returns the channels to begin. That is all of them only if none has a broadcast to lose.
+func (c *groupNewCmd) targets(group *groupCmd) ([]settings.Config, error) {
+	channels, err := group.channels()
+	if err != nil || len(channels) == 1 || !slices.ContainsFunc(channels, func(cfg settings.Config) bool { return folder.Peek(cfg.Data).Has(folder.CurrentFile) }) {
+		return channels, err
+	}
+	one, err := group.settings()
+	return []settings.Config{one}, err
 }
 
 type groupExportCmd struct{}
 
 func (groupExportCmd) Run(group *groupCmd, stdout io.Writer) error {
-	cfg, err := group.settings()
+	cfg, err := group.whole()
 	if err != nil {
 		return err
 	}
-	return folder.Export(cfg, stdout)
+	return folder.Export(cfg, stdout, strings.Fields(group.Channel)...)
 }
 
 type groupImportCmd struct{}
 
 func (groupImportCmd) Run(group *groupCmd, stdout io.Writer) error {
-	cfg, err := group.settings()
+	cfg, err := group.whole()
 	if err != nil {
 		return err
 	}
-	name, err := folder.Import(cfg, os.Stdin)
-	if err == nil {
+	names, err := folder.Import(cfg, os.Stdin)
+	for _, name := range names {
 		fmt.Fprintf(stdout, "%s has the key and tokens of the broadcast %q.\n", cfg.Data, name)
 	}
 	return err

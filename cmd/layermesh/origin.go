@@ -8,7 +8,6 @@ import (
 	"os"
 
 	"layermesh/internal/programs/origin"
-	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/settings"
 )
 
@@ -22,7 +21,8 @@ type originCmd struct {
 	// New begins at number 1, on the operator's word. It is off because a restart must resume, and a name that is begun twice has its
 	// numbers signed twice. Turn it on by hand, once for each new name, and never in a service's command. No gain was measured. See
 	// journal/one-rule-for-signing.md and journal/bugs/num-7.md.
-	New bool `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
+	New     bool   `help:"Begin a new broadcast rather than resume one. Its name must never have been used with this key."`
+	Channel string `placeholder:"NAME" help:"With --new, on which channel, if there are several."`
 
 	// These override the settings of the same names. [settings.Config] says why Synthetic, Host and tickets are off by default.
 	Data       *string  `placeholder:"DIR" help:"The folder for segments, secrets and the link (default: layermesh-data)."`
@@ -69,20 +69,17 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 		cfg.Members = c.Members
 	}
 
-	for o := (origin.Options{New: c.New, Log: cfg.Logger(serverLog)}); ; o.New, o.Alone = false, true {
-		s, err := origin.Start(ctx, cfg, o)
-		if err != nil {
-			return err
-		}
-		select {
-		case <-s.Linked():
-			fmt.Fprintln(stdout, s.Link())
-		case <-s.Done():
-		}
-		if err := s.Wait(); !errors.Is(err, control.ErrGoAlone) {
-			return err
-		}
+	if c.Channel != "" && !c.New {
+		return errors.New("--channel only says where --new is to begin a broadcast; an origin runs every channel in its settings")
 	}
+	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: cfg.Logger(serverLog)})
+	if err != nil {
+		return err
+	}
+	for _, link := range s.Links {
+		fmt.Fprintln(stdout, link)
+	}
+	return s.Wait()
 }
 
 func override[T any](setting, flag *T) {

@@ -25,6 +25,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -141,7 +142,7 @@ func (d *demo) setUp(data string) error {
 		m.cfg.Members = group
 	}
 	var secrets bytes.Buffer
-	if _, err := folder.NewGroup(d.members[0].cfg); err != nil {
+	if _, err := folder.NewGroup(d.members[0].cfg, lineup.Main); err != nil {
 		return err
 	} else if err := folder.Export(d.members[0].cfg, &secrets); err != nil {
 		return err

@@ -15,12 +15,12 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"layermesh/internal/network/host"
-	"layermesh/internal/network/httpd"
 )
 
 const (
@@ -43,7 +43,9 @@ var protocols = []string{"layermesh-group-2/0", "layermesh-group-2/1", "layermes
 type Config struct {
 	Key  ed25519.PrivateKey // the broadcaster's
 	Name string             // the broadcast's
-	Self string             // the host and port by which the others know this member
+	// Channel tells it from the other links that share its port. It is empty for the main one.
+	Channel string
+	Self    string // the host and port by which the others know this member
 	// Alias, if not empty, is another name that the others may give.
 	Alias string
 	// Receive is given each message, which it may keep. Calls for one lane from one member never overlap.
@@ -58,6 +60,7 @@ type Link struct {
 	cfg    Config
 	id     identity
 	client *http.Client
+	calls  *calls
 	ctx    context.Context
 	stop   context.CancelFunc
 	tasks  sync.WaitGroup
@@ -74,8 +77,8 @@ type route struct {
 	lane   int
 }
 
-// New takes over a TCP listener, and answers other members on it until [Link.Close].
-func New(cfg Config, listener net.Listener) (*Link, error) {
+// New answers other members at a port until [Link.Close].
+func New(cfg Config, port *Port) (*Link, error) {
 	id, err := newIdentity(cfg.Key, cfg.Name, cfg.Self)
 	if cfg.Alias != "" {
 		id.alias = cfg.Alias
@@ -95,16 +98,16 @@ func New(cfg Config, listener net.Listener) (*Link, error) {
 		},
 		IdleConnTimeout: 10 * time.Second,
 	}}
-	calls := &calls{Listener: listener, proved: make(chan net.Conn), done: l.ctx.Done()}
+	l.calls = &calls{Listener: port.guard, proved: make(chan net.Conn), done: l.ctx.Done()}
 	server := &http.Server{Handler: cfg.Handler, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug), IdleTimeout: time.Minute}
 	if cfg.Handler == nil {
 		server.Handler = http.NotFoundHandler()
 	}
-	l.tasks.Go(func() { server.Serve(calls) })
-	l.tasks.Go(func() { l.accept(httpd.NewGuard(listener), calls) })
+	l.tasks.Go(func() { server.Serve(l.calls) })
+	port.open(l)
 	l.tasks.Go(func() {
 		<-l.ctx.Done()
-		listener.Close()
+		port.forget(l)
 		server.Close()
 	})
 	return l, nil
@@ -155,43 +158,37 @@ func (l *Link) dial(ctx context.Context, member, protocol string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	c := tls.Client(socket, l.id.config(member, protocol))
+	config := l.id.config(member, protocol)
+	config.ServerName = l.cfg.Channel
+	c := tls.Client(socket, config)
 	if err := c.HandshakeContext(ctx); err != nil {
 		socket.Close()
-		return nil, err
+		return nil, explain(err)
 	}
 	return c, nil
 }
 
-// accept lets strangers hold only a few connections, shared by source, so that they cannot keep a member out.
-func (l *Link) accept(guard *httpd.Guard, calls *calls) {
-	config := l.id.config("", protocols...)
-	guard.Expect(l.id.token)
-	for {
-		socket, err := guard.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil { // as when the process is out of descriptors
-			l.pause(beatEvery)
-			continue
-		}
-		l.tasks.Go(func() {
-			ctx, cancel := context.WithTimeout(l.ctx, handshakeWithin)
-			defer cancel()
-			c := tls.Server(socket, config)
-			if err := c.HandshakeContext(ctx); err != nil {
-				l.cfg.Log.Debug("refused a connection to the group's port", "from", socket.RemoteAddr(), "error", err)
-				socket.Close()
-				return
-			}
-			guard.Trust(socket)
-			from, _ := l.id.member(c.ConnectionState()) // which the handshake has checked
-			if lane := slices.Index(protocols[:Lanes], c.ConnectionState().NegotiatedProtocol); lane >= 0 {
-				l.read(route{from, lane}, wire{c, &l.sent})
-			} else {
-				calls.add(counted{c, &l.sent}) // which also hides the TLS, or the server would look for a protocol that it knows
-			}
-		})
+// explain puts into words the refusal of a member that is running only other channels.
+func explain(err error) error {
+	if strings.HasSuffix(err.Error(), "tls: unrecognized name") { // package tls does not export its alerts
+		return errors.New("it is running, but this channel is not; see its dashboard, and that its settings list the channel")
+	}
+	return err
+}
+
+// admit takes a connection that has been proved.
+func (l *Link) admit(c *tls.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ctx.Err() != nil {
+		c.NetConn().Close()
+		return
+	}
+	from, _ := l.id.member(c.ConnectionState()) // which the handshake has checked
+	if lane := slices.Index(protocols[:Lanes], c.ConnectionState().NegotiatedProtocol); lane >= 0 {
+		l.tasks.Go(func() { l.read(route{from, lane}, wire{c, &l.sent}) })
+	} else {
+		l.tasks.Go(func() { l.calls.add(counted{c, &l.sent}) }) // which also hides the TLS, or the server would look for a protocol that it knows
 	}
 }
 
@@ -217,6 +214,9 @@ func (c *calls) add(conn net.Conn) {
 		conn.Close()
 	}
 }
+
+// Close leaves the port to the other links.
+func (c *calls) Close() error { return nil }
 
 func (c *calls) Accept() (net.Conn, error) {
 	select {

@@ -34,6 +34,12 @@ type member struct {
 	*Link
 	address string
 	got     chan delivery
+	port    *Port
+}
+
+func (m *member) Close() {
+	m.Link.Close()
+	m.port.Close()
 }
 
 func listen(t *testing.T, address string) net.Listener {
@@ -59,8 +65,9 @@ func start(t *testing.T, l net.Listener, change func(*Config)) *member {
 	if change != nil {
 		change(&cfg)
 	}
+	m.port = NewPort(l, cfg.Log)
 	var err error
-	if m.Link, err = New(cfg, l); err != nil {
+	if m.Link, err = New(cfg, m.port); err != nil {
 		t.Fatal(err)
 	}
 	m.address = l.Addr().String()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -40,6 +41,7 @@ type link struct {
 	writer  *writer
 	account *account
 	ev      transport.Events
+	share   atomic.Pointer[Share] // if its stack has any
 
 	// telling keeps events in order, and is taken before the loop.
 	telling sync.Mutex
@@ -246,6 +248,7 @@ func (l *link) write(now mesh.Time) mesh.Time {
 		} else if l.sctp.Resent {
 			l.account.budget.resent.Add(int64(cost))
 		}
+		l.share.Load().count(len(packet)+l.keys.overhead()+headers(l.to.Far.Addr().Is4()), !fresh && l.sctp.Resent)
 		switch record := l.keys.seal(buffer, applicationData, packet); {
 		case l.turn != nil:
 			offerTo(l.turn, bytes.Clone(record))

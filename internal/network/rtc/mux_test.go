@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,11 +36,11 @@ func TestASecondHandshakeWithAnAddressDoesNotStealIt(t *testing.T) {
 	first, second := m.open("first", loopback), m.open("second", loopback)
 	first.mayWrite(stun.BindingSuccess, parent)
 	second.mayWrite(stun.BindingSuccess, parent)
-	during := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent}, netip.Addr{})
+	during := slices.Clone(m.route(packet{[]byte{applicationData, recordHeader: 0}, parent}, netip.Addr{}))
 	m.route(packet{[]byte{handshakeRecord, recordHeader: 0}, parent}, netip.Addr{})
 	second.Close()
 	after := m.route(packet{[]byte{applicationData, recordHeader: 0}, parent}, netip.Addr{})
-	if during != [2]*link{first.link, second.link} || after != [2]*link{nil, first.link} || len(first.packets) != 0 || len(second.packets) != 1 {
+	if !slices.Equal(during, []*link{first.link, second.link}) || !slices.Equal(after, []*link{first.link}) || len(first.packets) != 0 || len(second.packets) != 1 {
 		t.Errorf("data went to %v and then %v; of the handshake, the first agent got %d packets, and the second %d", during, after, len(first.packets), len(second.packets))
 	}
 }
@@ -149,7 +150,7 @@ func TestAConnectionFollowsItsFarEndToANewAddress(t *testing.T) {
 	l.mu.Lock()
 	record := l.keys.seal(nil, applicationData, []byte{0})
 	l.mu.Unlock()
-	if bob.stack.mux.route(packet{record, parent}, netip.Addr{}) == [2]*link{} {
+	if len(bob.stack.mux.route(packet{record, parent}, netip.Addr{})) == 0 {
 		t.Error("a genuine packet from another address was dropped")
 	}
 }

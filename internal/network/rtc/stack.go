@@ -64,7 +64,7 @@ type Config struct {
 }
 
 // Stack implements [transport.Stack]. A pair of ports carries one connection,
-// so each endpoint needs a stack of its own.
+// so each endpoint needs a stack of its own, or a [Share] of one.
 type Stack struct {
 	mux         *mux
 	budget      *budget
@@ -76,6 +76,7 @@ type Stack struct {
 	clients     sync.Map     // see [Stack.clientOf]
 	made        atomic.Int64 // connections
 	pipes       sync.WaitGroup
+	shares      shares
 }
 
 // quiet discards pion's logs, since failed handshakes are routine.

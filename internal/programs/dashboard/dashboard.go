@@ -10,6 +10,7 @@
 //	cdn.go       what the CDN sends, and whether it works
 //	programme.go the matches
 //	group.go     what the other members know
+//	lineup.go    all of an origin's channels at a glance
 package dashboard
 
 import (
@@ -275,7 +276,7 @@ func (d *Dashboard) Record(s Snapshot) {
 func (d *Dashboard) noteAbsence(now time.Time) {
 	started := d.recorded.IsZero() && d.latest.Status != OnAir
 	thawed := !d.recorded.IsZero() && now.Sub(d.recorded) > memberSilence
-	if d.latest.Seq > 0 && (started || thawed || d.latest.Status.unwell()) {
+	if d.latest.Seq > 0 && (started || thawed || d.latest.Status.IsUnwell()) {
 		d.down = now
 	}
 }

@@ -13,13 +13,15 @@ import (
 )
 
 func (d *Dashboard) metrics() http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(
-		prometheus.CollectorFunc(d.collect),
-		collectors.NewGoCollector(),
-		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
-	)
+	registry := processMetrics()
+	registry.MustRegister(prometheus.CollectorFunc(d.collect))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+func processMetrics() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
 }
 
 // collect reports the latest snapshot, so a scrape never waits for the mesh.

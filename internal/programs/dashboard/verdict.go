@@ -128,12 +128,12 @@ type facts struct {
 	Audience     audience
 }
 
-// unwell reports whether a member with this status says nothing of the broadcast.
-func (s Status) unwell() bool { return s == Failing || s == Recovering }
+// IsUnwell reports whether the origin would not announce what it was handed.
+func (s Status) IsUnwell() bool { return s == Failing || s == Recovering }
 
 // onAir reports whether the broadcast is. The others' word is seconds old, so it counts only if this member cannot tell.
 func (f facts) onAir() bool {
-	return f.Status == OnAir || f.Status.unwell() && slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
+	return f.Status == OnAir || f.Status.IsUnwell() && slices.ContainsFunc(f.Members, func(m Member) bool { return m.Status == OnAir })
 }
 
 // baseOnTime returns nil if that is not known: between matches, and while viewers' reports are still from before the feed.
@@ -158,7 +158,7 @@ type breaks struct {
 
 // recent takes the latest facts, and reports whether that was within feedWindow.
 func (b *breaks) recent(now time.Time, f facts) bool {
-	if b.inMatch = f.onAir() || b.inMatch && f.Status != OffAir; b.inMatch && !f.onAir() && !f.Status.unwell() && !f.wasAway(0) {
+	if b.inMatch = f.onAir() || b.inMatch && f.Status != OffAir; b.inMatch && !f.onAir() && !f.Status.IsUnwell() && !f.wasAway(0) {
 		b.last = now
 	}
 	return b.inMatch && now.Sub(b.last) < feedWindow
@@ -286,7 +286,7 @@ func judgeGroup(f facts) (found []Finding) {
 		case m.Status == "":
 			found = append(found, quoting(MemberDown, Warn, "Member down", "", strings.TrimSuffix("the member at "+m.Address+" does not answer: "+m.Problem, ": ")).
 				about(m.Address).or("Start it again, or replace it, before another fails."))
-		case m.Status.unwell() && (f.onAir() || !f.Status.unwell()):
+		case m.Status.IsUnwell() && (f.onAir() || !f.Status.IsUnwell()):
 			found = append(found, quoting(MemberUnwell, Warn, "Member "+string(m.Status), "the member at "+m.Address+" is "+string(m.Status)+": ", m.Problem).about(m.Address))
 		}
 	}

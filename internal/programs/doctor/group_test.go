@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -78,7 +79,7 @@ func TestARealGroupBeforeAndAfterItStarts(t *testing.T) {
 	for i, address := range base.Members {
 		cfg := base
 		if cfg.Member, cfg.Data, cfg.Admin = address, t.TempDir(), ports.Loopback(); i == 0 {
-			must(folder.NewGroup(cfg))
+			must(folder.NewGroup(cfg, lineup.Main))
 			folder.Export(cfg, &secrets)
 		} else {
 			must(folder.Import(cfg, bytes.NewReader(secrets.Bytes())))

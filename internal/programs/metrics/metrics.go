@@ -30,15 +30,30 @@ func Flag(name, help string, set bool) Figure {
 
 // Handler serves the figures of a kind of server, as they are at each request.
 func Handler(server string, figures func() []Figure) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
-		for _, f := range figures() {
-			kind := prometheus.GaugeValue
-			if strings.HasSuffix(f.Name, "_total") {
-				kind = prometheus.CounterValue
-			}
-			out <- prometheus.MustNewConstMetric(prometheus.NewDesc(prometheus.BuildFQName("layermesh", server, f.Name), f.Help, nil, nil), kind, f.Value)
+	return serve(func(out chan<- prometheus.Metric) { collect(out, server, figures(), nil) })
+}
+
+// Labelled is [Handler] for one that carries several channels, whose figures are by their names.
+func Labelled(server string, figures func() map[string][]Figure) http.Handler {
+	return serve(func(out chan<- prometheus.Metric) {
+		for name, own := range figures() {
+			collect(out, server, own, prometheus.Labels{"channel": name})
 		}
-	}))
+	})
+}
+
+func serve(collector prometheus.CollectorFunc) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+func collect(out chan<- prometheus.Metric, server string, figures []Figure, labels prometheus.Labels) {
+	for _, f := range figures {
+		kind := prometheus.GaugeValue
+		if strings.HasSuffix(f.Name, "_total") {
+			kind = prometheus.CounterValue
+		}
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(prometheus.BuildFQName("layermesh", server, f.Name), f.Help, nil, labels), kind, f.Value)
+	}
 }

@@ -10,7 +10,6 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/ledger/upgrade"
-	"layermesh/internal/network/host"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
 	"layermesh/internal/programs/origin/settings"
@@ -18,14 +17,11 @@ import (
 
 // openFolder chooses the broadcast, and takes its folder. It refuses whatever it can before anything is changed.
 func (c *Channel) openFolder(o Options) error {
-	var err error
-	if c.broadcast, err = c.folder.Choose(c.cfg, o.New); err != nil {
+	err := c.choose(o)
+	if err != nil {
 		return err
 	}
 	b := &c.broadcast
-	if err := c.folder.Claim(c.cfg, b, o.New); err != nil {
-		return err
-	}
 	if c.saved, err = folder.Hold(filepath.Join(c.cfg.Data, folder.BroadcastsDir, b.Name)); err != nil {
 		return err
 	}
@@ -41,12 +37,35 @@ func (c *Channel) openFolder(o Options) error {
 	} else if o.New && (last.Seq > 0 || used && len(b.Members) > 1) {
 		return c.alreadyBegun(false)
 	}
-	b.New, b.Alone = b.New && !used && last.Seq == 0, o.Alone
+	b.New, b.Alone = b.New && !used && last.Seq == 0, o.alone
 	b.Boot, b.Wall = keeper.Machine()
 	if o.machine != nil {
 		o.machine(b)
 	}
 	return c.cfg.Carries(format)
+}
+
+// choose takes the channel's folder, and decides which broadcast this is.
+func (c *Channel) choose(o Options) (err error) {
+	c.folder = c.house.home
+	if !c.cfg.IsMain() {
+		if len(c.cfg.Members) > 1 && !o.New { // first, or it would lock out the command that mends this
+			if err := folder.Peek(c.cfg.Data).CheckShared(c.cfg); err != nil {
+				return err
+			}
+		}
+		c.folder, err = folder.Hold(c.cfg.Data)
+		if err != nil {
+			return err
+		}
+		c.onClose(func() { c.folder.Close() })
+	}
+	c.broadcast, err = c.folder.Choose(c.cfg, o.New)
+	if err != nil {
+		return err
+	}
+	c.broadcast.New = c.broadcast.New || o.newKey
+	return c.folder.Claim(c.cfg, &c.broadcast, o.New)
 }
 
 func (c *Channel) unusable(err error) error {
@@ -71,12 +90,9 @@ func (c *Channel) ifNeverFed(lost bool) string {
 func (c *Channel) openSeat(o Options) (err error) {
 	c.broadcast.Owes = c.library.Owes()
 	cfg := seat.Config{Ledger: c.broadcast, Disk: c.saved, Name: terms(c.cfg, c.broadcast.Name), Alias: otherTerms(c.cfg, c.broadcast.Identity()), Line: o.line, Log: c.log}
-	if c.cfg.Member != "" {
-		cfg.Members, err = host.Listen(c.cfg.MemberListen)
-		if err != nil {
-			return fmt.Errorf("%w; choose another address with --member or member_listen", err)
-		}
-		c.onClose(func() { cfg.Members.Close() })
+	cfg.Members = c.house.members
+	if !c.cfg.IsMain() {
+		cfg.Channel = c.cfg.ChannelName()
 	}
 	c.seat, err = seat.Open(cfg)
 	if err != nil {

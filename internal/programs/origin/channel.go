@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/group"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/allowance"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/control"
@@ -32,10 +37,16 @@ import (
 
 // house is what the server lends a channel.
 type house struct {
-	url   string // of the public port, for viewers
-	page  http.Handler
-	stack *rtc.Stack
-	gate  seeding.Gate
+	url     string        // of the public port, for viewers
+	home    folder.Folder // the origin's, which it holds
+	page    http.Handler
+	members *group.Port // or nil
+	crowded func() bool // the public port is
+
+	// These are the channel's own parts of what all have in common.
+	stack *rtc.Share
+	share *budget.Share
+	port  *budget.Lender
 }
 
 // Channel is one broadcast at one member. It only joins the parts together: each owns its state, and none knows of the channel.
@@ -44,7 +55,7 @@ type Channel struct {
 	house         house
 	cfg           settings.Config
 	log           *slog.Logger
-	folder, saved folder.Folder // the data folder, and the broadcast's in it
+	folder, saved folder.Folder // the channel's, and the broadcast's in it
 	broadcast     ledger.Config
 	secrecy       folder.Secrecy
 
@@ -68,8 +79,8 @@ type Channel struct {
 }
 
 // openChannel returns one that is serving viewers and taking segments, or a member that will once it has caught up with its group. It must be closed.
-func openChannel(ctx context.Context, cfg settings.Config, f folder.Folder, h house, o Options) (*Channel, error) {
-	c := &Channel{house: h, cfg: cfg, log: o.Log, folder: f, dashboard: dashboard.New()}
+func openChannel(ctx context.Context, cfg settings.Config, h house, o Options) (*Channel, error) {
+	c := &Channel{house: h, cfg: cfg, log: o.Log, dashboard: dashboard.New()}
 	c.begin(ctx)
 	err := c.openLedger(o)
 	if err == nil {
@@ -92,11 +103,11 @@ func (c *Channel) openLedger(o Options) (err error) {
 		return err
 	}
 	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
-	c.roster, err = roster.New(c.cfg, c.broadcast, c.house.url, c.saved)
+	c.roster, err = roster.New(c.cfg, c.broadcast, c.cfg.Address(c.house.url), c.saved)
 	if err != nil {
 		return err
 	}
-	c.ingestToken, c.adminToken, err = c.folder.Tokens()
+	c.ingestToken, c.adminToken, err = c.house.home.Tokens()
 	if err != nil {
 		return err
 	}
@@ -110,10 +121,11 @@ func (c *Channel) assemble() {
 	c.roster.Follow(c.seat)
 	c.library.Follow(c.seat)
 	c.tender = tender.New(c.broadcast, c.folder, c.seat, c.roster)
-	c.intake = intake.New(c.seat, cfg.Upload(), c.log)
+	c.intake = intake.New(c.seat, c.house.share.Part(), c.log)
 	c.tally = tally.Open(cfg, id, c.seat, c.library.Catalogue, c.log)
 	c.seeding = seeding.New(seeding.Config{
-		Key: c.broadcast.Key, Stream: id, Upload: cfg.Upload(), OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Stack: c.house.stack, Gate: c.house.gate, Log: c.log,
+		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
+		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
 		Connections: filepath.Join(c.folder.Path, "connections"),
 		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Ladder: cfg.Ladder(),
 	}, c.seat)
@@ -124,7 +136,7 @@ func (c *Channel) assemble() {
 		LacksVideo: c.library.Lacks, LacksSummaries: c.tally.Lacking, SinceOverdue: c.intake.SinceOverdue, Withheld: c.roster.Withheld,
 	}
 	c.desk = &control.Desk{
-		Name: id.Name, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
+		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
 		Link: c.tender.Text, Condition: c.judge.Now, Log: c.log, Running: c.ctx, Stop: c.fail,
 	}
 	c.seat.OnCensus(func(from string, message []byte) {
@@ -150,6 +162,8 @@ func (c *Channel) start() error {
 	c.tasks.Go(func() { c.library.Run(c.ctx) })
 	c.tasks.Go(func() { c.tally.Run(c.ctx) })
 	c.onClose(c.seeding.Leave)
+	c.house.port.OnCharge(c.seeding.Spent)
+	c.onClose(func() { c.house.port.OnCharge(nil) })
 	c.seeding.Step(c.ctx)
 	c.hearTrackers()
 	c.seeding.Step(c.ctx)
@@ -167,10 +181,25 @@ func (c *Channel) start() error {
 	c.tasks.Go(func() { c.shelf.KeepMarks(c.ctx, c.seat, c.log) })
 	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
 	c.openDashboard()
+	if c.cfg.HasOthers() || !c.cfg.IsMain() {
+		c.tasks.Go(c.invite)
+	}
 	if c.cfg.Synthetic {
 		c.tasks.Go(func() { ingest.Synthesize(c.ctx, c.intake) })
 	}
 	return nil
+}
+
+// invite has the trackers and relays that are listed carry the channel.
+func (c *Channel) invite() {
+	select {
+	case <-c.tender.Linked():
+	case <-c.ctx.Done():
+		return
+	}
+	lineup.Invite(c.ctx, c.broadcast.Key, func() (streamlink.Link, []string) {
+		return c.tender.Link(), c.roster.Wanted(c.seat.Status()).Addresses(servers.Tracker, servers.Relay)
+	})
 }
 
 // hearTrackers gives an origin that is alone, and has been rebooted, the time that the lone trackers have kept.
@@ -181,4 +210,9 @@ func (c *Channel) hearTrackers() {
 	if ahead, known := c.roster.TrackersTime(c.ctx); known {
 		c.seat.Hear("trackers", ahead)
 	}
+}
+
+// facts returns what the log says of it.
+func (c *Channel) facts() []any {
+	return []any{"name", c.broadcast.Name, "new", c.broadcast.New, "last_seq", c.seat.Status().Last.Seq}
 }

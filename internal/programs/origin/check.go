@@ -10,53 +10,59 @@ import (
 
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/ledger/store"
 	"layermesh/internal/ledger/upgrade"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/settings"
 )
 
-// Check says why [Start] would refuse these settings, with the data folder as it is. It changes
+// Check says why [Start] would refuse a channel with these settings, with its folder as it is. It changes
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
 func Check(cfg settings.Config) (saved Saved, err error) {
 	if err := cfg.Validate(); err != nil {
 		return saved, err
 	}
-	c, f := &Channel{cfg: cfg.Resolved()}, folder.Peek(cfg.Data)
-	if f.NeedsKey(cfg) && len(cfg.Members) < 2 {
+	c := &Channel{cfg: cfg.Resolved(), folder: folder.Peek(cfg.Data)}
+	if len(cfg.Members) < 2 && folder.AwaitsKey(cfg) {
 		c.broadcast = ledger.Config{Name: "new", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
-	} else if c.broadcast, err = f.Choose(cfg, false); err != nil {
+	} else if c.broadcast, err = c.folder.Choose(cfg, false); err != nil {
 		return saved, err
 	}
-	name := filepath.Join(folder.BroadcastsDir, c.broadcast.Name)
-	c.saved.Path = filepath.Join(cfg.Data, name)
-	c.saved.Dir = store.Peek(c.saved.Path)
+	c.saved = folder.Peek(filepath.Join(cfg.Data, folder.BroadcastsDir, c.broadcast.Name))
 	if _, err := roster.New(cfg, c.broadcast, cmp.Or(c.cfg.URL, "http://localhost"), c.saved); err != nil {
 		return saved, err
 	}
-	history, unread := ledger.PeekHistory(c.saved, c.broadcast.Identity(), nil)
-	if members := history.Members(); len(members) > 1 && cfg.Member == "" {
-		return saved, notAMember(c.saved.Path, members)
-	} else if len(members) > 1 {
-		c.broadcast.Format.Ladder = nil // the group may have changed it since
-	}
-	saved.Lost = !c.broadcast.New && len(cfg.Members) < 2 && errors.Is(unread, os.ErrNotExist)
-	if !c.broadcast.New && f.Has(name) {
-		format, last, err := upgrade.Peek(c.saved, c.broadcast)
-		if err != nil {
-			return saved, c.unusable(err)
-		} else if err := cfg.Carries(format); err != nil {
-			return saved, err
-		}
-		saved = Saved{Folder: c.saved.Path, Ladder: format.Ladder, Lost: saved.Lost && last.Seq == 0}
+	saved, err = c.peek()
+	if err != nil {
+		return saved, err
 	}
 	for _, name := range []string{folder.IngestTokenFile, folder.AdminTokenFile} {
-		if _, err := ingest.ReadToken(filepath.Join(cfg.Data, name)); err != nil && f.Has(name) {
+		if _, err := ingest.ReadToken(filepath.Join(cfg.Home(), name)); err != nil && folder.Peek(cfg.Home()).Has(name) {
 			return saved, err
 		}
 	}
 	return saved, nil
+}
+
+// peek reads the broadcast's folder.
+func (c *Channel) peek() (saved Saved, _ error) {
+	history, unread := ledger.PeekHistory(c.saved, c.broadcast.Identity(), nil)
+	if members := history.Members(); len(members) > 1 && c.cfg.Member == "" {
+		return saved, notAMember(c.saved.Path, members)
+	} else if len(members) > 1 {
+		c.broadcast.Format.Ladder = nil // the group may have changed it since
+	}
+	saved.Lost = !c.broadcast.New && len(c.cfg.Members) < 2 && errors.Is(unread, os.ErrNotExist)
+	if c.broadcast.New || !c.saved.Has(".") {
+		return saved, nil
+	}
+	format, last, err := upgrade.Peek(c.saved, c.broadcast)
+	if err != nil {
+		return saved, c.unusable(err)
+	} else if err := c.cfg.Carries(format); err != nil {
+		return saved, err
+	}
+	return Saved{Folder: c.saved.Path, Ladder: format.Ladder, Lost: saved.Lost && last.Seq == 0}, nil
 }
 
 // Saved is the broadcast that an origin would resume, if any.

@@ -243,7 +243,7 @@ func testSecretsAreImportedWholeOrNotAtAll(t *testing.T) {
 		}
 	}
 	other.Data = filepath.Join(t.TempDir(), "new")
-	if name, err := folder.Import(other, strings.NewReader("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))); err != nil || name != s.broadcast.Name {
+	if name, err := folder.Import(other, strings.NewReader("\ufeff"+strings.ReplaceAll(text, "\n", "\r\n"))); err != nil || !slices.Equal(name, []string{s.broadcast.Name}) {
 		t.Fatalf("as Notepad saves them, they gave %q, %v", name, err)
 	}
 	for _, file := range []string{folder.KeyFile, folder.IngestTokenFile, folder.AdminTokenFile, folder.CurrentFile} {

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
@@ -61,7 +63,7 @@ func (g *team) begin(base settings.Config, size int, options func(i int) Options
 func (g *team) add(cfg settings.Config, address string) int {
 	cfg.Data, cfg.Member, cfg.Listen, cfg.Admin, cfg.UDP = g.TempDir(), address, ports.Loopback(), ports.Loopback(), "127.0.0.1:0"
 	if len(g.cfgs) == 0 {
-		must(folder.NewGroup(cfg))
+		must(folder.NewGroup(cfg, lineup.Main))
 	} else {
 		var secrets bytes.Buffer
 		if g.secrets == nil {
@@ -376,12 +378,12 @@ func testWithNoMajorityNothingIsSignedUntilTheOperatorGoesOnAlone(t *testing.T) 
 		_, err := g.client(0).Change(t.Context(), control.Change{Alone: gone})
 		answered <- err
 	}()
-	<-last.Done()
-	if err := last.stop(); !errors.Is(err, control.ErrGoAlone) || last.judge.Now().Seq > used {
+	<-last.Channel.ctx.Done()
+	if err := context.Cause(last.Channel.ctx); !errors.Is(err, control.ErrGoAlone) || last.judge.Now().Seq > used {
 		t.Fatalf("it ended with %v, at segment %d of %d", err, last.judge.Now().Seq, used)
 	}
-	g.members[0] = startWith(t, g.cfgs[0], Options{Alone: true})
 	must(0, <-answered)
+	g.members[0].Channel = last.slots[0].channel.Load()
 	g.members[0].released(t)
 	e.more(t, 3)
 	if st := g.members[0].seat.Status(); st.Jumped <= used+1 {

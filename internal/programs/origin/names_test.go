@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -57,7 +58,7 @@ func TestAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
 func testAGroupThatRelease03PreparedBeginsUnlessItsFolderIsACopy(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
-	must(folder.NewGroup(cfg))
+	must(folder.NewGroup(cfg, lineup.Main))
 	f, path := folder.Peek(cfg.Data), filepath.Join(cfg.Data, folder.BeginFile)
 	must(0, os.Remove(path+folder.BirthSuffix))
 	if !must(f.Choose(cfg, false)).New {

@@ -114,7 +114,7 @@ func (c *Channel) relayKeys() (keys []ed25519.PublicKey) {
 func (c *Channel) sharedSettings() map[string]string {
 	cfg := c.cfg
 	digest := func(file string) string { // an encoder that fails over to a member with another token is refused
-		token, _ := ingest.ReadToken(filepath.Join(c.cfg.Data, file)) // an origin does not start without it
+		token, _ := ingest.ReadToken(filepath.Join(cfg.Home(), file)) // an origin does not start without it
 		return fmt.Sprintf("%.4x", sha256.Sum256([]byte(token)))
 	}
 	return map[string]string{

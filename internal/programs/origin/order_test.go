@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -105,7 +106,7 @@ func testANewKeyBringsNewTokens(t *testing.T) {
 			must(0, f.Remove(folder.KeyFile))
 			must(folder.CreateKey(f.KeyPath(cfg)))
 		}
-		must(folder.NewGroup(cfg))
+		must(folder.NewGroup(cfg, lineup.Main))
 		if ingestNow, adminNow, _ := f.Tokens(); (ingestNow != ingest) != newKey || (adminNow != admin) != newKey {
 			t.Errorf("with a new key %v, the tokens %s and %s became %s and %s", newKey, ingest, admin, ingestNow, adminNow)
 		}
@@ -151,7 +152,7 @@ func testAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 	old, spare := g.cfgs[0], g.cfgs[1]
 	path := filepath.Join(old.Data, folder.UsedFile)
 	must(0, os.WriteFile(path, append([]byte("\ufeff"), bytes.ReplaceAll(must(os.ReadFile(path)), []byte("\n"), []byte("\r\n"))...), 0o600))
-	must(folder.NewGroup(old))
+	must(folder.NewGroup(old, lineup.Main))
 	pass := func(from, to settings.Config) error {
 		var secrets bytes.Buffer
 		must(0, folder.Export(from, &secrets))
@@ -161,12 +162,12 @@ func testAUsedNameIsKnownAfterAnEditAndAtEveryMachine(t *testing.T) {
 	spare.Data, spare.Key = t.TempDir(), filepath.Join(t.TempDir(), "keys", "club.key")
 	must(0, pass(old, spare))
 	spare.Name = first
-	if _, err := folder.NewGroup(spare); err == nil {
+	if _, err := folder.NewGroup(spare, lineup.Main); err == nil {
 		t.Error("a new machine has begun it again")
 	}
 	must(0, os.Remove(filepath.Join(spare.Data, folder.UsedFile)))
 	must(0, folder.MarkUnused(spare.Key)) // so that it keeps the name
-	if must(folder.NewGroup(spare)); pass(spare, old) == nil {
+	if must(folder.NewGroup(spare, lineup.Main)); pass(spare, old) == nil {
 		t.Error("a machine that has had it has agreed to begin it again")
 	}
 }
@@ -178,7 +179,7 @@ func TestABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
 func testABackupDoesNotSayThatABroadcastIsNew(t *testing.T) {
 	cfg := testConfig(t)
 	cfg.Member, cfg.Members = "127.0.0.1:1", []string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}
-	must(folder.NewGroup(cfg))
+	must(folder.NewGroup(cfg, lineup.Main))
 	backup := t.TempDir()
 	must(0, os.CopyFS(backup, os.DirFS(cfg.Data)))
 	for path, want := range map[string]bool{cfg.Data: true, backup: false} {

@@ -1,5 +1,5 @@
 // Package origin assembles the origin process, alone or as a member of a group. A [Server] has the ports and the data folder,
-// and a [Channel] joins together the parts of a broadcast, each of which is a package under this one.
+// and keeps each channel running in a slot. A [Channel] joins together the parts of a broadcast, each of which is a package under this one.
 package origin
 
 import (
@@ -9,29 +9,37 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
+	"time"
 
 	"layermesh/internal/core/door"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/group"
+	"layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/origin/settings"
-	"layermesh/internal/programs/origin/shelf"
 	"layermesh/internal/programs/web"
 )
 
+// startWithin is how long a channel that is slow to open, as on a failing disk, may keep the others from being served.
+const startWithin = 3 * time.Second
+
 // Options is what a program gives a server besides its settings.
 type Options struct {
-	// New begins a broadcast, on the operator's word that its name is unused.
-	New bool
-	// Alone is only for the start that follows [control.ErrGoAlone].
-	Alone bool
-	Log   *slog.Logger
+	// New begins a broadcast, on the operator's word that its name is unused. Channel says on which, if there are several.
+	New     bool
+	Channel string
+	Log     *slog.Logger
 
+	alone   bool                 // the start follows [control.ErrGoAlone]
+	newKey  bool                 // the key has been made for this start
 	machine func(*ledger.Config) // lets a test reboot the machine, or set its clock
 	line    func(deliver func()) // and hold up or lose what the other members' ledgers say
 }
@@ -41,44 +49,32 @@ type Server struct {
 	life
 	cfg           settings.Config
 	log           *slog.Logger
+	home          folder.Folder
 	public, admin *port.Port
+	members       *group.Port // or nil
 	stack         *rtc.Stack
-	channel       atomic.Pointer[Channel]
+	lent          budget.Port
+	slots         []*slot // in the order of the settings
 }
 
-// Start returns an origin that is serving viewers and taking segments, or a member that will once it
-// has caught up with its group. It runs until the context ends; [Server.Wait] must then be called.
+// Start returns an origin that is serving viewers and taking segments, or a member that will once it has caught up with its group.
+// Of several channels, one that runs is enough. It goes on until the context ends; [Server.Wait] must then be called.
 func Start(ctx context.Context, cfg settings.Config, o Options) (*Server, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
 	s := &Server{cfg: cfg.Resolved(), log: o.Log}
 	s.begin(ctx)
-	if err := s.start(o); err != nil {
+	if err := s.start(ctx, o); err != nil {
 		s.close()
 		return nil, err
 	}
-	c := s.channel.Load()
-	s.tasks.Go(func() {
-		select {
-		case <-ctx.Done():
-			c.seat.HandOver()
-		case <-s.ctx.Done():
-		case <-c.ctx.Done():
-		}
-		s.fail(c.close())
-	})
 	return s, nil
 }
 
-func (s *Server) start(o Options) error {
+func (s *Server) start(ctx context.Context, o Options) error {
 	// The folder comes before the ports: of a second origin's two complaints, it is the one that matters.
-	f, err := folder.Hold(s.cfg.Data)
-	if err != nil {
-		return err
-	}
-	s.onClose(func() { f.Close() })
-	if err := f.CheckOwn(); err != nil {
+	if err := s.openFolder(&o); err != nil {
 		return err
 	}
 	secure, manager, err := s.certificate()
@@ -88,19 +84,133 @@ func (s *Server) start(o Options) error {
 	if err := s.openPorts(secure); err != nil {
 		return err
 	}
-	c, err := openChannel(s.ctx, s.cfg, f, house{url: cmp.Or(s.cfg.URL, s.public.URL), page: web.Handler(), stack: s.stack, gate: s.public.Gate}, o)
+	if err := s.startChannels(ctx, o); err != nil {
+		return err
+	}
+	ingestToken, adminToken, err := s.home.Tokens()
 	if err != nil {
 		return err
 	}
-	s.channel.Store(c)
-	s.log.Info("origin started", "name", c.broadcast.Name, "new", c.broadcast.New, "last_seq", c.seat.Status().Last.Seq, "data", s.cfg.Data, "dashboard", s.admin.URL)
 	s.warn(secure != nil)
-	s.serve(s.public, shelf.Discreet(c.forViewers))
-	s.serve(s.admin, s.admin.Guarded(c.ingestToken, c.adminToken, c.forOperator))
+	s.serve(s.public, http.HandlerFunc(s.serveViewer))
+	s.serve(s.admin, s.admin.Guarded(ingestToken, adminToken, s.adminRoutes(ingestToken, adminToken)))
 	if manager != nil {
 		s.tasks.Go(func() { manager.Run(s.ctx) })
 	}
 	return nil
+}
+
+// openFolder takes the data folder, and makes a slot for each channel.
+func (s *Server) openFolder(o *Options) (err error) {
+	s.home, err = folder.Hold(s.cfg.Data)
+	if err != nil {
+		return err
+	}
+	s.onClose(func() { s.home.Close() })
+	if err := s.home.CheckOwn(); err != nil {
+		return err
+	}
+	channels, err := s.cfg.Channels()
+	if err != nil {
+		return err
+	}
+	if err := o.aim(s.cfg.ChannelNames()); err != nil {
+		return err
+	}
+	upload := budget.New(s.cfg.Upload())
+	for _, cfg := range channels {
+		s.slots = append(s.slots, newSlot(cfg, upload.Join(cfg.UploadShare), s.lent.Join(), s.log))
+	}
+	if s.hasNamedChannels() && (len(s.cfg.Members) < 2 || o.New) {
+		o.newKey, err = s.home.Provide(s.cfg)
+	}
+	return err
+}
+
+// aim says which channel is to be begun.
+func (o *Options) aim(names []string) error {
+	switch {
+	case !o.New:
+	case o.Channel == "" && len(names) == 1:
+		o.Channel = names[0]
+	case !slices.Contains(names, o.Channel):
+		return fmt.Errorf("--new begins a broadcast on one channel; name it with --channel: %s", strings.Join(names, ", "))
+	}
+	return nil
+}
+
+func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0].cfg.IsMain() }
+
+// startChannels returns once each has been tried. It fails if none is running, or if the one that was to be begun is not.
+func (s *Server) startChannels(ctx context.Context, o Options) error {
+	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
+	for _, sl := range s.slots {
+		sl.moveIn(common, s.stack.Share())
+	}
+	var running sync.WaitGroup
+	for _, sl := range s.slots {
+		own := o
+		own.Log, own.New, own.newKey = sl.log, o.New && o.Channel == sl.cfg.ChannelName(), o.newKey && sl.cfg.IsMain()
+		running.Go(func() { sl.run(ctx, s.ctx, own, s.failIfAllHave) })
+	}
+	s.tasks.Go(func() {
+		running.Wait()
+		s.fail(nil)
+	})
+	late := time.Now().Add(startWithin)
+	for _, sl := range s.slots {
+		begun := o.New && o.Channel == sl.cfg.ChannelName()
+		for !sl.awaitTried(time.Until(late)) && (begun || s.running() == 0) {
+			late = time.Now().Add(startWithin)
+		}
+		if err := sl.failure(); err != nil && begun { // to go on without --new would resume the broadcast that the operator meant to leave
+			return err
+		}
+	}
+	if s.running() == 0 {
+		return cmp.Or(s.failures(), context.Cause(s.ctx), context.Cause(ctx))
+	}
+	s.log.Info("origin started", append(s.facts(), "data", s.cfg.Data, "dashboard", s.admin.URL)...)
+	return nil
+}
+
+// facts returns what the log says of an origin as it starts and stops. Several channels each say their own.
+func (s *Server) facts() []any {
+	if len(s.slots) > 1 {
+		return []any{"channels", s.cfg.ChannelNames()}
+	}
+	return s.slots[0].last.Load().facts()
+}
+
+func (s *Server) running() (n int) {
+	for _, sl := range s.slots {
+		if sl.channel.Load() != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// failures returns why every channel is down, or nil if any is not.
+func (s *Server) failures() error {
+	var others []string
+	for _, sl := range s.slots {
+		if sl.failure() == nil {
+			return nil
+		}
+		others = append(others, sl.cfg.ChannelName())
+	}
+	if len(others) == 1 {
+		return s.slots[0].failure()
+	}
+	return fmt.Errorf("%w (and no other channel is running: see the log for %s)", s.slots[0].failure(), strings.Join(others[1:], ", "))
+}
+
+// failIfAllHave ends a server that has nothing left to serve, so that whatever started it can tell.
+func (s *Server) failIfAllHave() {
+	if err := s.failures(); err != nil {
+		s.fail(err)
+	}
 }
 
 // certificate returns the ports', or nil if they have none, and whatever must run to renew it.
@@ -122,16 +232,17 @@ func (s *Server) certificate() (*tls.Config, *httpd.Manager, error) {
 	return nil, nil, nil
 }
 
-// openPorts opens those of viewers, encoders and the operator.
+// openPorts opens those of viewers, encoders, the operator and the other members.
 func (s *Server) openPorts(secure *tls.Config) (err error) {
 	cfg := s.cfg
-	limits := &httpd.Limits{Upload: cfg.Spare(cfg.Format()), Proxies: cfg.Proxies, Spent: s.spent, Elsewhere: s.spentByUDP, Patience: door.UsualPatience}
+	limits := &httpd.Limits{Upload: cfg.Spare(cfg.Format()), Proxies: cfg.Proxies, Spent: s.lent.Spent, Elsewhere: s.spentByUDP, Patience: door.UsualPatience}
 	limits.Fronted = secure == nil && strings.HasPrefix(cfg.URL, "https:")
 	s.public, err = port.Listen("listen", cfg.Listen, limits, secure, s.log)
 	if err != nil {
 		return err
 	}
 	s.onClose(func() { s.public.Close() })
+	s.lent.Limit = s.public.Gate.SetUpload
 	s.admin, err = port.Listen("admin", cfg.Admin, nil, secure, s.log)
 	if err != nil {
 		return err
@@ -142,20 +253,25 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 		return fmt.Errorf("--udp: %w", err)
 	}
 	s.onClose(func() { s.stack.Close() })
+	if cfg.Member == "" {
+		return nil
+	}
+	l, err := host.Listen(cfg.MemberListen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --member or member_listen", err)
+	}
+	s.members = group.NewPort(l, s.log)
+	s.onClose(s.members.Close)
 	return nil
 }
 
-func (s *Server) spent(bytes int) {
-	if c := s.channel.Load(); c != nil {
-		c.seeding.Spent(bytes)
+func (s *Server) spentByUDP() (bytes int) {
+	for _, sl := range s.slots {
+		if c := sl.channel.Load(); c != nil {
+			bytes += c.seeding.SpentByUDP()
+		}
 	}
-}
-
-func (s *Server) spentByUDP() int {
-	if c := s.channel.Load(); c != nil {
-		return c.seeding.SpentByUDP()
-	}
-	return 0
+	return bytes
 }
 
 // warn tells the operator of settings that work, but not as may be expected.
@@ -176,14 +292,32 @@ func (s *Server) serve(p *port.Port, h http.Handler) {
 	s.tasks.Go(func() { s.fail(httpd.Serve(s.ctx, p, h, s.log)) })
 }
 
-// Linked is closed once the server has a link. One that is alone has it from the start, and a member once it has caught up.
-func (s *Server) Linked() <-chan struct{} { return s.channel.Load().tender.Linked() }
-
 // Done is closed once the server has begun to stop.
 func (s *Server) Done() <-chan struct{} { return s.ctx.Done() }
 
-// Link returns what a viewer needs to watch, with the servers as they are now. It must not be called until [Server.Linked].
-func (s *Server) Link() streamlink.Link { return s.channel.Load().tender.Link() }
+// Linked is closed once the first channel has a link. One that is alone has it from the start, and a member once it has caught up.
+func (s *Server) Linked() <-chan struct{} { return s.slots[0].linked }
+
+// Link returns what a viewer needs to watch that, with the servers as they are now. It must not be called until [Server.Linked].
+func (s *Server) Link() streamlink.Link { return s.slots[0].link() }
+
+// Links yields each channel's name and link as it comes to have one, and in the order of the settings if it can, until the server stops.
+func (s *Server) Links(yield func(string, streamlink.Link) bool) {
+	const glanceEvery = 20 * time.Millisecond
+	for waiting := slices.Clone(s.slots); len(waiting) > 0; {
+		i := slices.IndexFunc(waiting, (*slot).isLinked)
+		switch {
+		case i < 0 && s.ctx.Err() != nil:
+			return
+		case i < 0:
+			time.Sleep(glanceEvery)
+		case !yield(waiting[i].cfg.ChannelName(), waiting[i].link()):
+			return
+		default:
+			waiting = slices.Delete(waiting, i, i+1)
+		}
+	}
+}
 
 // Wait blocks until the server's context ends, when it returns nil, or until
 // the server fails. Either way it has then let go of its ports and its folder.
@@ -192,6 +326,6 @@ func (s *Server) Wait() error {
 	if err := s.close(); err != nil {
 		return err
 	}
-	s.log.Info("origin stopped", "last_seq", s.channel.Load().seat.Status().Last.Seq)
+	s.log.Info("origin stopped", s.facts()...)
 	return nil
 }

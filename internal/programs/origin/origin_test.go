@@ -55,7 +55,8 @@ func startWith(t *testing.T, cfg settings.Config, o Options) running {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := running{s, s.channel.Load(), s.channel.Load().cfg, sync.OnceValue(func() error { cancel(); return s.Wait() })}
+	c := s.slots[0].channel.Load()
+	r := running{s, c, c.cfg, sync.OnceValue(func() error { cancel(); return s.Wait() })}
 	t.Cleanup(func() { r.stop() })
 	return r
 }
@@ -151,8 +152,9 @@ func testEmptyFolderWithNoViewerRefusesToBroadcast(t *testing.T) {
 	cfg.Key, cfg.Name, cfg.Synthetic, cfg.RecoverS = filepath.Join(t.TempDir(), "key"), "final", true, 1
 	must(folder.CreateSigningKey(cfg.Key))
 	s := must(Start(t.Context(), cfg, Options{Log: quiet}))
-	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || s.channel.Load().judge.Now().Seq != 0 {
-		t.Fatalf("got %v after segment %d", err, s.channel.Load().judge.Now().Seq)
+	c := s.slots[0].channel.Load()
+	if err := s.Wait(); err == nil || !strings.Contains(err.Error(), "--new") || c.judge.Now().Seq != 0 {
+		t.Fatalf("got %v after segment %d", err, c.judge.Now().Seq)
 	}
 }
 

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -49,7 +48,7 @@ func (c *Channel) adminRoutes() *fresh.Router {
 	rt, servers, matches := fresh.NewRouter(c.fresh), c.desk.Servers(), c.desk.Programme()
 	rt.Handle(ingest.Path, encoder, fresh.Prompt, feed)
 	rt.Handle("PUT "+ingest.Path, encoder, fresh.Referred, feed)
-	rt.Handle("GET /healthz", fresh.Anyone, fresh.Candid, http.HandlerFunc(c.health))
+	rt.Handle("GET /healthz", fresh.Anyone, fresh.Candid, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeHealth(w, c.health()) }))
 	rt.Handle(control.GroupPath, operator, fresh.Candid, servers)
 	rt.Handle("PATCH "+control.GroupPath, operator, fresh.Referred, servers)
 	rt.Handle(control.ProgrammePath, operator, fresh.Current, c.unlessLost(matches))
@@ -83,24 +82,9 @@ func (c *Channel) unlessLost(next http.Handler) http.Handler {
 	})
 }
 
-// health answers 200 if the origin would announce what it was handed. Having no
-// feed is not its fault, and restarting it would not help.
-func (c *Channel) health(w http.ResponseWriter, _ *http.Request) {
-	now := c.judge.Now()
-	w.Header().Set("Content-Type", "application/json")
-	if now.Status == dashboard.Failing || now.Status == dashboard.Recovering {
-		w.WriteHeader(http.StatusServiceUnavailable)
-	}
-	json.NewEncoder(w).Encode(struct {
-		Status dashboard.Status `json:"status"`
-		Seq    uint32           `json:"seq"`
-		Cause  string           `json:"cause,omitempty"`
-	}{now.Status, now.Seq, now.Cause})
-}
-
 // serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
 // elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
-func (c *Channel) serveLink(w http.ResponseWriter, _ *http.Request) {
+func (c *Channel) serveLink(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
@@ -111,9 +95,14 @@ func (c *Channel) serveLink(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this broadcast is only for those who have its whole link", http.StatusNotFound)
 	case link == "":
 		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
-	case c.cfg.Page == "":
+	case c.cfg.Page == "" && (c.cfg.IsMain() || r.RequestURI != streamlink.LinkPath): // or it was asked at the origin's bare address
 		fmt.Fprint(w, link[strings.Index(link, "#"):])
 	default:
 		fmt.Fprint(w, link)
 	}
+}
+
+func (c *Channel) health() health {
+	now := c.judge.Now()
+	return health{Status: now.Status, Seq: now.Seq, Cause: now.Cause}
 }

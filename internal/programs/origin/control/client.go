@@ -32,7 +32,7 @@ type Client struct {
 
 // NewClient returns one for the origin that has these settings, with the token in its data folder. The address, if not empty, is that of its admin port.
 func NewClient(cfg settings.Config, address string) (*Client, error) {
-	path := filepath.Join(cfg.Data, folder.AdminTokenFile)
+	path := filepath.Join(cfg.Home(), folder.AdminTokenFile)
 	token, err := ingest.ReadToken(path)
 	if err != nil {
 		return nil, fmt.Errorf("cannot read a token from %s; run this as the origin's user, with its --config or --data", path)
@@ -59,7 +59,7 @@ func NewClient(cfg settings.Config, address string) (*Client, error) {
 			}
 		}
 	}
-	return &Client{strings.TrimRight(address, "/"), token, &http.Client{Transport: transport, Timeout: AnswerWithin}}, nil
+	return &Client{strings.TrimRight(address, "/") + cfg.AdminPath(), token, &http.Client{Transport: transport, Timeout: AnswerWithin}}, nil
 }
 
 // Group returns the servers as the origin sees them.

@@ -91,7 +91,8 @@ type Archive interface {
 
 // Desk takes the operator's changes.
 type Desk struct {
-	Name    string // the broadcast's
+	Name    string                     // the broadcast's
+	Address func(server string) string // of the channel, at a tracker or relay
 	Seat    *seat.Seat
 	Roster  *roster.Roster
 	Archive Archive
@@ -209,7 +210,11 @@ func (d *Desk) Change(ctx context.Context, c Change) error {
 func (d *Desk) changeServer(e *errand, role servers.Role, c Change) (err error) {
 	retired, added := servers.Server{Role: role}, servers.Server{Role: role}
 	for address, text := range map[*string]string{&retired.Address: c.Retire, &added.Address: c.Add} {
-		if *address, err = streamlink.ParseAddress(text); err != nil && text != "" {
+		if text == "" {
+			continue
+		}
+		*address, err = streamlink.ParseAddress(d.Address(text))
+		if err != nil {
 			return seat.Invalid("%v", err)
 		}
 	}

@@ -22,23 +22,24 @@ import (
 
 // What the data folder holds.
 const (
-	KeyFile         = "origin.key"
+	KeyFile         = settings.KeyFile
 	IngestTokenFile = "ingest.token"
 	AdminTokenFile  = "admin.token"
 	LinkFile        = "link"
-	PullFile        = "pull.url"   // the address from which a CDN fetches
-	CurrentFile     = "current"    // the name of the last broadcast
-	UsedFile        = "used"       // every broadcast that the folder has had
-	BeginFile       = "begin"      // the name of a group's broadcast that the operator has said is new, until it has begun
-	CommandedFile   = "commanded"  // what commands have done to the trackers and relays, for the next broadcast
-	PlannedFile     = "planned"    // is there if the last broadcast had a programme, so that the next begins off air
-	UnlistedFile    = "unlisted"   // is there if the link was once given only to those who had it, and does what that setting does
-	BroadcastsDir   = "broadcasts" // a folder for each name, with its ledger
+	PullFile        = "pull.url"           // the address from which a CDN fetches
+	CurrentFile     = settings.CurrentFile // the name of the last broadcast
+	UsedFile        = "used"               // every broadcast that the folder has had
+	BeginFile       = "begin"              // the name of a group's broadcast that the operator has said is new, until it has begun
+	CommandedFile   = "commanded"          // what commands have done to the trackers and relays, for the next broadcast
+	PlannedFile     = "planned"            // is there if the last broadcast had a programme, so that the next begins off air
+	UnlistedFile    = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
+	BroadcastsDir   = "broadcasts"         // a folder for each name, with its ledger
 )
 
+// BeginAnew ends an error about a broadcast that cannot go on.
 const BeginAnew = "begin a new broadcast, which has a new link, with --new and a name never used before (or none)"
 
-// Folder is the origin's data folder.
+// Folder is the origin's data folder, which is also the main channel's, or else another channel's in it.
 type Folder struct {
 	*store.Dir
 	Path string
@@ -91,7 +92,7 @@ func (f Folder) Tokens() (ingestToken, adminToken string, err error) {
 
 // dropTokens removes them if a broadcast is the first under a new key, since whoever had the old key had those too.
 func (f Folder) dropTokens(b ledger.Config) error {
-	lines, err := f.usedLines()
+	lines, err := f.allUsed()
 	if len(lines) == 0 || hasKey(lines, b.Key) {
 		return err
 	}
@@ -135,7 +136,7 @@ func ReadAdminToken(data string) string {
 
 // NeedsKey reports whether the origin is to make one.
 func (f Folder) NeedsKey(cfg settings.Config) bool {
-	return cfg.Key == "" && !f.Has(KeyFile) && !f.Has(CurrentFile)
+	return cfg.Key == "" && !f.Has(KeyFile) && !f.Has(CurrentFile) && len(f.Channels()) == 0
 }
 
 // KeyPath returns where the signing key is.
@@ -143,7 +144,7 @@ func (f Folder) KeyPath(cfg settings.Config) string {
 	return cmp.Or(cfg.Key, filepath.Join(f.Path, KeyFile))
 }
 
-// Broadcast returns that of the broadcast to resume, or "" if there is none.
+// Broadcast returns the name of the broadcast to resume, or "" if there is none.
 func (f Folder) Broadcast(cfg settings.Config) (string, error) {
 	path := filepath.Join(f.Path, CurrentFile)
 	name, err := textfile.Value(path)
@@ -167,17 +168,17 @@ func (f Folder) Choose(cfg settings.Config, begin bool) (b ledger.Config, err er
 		}
 	}
 	if len(cfg.Members) > 1 && !begin {
-		if b.Name == "" || f.NeedsKey(cfg) || !f.Has(IngestTokenFile) || !f.Has(AdminTokenFile) { // each member would make up its own
-			return b, fmt.Errorf("%s does not have the group's key, tokens and name; %s", f.Path, ShareSecrets)
+		if err := f.CheckShared(cfg); err != nil {
+			return b, err
 		}
 		b.New = f.begins(b.Name)
 	}
 	if b.Name == "" {
 		// With a name that nobody has used, it does not matter what the disk forgot.
-		b.Name, b.New = time.Now().Format("2006-01-02-")+drawLetters(), true
+		b.Name, b.New = drawName(cfg), true
 	}
 	if f.NeedsKey(cfg) {
-		if err := cmp.Or(store.WriteFile(f, KeyFile, newKey()), MarkUnused(f.KeyPath(cfg))); err != nil {
+		if err := f.makeKey(cfg); err != nil {
 			return b, err
 		}
 		b.New = true // and likewise with a new key
@@ -186,6 +187,20 @@ func (f Folder) Choose(cfg settings.Config, begin bool) (b ledger.Config, err er
 		b.OffAir = f.HadProgramme(b.Key)
 	}
 	return b, err
+}
+
+// CheckShared refuses a member that lacks what the group must have in common, since each would make up its own.
+func (f Folder) CheckShared(cfg settings.Config) error {
+	home := Peek(cfg.Home())
+	name, err := f.Broadcast(cfg)
+	if err == nil && (name == "" || f.NeedsKey(cfg) || !home.Has(IngestTokenFile) || !home.Has(AdminTokenFile)) {
+		err = fmt.Errorf("%s does not have the group's key, tokens and name; %s", f.Path, strings.Replace(ShareSecrets, "group new", "group new"+cfg.Flag(), 1))
+	}
+	return err
+}
+
+func (f Folder) makeKey(cfg settings.Config) error {
+	return cmp.Or(store.WriteFile(f, KeyFile, newKey()), MarkUnused(f.KeyPath(cfg)))
 }
 
 // Adopt makes a broadcast the folder's own, and one that is never to be begun again.
@@ -197,7 +212,7 @@ func (f Folder) Adopt(b ledger.Config) error {
 	return f.Remove(BeginFile)
 }
 
-// NotePlanned keeps the plannedFile true.
+// NotePlanned keeps the PlannedFile true.
 func (f Folder) NotePlanned(st ledger.Status) error {
 	if st.Programme.Count > 0 && !f.Has(PlannedFile) {
 		return f.Note(PlannedFile, "The next broadcast begins off air.")
@@ -207,10 +222,10 @@ func (f Folder) NotePlanned(st ledger.Status) error {
 	return nil
 }
 
-// UsedLine names a broadcast in the usedFile. The tag stands for the key too.
+// UsedLine names a broadcast in the UsedFile. The tag stands for the key too.
 func UsedLine(b ledger.Config) string { return fmt.Sprintf("%016x %s", b.Identity().Tag(), b.Name) }
 
-// usedLines returns those of the usedFile, which the operator may have edited.
+// usedLines returns those of the UsedFile, which the operator may have edited.
 func (f Folder) usedLines() (lines []string, err error) {
 	text, err := textfile.Read(filepath.Join(f.Path, UsedFile))
 	if errors.Is(err, os.ErrNotExist) {
@@ -226,6 +241,6 @@ func (f Folder) usedLines() (lines []string, err error) {
 
 // Used reports whether the folder has ever had a broadcast.
 func (f Folder) Used(b ledger.Config) (bool, error) {
-	lines, err := f.usedLines()
+	lines, err := f.allUsed()
 	return slices.Contains(lines, UsedLine(b)), err
 }

@@ -69,8 +69,13 @@ func (f Folder) takeKey(keyPath string, key ed25519.PrivateKey) error {
 
 // Claim gives a broadcast that is to be begun a name that cannot have been used, unless the folder knows whether its own has.
 func (f Folder) Claim(cfg settings.Config, b *ledger.Config, begin bool) error {
-	if err := f.takeKey(f.KeyPath(cfg), b.Key); err != nil || !begin || cfg.Name == "" {
-		return err
+	if cfg.IsMain() { // any other channel's names all have letters drawn
+		if err := f.takeKey(f.KeyPath(cfg), b.Key); err != nil {
+			return err
+		}
+	}
+	if !begin || cfg.Name == "" {
+		return nil
 	}
 	used, err := f.Used(*b)
 	if current, _ := f.Broadcast(settings.Config{}); answersTo(current, b.Name) { // one that is damaged is about to be replaced
@@ -91,13 +96,13 @@ func (f Folder) usedBirth(key ed25519.PrivateKey) string {
 	return fmt.Sprintf("%s %x", f.Birth(UsedFile), key.Public())
 }
 
-// knowsAllOf reports whether the usedFile has every broadcast of a key.
+// knowsAllOf reports whether the UsedFile has every broadcast of a key.
 func (f Folder) knowsAllOf(key ed25519.PrivateKey) bool {
 	lines, _ := f.usedLines() // one that cannot be read has none
 	return f.isOriginal(UsedFile, f.usedBirth(key)) && (f.Has(UsedFile+BirthSuffix) || hasKey(lines, key))
 }
 
-// hasKey reports whether any of the usedFile's lines is of a key.
+// hasKey reports whether any of the UsedFile's lines is of a key.
 func hasKey(lines []string, key ed25519.PrivateKey) bool {
 	return slices.ContainsFunc(lines, func(line string) bool {
 		_, name, _ := strings.Cut(line, " ")
@@ -105,7 +110,7 @@ func hasKey(lines []string, key ed25519.PrivateKey) bool {
 	})
 }
 
-// use adds lines to the usedFile, unless it has them. The key is the folder's present one.
+// use adds lines to the UsedFile, unless it has them. The key is the folder's present one.
 func (f Folder) use(key ed25519.PrivateKey, more ...string) error {
 	lines, err := f.usedLines()
 	more = slices.DeleteFunc(more, func(line string) bool { return slices.Contains(lines, line) })
@@ -117,7 +122,7 @@ func (f Folder) use(key ed25519.PrivateKey, more ...string) error {
 	return f.saveUsed(append(lines, more...), key)
 }
 
-// saveUsed replaces the usedFile. It then has every broadcast of the key, unless that is nil.
+// saveUsed replaces the UsedFile. It then has every broadcast of the key, unless that is nil.
 func (f Folder) saveUsed(lines []string, key ed25519.PrivateKey) error {
 	if err := f.Note(UsedFile+BirthSuffix, "incomplete"); err != nil {
 		return err
@@ -127,7 +132,7 @@ func (f Folder) saveUsed(lines []string, key ed25519.PrivateKey) error {
 	return f.Note(UsedFile+BirthSuffix, f.usedBirth(key))
 }
 
-// HadProgramme reports whether the folder's last broadcast did. Release 0.3 kept no plannedFile.
+// HadProgramme reports whether the folder's last broadcast did. Release 0.3 kept no PlannedFile.
 func (f Folder) HadProgramme(key ed25519.PrivateKey) bool {
 	lines, _ := f.usedLines() // one that cannot be read has none
 	if len(lines) == 0 || f.Has(UsedFile+BirthSuffix) {

@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/ledger/upgrade"
 )
 
-// The texts of the unlistedFile.
+// The texts of the UnlistedFile.
 const (
 	toPublish    = " Delete this file and restart the origin to let its bare address play."
 	unlistedText = "The link was secret before this folder was upgraded, and stays so." + toPublish

@@ -8,7 +8,7 @@ import (
 func FuzzSecrets(f *testing.F) {
 	f.Add([]byte("name = 'final'\ningest_token = '0123456789abcdef'\nadmin_token = '0123456789abcdef'\nkey = '''\n" + string(newKey()) + "'''\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := parseSecrets(data); err == nil && (filepath.Base(s.Name) != s.Name || decodeKey([]byte(s.Key)) == nil) {
+		if s, err := parseSecrets(data); err == nil && (s.Name != "" && filepath.Base(s.Name) != s.Name || decodeKey([]byte(s.Key)) == nil) {
 			t.Errorf("%+v was taken", s)
 		}
 	})

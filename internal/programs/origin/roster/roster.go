@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -73,6 +71,15 @@ type commanded struct {
 	Version      uint64       // of the list that it was taken from
 }
 
+// readdress makes them a channel's own, if they were another's.
+func (c *commanded) readdress(cfg settings.Config) {
+	for _, list := range []servers.List{c.Named, c.Added, c.Dropped} {
+		for i, s := range list.Servers {
+			list.Servers[i].Address = cfg.Address(s.Address)
+		}
+	}
+}
+
 // New checks all that goes into the link. The address is that of this origin's own page and tracker.
 func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*Roster, error) {
 	r := &Roster{key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
@@ -108,8 +115,9 @@ func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*
 	if _, err := (servers.List{}).Revise(with(r.settings, r.own)); err != nil {
 		return nil, fmt.Errorf("check trackers and relays: %w", err)
 	}
-	if text, err := os.ReadFile(filepath.Join(cfg.Data, folder.CommandedFile)); err == nil {
+	if text, err := folder.Commanded(cfg); err == nil {
 		_ = json.Unmarshal(text, &r.carried) // one that is damaged is made again
+		r.carried.readdress(cfg)
 	}
 	_, err := disk.Read(ledger.HeadFile)
 	r.blank = err != nil

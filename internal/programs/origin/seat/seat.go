@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -32,9 +31,9 @@ type Config struct {
 	Ledger ledger.Config
 	Disk   upgrade.Folder
 	// Members is where the other members call, or nil if this origin has no address for them.
-	Members net.Listener
-	// Name and Alias are as in [group.Config].
-	Name, Alias string
+	Members *group.Port
+	// Channel, Name and Alias are as in [group.Config].
+	Channel, Name, Alias string
 	// Line, if set, carries what the other members' ledgers say, so that a test can hold it up or lose it.
 	Line func(deliver func())
 	Log  *slog.Logger
@@ -74,7 +73,7 @@ func (s *Seat) join(cfg Config, opened <-chan struct{}) (err error) {
 		line = func(deliver func()) { deliver() }
 	}
 	s.link, err = group.New(group.Config{
-		Key: cfg.Ledger.Key, Name: cfg.Name, Alias: cfg.Alias, Self: s.self, Handler: &s.routes, Log: cfg.Log,
+		Key: cfg.Ledger.Key, Channel: cfg.Channel, Name: cfg.Name, Alias: cfg.Alias, Self: s.self, Handler: &s.routes, Log: cfg.Log,
 		Receive: func(from string, lane int, message []byte) {
 			<-opened
 			hear := s.census.Load()

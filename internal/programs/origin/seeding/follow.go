@@ -34,6 +34,7 @@ type follower struct {
 	was       ledger.Status
 	majority  time.Time // when this member last had one
 	renamed   time.Time
+	portCost  float64 // bytes a second that the public port has lately been charged to it
 }
 
 // Run follows the ledger until the context ends, and then leaves the mesh.
@@ -90,13 +91,13 @@ func (s *Seeding) Step(ctx context.Context) {
 		g, news = s.join(st, ahead, serving), f.live
 		news.Bulletins = slices.Collect(maps.Values(f.bulletins))
 	}
+	defer s.renewUpload(g, st)
 	if g == nil {
 		return
 	}
 	for _, m := range g.follow(news, st, ahead, serving) {
 		s.seat.Witness(m)
 	}
-	s.reckonReserve(g, st.Format)
 	if time.Since(f.renamed) > renameEvery && s.stoodStill.Swap(false) && s.seat.IsAlone(st) {
 		f.renamed = time.Now()
 		s.cfg.Log.Warn("the machine's clock has stood still, so viewers will ask for the time again")

@@ -42,6 +42,7 @@ type presence struct {
 	endpoint *transport.Endpoint
 	board    *transport.SignalServer // or nil
 	limiter  *node.Limiter
+	share    float64        // of the origin's upload
 	upload   func() float64 // that the seeder is keeping to
 	reserve  reserveGuard
 	overhead overhead
@@ -53,17 +54,18 @@ type presence struct {
 // join starts the seeder and the tracker on WebRTC.
 func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *presence {
 	cfg, id, format := s.cfg, s.cfg.Stream, ledger.WithLadder(st.Format)
-	g := &presence{loop: node.NewLoop(), reserve: reserveGuard{rate: cfg.Gate.Upload()}, sent: cfg.Stack.Sent() - cfg.Stack.Resent()}
+	share, whole := s.claim(st, 0), cfg.Share.Whole() // the port holds the tracker to what it may use of that
+	g := &presence{loop: node.NewLoop(), share: share, reserve: reserveGuard{rate: seeder.Spare(share, format)}, sent: cfg.Stack.Sent() - cfg.Stack.Resent()}
 	link, relays := cfg.Link(st), cfg.RelayKeys()
 	g.loop.Do(func(mesh.Time) { g.loop.SetClock(ahead, st.Clock) })
 	g.loop.Do(func(now mesh.Time) {
 		g.site = transport.NewSite(g.loop, link)
 		g.endpoint = g.site.Endpoint(cfg.Stack, transport.Vouched(cfg.Key, mesh.Origin))
 		g.endpoint.StoodStill = s.StoodStill
-		g.limiter = g.loop.Limit(g.endpoint, cfg.Upload)
+		g.limiter = g.loop.Limit(g.endpoint, share)
 		parts := member.Config{
-			Seeder:  seeder.Config{Stream: id, Format: format, Upload: paced * cfg.Upload, Meter: cfg.Stack.Sent, SourceOf: g.endpoint.SourceOf, StoodStill: g.endpoint.StoodStill},
-			Tracker: tracker.Config{Stream: id, Upload: cfg.Upload, PanelKey: panelKey(cfg.Key, id), Clock: g.loop.ClockName, Elsewhere: cfg.IsRelay},
+			Seeder:  seeder.Config{Stream: id, Format: format, Upload: paced * share, Meter: cfg.Stack.Sent, SourceOf: g.endpoint.SourceOf, StoodStill: g.endpoint.StoodStill},
+			Tracker: tracker.Config{Stream: id, Upload: whole, PanelKey: panelKey(cfg.Key, id), Clock: g.loop.ClockName, Elsewhere: cfg.IsRelay},
 			Ladder:  cfg.Ladder,
 		}
 		if s.seat.CanBeJoined() {
@@ -77,8 +79,8 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		}
 		var trackerNet mesh.Network
 		if cfg.OwnTracker {
-			g.board, parts.Tracker.Crowded = g.site.SignalServer(0), cfg.Gate.Crowded
-			g.board.Addresses, g.board.HelloRate = []string{cfg.URL}, tracker.HelloRate(cfg.Upload)
+			g.board, parts.Tracker.Crowded = g.site.SignalServer(0), cfg.Crowded
+			g.board.Addresses, g.board.HelloRate = []string{cfg.URL}, tracker.HelloRate(whole)
 			trackerNet, parts.Tracker.SourceOf, g.socket = g.board, g.board.SourceOf, rtc.Handler(g.board)
 		}
 		g.Member = member.New(now, parts, g.limiter, trackerNet, node.Rand())

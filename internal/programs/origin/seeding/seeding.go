@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/origin/fresh"
 	"layermesh/internal/programs/origin/seat"
 )
@@ -25,24 +26,18 @@ import (
 // ErrNotServing says that the member has no part in the mesh, or does not have the broadcast as it stands.
 var ErrNotServing = errors.New("this origin is not serving the broadcast yet, or any longer")
 
-// Gate is the public port, which may use what upload the seeder can spare.
-type Gate interface {
-	Upload() float64
-	SetUpload(float64)
-	Crowded() bool
-}
-
 // Config is what the seeder and tracker are made from.
 type Config struct {
 	Key         ed25519.PrivateKey
 	Stream      stream.Identity
-	Upload      float64 // in bytes a second
-	OwnTracker  bool    // viewers can reach the tracker,
-	URL         string  // at this address
-	Connections string  // the file in which its children's are kept
+	OwnTracker  bool   // viewers can reach the tracker,
+	URL         string // at this address
+	Connections string // the file in which its children's are kept
+	Stack       *rtc.Share
+	Share       *budget.Share  // of the upload
+	Port        *budget.Lender // which may use what the seeder can spare
+	Crowded     func() bool    // that port is
 	Ladder      ladder.Config
-	Stack       *rtc.Stack
-	Gate        Gate
 	Log         *slog.Logger
 
 	Link      func(ledger.Status) streamlink.Link // with the servers that it is to call
@@ -63,6 +58,7 @@ type Seeding struct {
 	serving    atomic.Bool              // it has the broadcast as it stands
 	lost       atomic.Bool              // no member has a trace of it
 	stoodStill atomic.Bool
+	joins      atomic.Int64 // as last measured
 	sentByTCP  atomic.Int64
 }
 
@@ -141,22 +137,13 @@ type Figures struct {
 
 // Measure returns them, and tells the seeder of the relays that have been found since the last call.
 func (s *Seeding) Measure() Figures {
-	f, relays := Figures{Sent: s.cfg.Stack.Sent() + s.sentByTCP.Load(), Upload: s.cfg.Upload}, s.cfg.RelayKeys()
+	f, relays := Figures{Sent: s.cfg.Stack.Sent() + s.sentByTCP.Load(), Upload: s.cfg.Share.Part()}, s.cfg.RelayKeys()
 	s.do(func(g *presence, now mesh.Time) {
 		g.Vouch(relays)
 		f.Upload, f.Children, f.Census = math.Round(g.upload()/paced), g.Seeder.Stats().Children, g.Tracker.Census(now)
 	})
+	s.cfg.Port.Visited(int(max(int64(f.Census.Joins)-s.joins.Swap(int64(f.Census.Joins)), 0)))
 	return f
-}
-
-// reckonReserve sets the upload that strangers may use, by the ladder and by what the line carries.
-func (s *Seeding) reckonReserve(g *presence, f stream.Format) {
-	spare := s.cfg.Gate.Upload()
-	g.loop.Do(func(now mesh.Time) { spare = g.Seeder.Spare(now, g.upload()/paced, ledger.WithLadder(f)) })
-	if spare != s.cfg.Gate.Upload() {
-		s.cfg.Gate.SetUpload(spare)
-		g.loop.Do(func(mesh.Time) { g.reserve.rate = spare })
-	}
 }
 
 // Spent charges for upload that did not come from the seeder.

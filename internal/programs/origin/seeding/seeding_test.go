@@ -14,16 +14,10 @@ import (
 	"layermesh/internal/ledger/keeper"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
 )
-
-// gate is a port that nobody visits.
-type gate struct{ upload float64 }
-
-func (g *gate) Upload() float64          { return g.upload }
-func (g *gate) SetUpload(upload float64) { g.upload = upload }
-func (*gate) Crowded() bool              { return false }
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -33,13 +27,13 @@ func must[T any](v T, err error) T {
 }
 
 // alone returns the part of a new origin, once it has joined the mesh.
-func alone(t *testing.T, upload float64) *Seeding {
+func alone(t *testing.T, upload float64, port *budget.Port) *Seeding {
 	log, disk := slog.New(slog.DiscardHandler), must(folder.Hold(t.TempDir()))
 	b := ledger.Config{Name: "final", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Format: stream.Format{Segment: time.Second, Delay: 8 * time.Second}}
 	b.Boot, b.Wall = keeper.Machine()
 	at, stack := must(seat.Open(seat.Config{Ledger: b, Disk: disk, Log: log})), must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	s := New(Config{
-		Key: b.Key, Stream: b.Identity(), Upload: upload, Connections: disk.Path + "/connections", Stack: stack, Gate: &gate{upload / 2}, Log: log, Signed: func(keeper.Signed) {},
+		Key: b.Key, Stream: b.Identity(), Share: budget.New(upload).Join(1), Connections: disk.Path + "/connections", Stack: stack.Share(), Port: port.Join(), Log: log, Signed: func(keeper.Signed) {},
 		Link:      func(ledger.Status) streamlink.Link { return streamlink.Link{Stream: b.Identity()} },
 		RelayKeys: func() []ed25519.PublicKey { return nil },
 	}, at)
@@ -58,13 +52,14 @@ func TestThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
 }
 
 func testThePageAndTheTrackerShareWhatIsLeftOfALineThatHasFallen(t *testing.T) {
-	s := alone(t, 60*mesh.Mbps)
+	var sent float64
+	s := alone(t, 60*mesh.Mbps, &budget.Port{Limit: func(upload float64) { sent = upload }})
 	for _, line := range []struct{ mbps, spare float64 }{{5, 2.5}, {60, 48}} {
 		var charged float64
 		s.do(func(g *presence, _ mesh.Time) { g.upload = func() float64 { return paced * line.mbps * mesh.Mbps } })
 		s.Step(t.Context())
 		s.do(func(g *presence, _ mesh.Time) { charged = g.reserve.rate })
-		if sent := s.cfg.Gate.Upload(); math.Abs(sent/mesh.Mbps-line.spare) >= 0.01 || charged != sent {
+		if math.Abs(sent/mesh.Mbps-line.spare) >= 0.01 || charged != sent {
 			t.Errorf("of %v Mbps strangers may have %v, and seeding pays for %v", line.mbps, sent/mesh.Mbps, charged/mesh.Mbps)
 		}
 	}

@@ -116,6 +116,15 @@ type Config struct {
 	TLSKey        string     `toml:"tls_key"`
 	LogLevel      slog.Level `toml:"log_level"`
 	LogFormat     string     `toml:"log_format"`
+
+	// UploadShare and Tables matter only beside other channels. Each table holds what one does not take from the rest.
+	UploadShare float64          `toml:"upload_share"`
+	Tables      []map[string]any `toml:"channel"`
+
+	// These are set in the settings of one channel: see [Config.Channel].
+	channel string
+	home    string // the origin's data folder
+	several bool   // it is not the only one
 }
 
 // Default returns the settings of an origin that is told nothing.
@@ -123,7 +132,7 @@ func Default() Config {
 	return Config{
 		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000, MostKbps: ladder.DefaultMostKbps,
 		HistoryS: 120, ArchiveGB: 20, RewindS: 14400, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: FillBase,
-		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text",
+		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text", UploadShare: 1,
 	}
 }
 
@@ -164,16 +173,24 @@ func (c *Config) decode(text []byte) error {
 
 // set changes one setting, given as it would be in the environment.
 func (c *Config) set(key, value string) error {
+	field, found := c.field(key)
+	if !found {
+		return fmt.Errorf("there is no setting %q", key)
+	}
+	field.SetZero()
+	if c.decode([]byte(key+" = "+literal(field.Type(), value))) != nil {
+		return fmt.Errorf("%q is not a valid %s", value, key)
+	}
+	return nil
+}
+
+func (c *Config) field(key string) (reflect.Value, bool) {
 	for field, v := range reflect.ValueOf(c).Elem().Fields() {
-		if field.Tag.Get("toml") == key {
-			v.SetZero()
-			if c.decode([]byte(key+" = "+literal(field.Type, value))) != nil {
-				return fmt.Errorf("%q is not a valid %s", value, key)
-			}
-			return nil
+		if field.IsExported() && field.Tag.Get("toml") == key {
+			return v, true
 		}
 	}
-	return fmt.Errorf("there is no setting %q", key)
+	return reflect.Value{}, false
 }
 
 // literal writes a value of the given type in TOML.
@@ -196,49 +213,6 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // IsName reports whether a broadcast may be called that.
 func IsName(name string) bool { return namePattern.MatchString(name) }
-
-// Validate says what, if anything, makes the settings unusable.
-func (c Config) Validate() error {
-	f := ledger.WithLadder(c.Format())
-	if err := c.checkStream(f); err != nil {
-		return err
-	}
-	switch small, group := c.Carries(f), c.checkGroup(); {
-	case c.Data == "":
-		return errors.New("data is empty; name a folder")
-	case c.Name != "" && !namePattern.MatchString(c.Name):
-		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
-	case small != nil:
-		return small
-	case group != nil:
-		return group
-	case c.HistoryS < 0 || c.RecoverS < 0 || c.RewindS < 0:
-		return errors.New("history_s, recover_s or rewind_s is negative; use a number of seconds")
-	case !(c.ArchiveGB >= 0 && c.ArchiveGB <= 1e6):
-		return fmt.Errorf("archive_gb is %v; use the most that the archive may take, up to a million, or 0 to keep nothing", c.ArchiveGB)
-	case !c.OwnTracker && len(c.Trackers) == 0:
-		return errors.New("own_tracker is false, so nobody could join; list some trackers")
-	case len(c.Trackers)+len(c.Relays) >= streamlink.MaxTrackers:
-		return fmt.Errorf("trackers and relays are too many; list fewer than %d in all", streamlink.MaxTrackers)
-	case slices.ContainsFunc(c.RelayKeys, func(key string) bool { _, ok := streamlink.ParseKey(key); return !ok }):
-		return errors.New("one of relay_keys is not a public key; copy the 43 characters that the relay logs as it starts")
-	case c.CDNFill != FillBase && c.CDNFill != FillAll:
-		return fmt.Errorf("cdn_fill is %q; use %q or %q", c.CDNFill, FillBase, FillAll)
-	case !(c.CDNMbps >= 0 && c.CDNMbps <= 1e9):
-		return fmt.Errorf("cdn_mbps is %v; use the most that the CDN may send, or 0 for no cap", c.CDNMbps)
-	case (c.TLSCert == "") != (c.TLSKey == ""):
-		return errors.New("only one of tls_cert and tls_key is set; set both")
-	case c.Host != "" && c.TLSCert != "":
-		return errors.New("host and tls_cert are both set; with a certificate of your own, set url in place of host")
-	case c.Admin == "":
-		return errors.New("admin is empty; use an address like 127.0.0.1:8081")
-	case c.LogFormat != "text" && c.LogFormat != "json":
-		return fmt.Errorf(`log_format is %q; use "text" or "json"`, c.LogFormat)
-	case c.Host != "":
-		return c.ACME().Validate()
-	}
-	return nil
-}
 
 // checkGroup says what is wrong with the settings of a group.
 func (c Config) checkGroup() error {
@@ -334,3 +308,59 @@ func (c Config) Logger(w io.Writer) *slog.Logger {
 
 // ArchiveRoot returns the folder that has one for each broadcast that has been kept.
 func (c Config) ArchiveRoot() string { return filepath.Join(c.Data, "archive") }
+
+// Validate says what, if anything, makes the settings unusable.
+func (c Config) Validate() error {
+	return cmp.Or(c.checkStream(ledger.WithLadder(c.Format())), c.checkBroadcast(), c.checkGroup(), c.checkServers(), c.checkPorts(), c.checkChannels())
+}
+
+func (c Config) checkBroadcast() error {
+	f := ledger.WithLadder(c.Format())
+	switch small := c.Carries(f); {
+	case c.Data == "":
+		return errors.New("data is empty; name a folder")
+	case c.Name != "" && !namePattern.MatchString(c.Name):
+		return fmt.Errorf("name is %q; use up to 64 letters, digits, dots and dashes", c.Name)
+	case small != nil:
+		return small
+	case c.HistoryS < 0 || c.RecoverS < 0 || c.RewindS < 0:
+		return errors.New("history_s, recover_s or rewind_s is negative; use a number of seconds")
+	case !(c.ArchiveGB >= 0 && c.ArchiveGB <= 1e6):
+		return fmt.Errorf("archive_gb is %v; use the most that the archive may take, up to a million, or 0 to keep nothing", c.ArchiveGB)
+	case !(c.UploadShare >= 0.01 && c.UploadShare <= 1000):
+		return fmt.Errorf("upload_share is %v; use from 0.01 to 1000", c.UploadShare)
+	}
+	return nil
+}
+
+func (c Config) checkServers() error {
+	switch {
+	case !c.OwnTracker && len(c.Trackers) == 0:
+		return errors.New("own_tracker is false, so nobody could join; list some trackers")
+	case len(c.Trackers)+len(c.Relays) >= streamlink.MaxTrackers:
+		return fmt.Errorf("trackers and relays are too many; list fewer than %d in all", streamlink.MaxTrackers)
+	case slices.ContainsFunc(c.RelayKeys, func(key string) bool { _, ok := streamlink.ParseKey(key); return !ok }):
+		return errors.New("one of relay_keys is not a public key; copy the 43 characters that the relay logs as it starts")
+	case c.CDNFill != FillBase && c.CDNFill != FillAll:
+		return fmt.Errorf("cdn_fill is %q; use %q or %q", c.CDNFill, FillBase, FillAll)
+	case !(c.CDNMbps >= 0 && c.CDNMbps <= 1e9):
+		return fmt.Errorf("cdn_mbps is %v; use the most that the CDN may send, or 0 for no cap", c.CDNMbps)
+	}
+	return nil
+}
+
+func (c Config) checkPorts() error {
+	switch {
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("only one of tls_cert and tls_key is set; set both")
+	case c.Host != "" && c.TLSCert != "":
+		return errors.New("host and tls_cert are both set; with a certificate of your own, set url in place of host")
+	case c.Admin == "":
+		return errors.New("admin is empty; use an address like 127.0.0.1:8081")
+	case c.LogFormat != "text" && c.LogFormat != "json":
+		return fmt.Errorf(`log_format is %q; use "text" or "json"`, c.LogFormat)
+	case c.Host != "":
+		return c.ACME().Validate()
+	}
+	return nil
+}

@@ -30,7 +30,7 @@ func TestSampleShowsEverySettingWithItsDefault(t *testing.T) {
 		t.Errorf("the sample says\n%s\nbut the defaults are\n%s", got, want)
 	}
 	for field := range reflect.TypeFor[Config]().Fields() {
-		if key := field.Tag.Get("toml"); !strings.Contains(Sample, "\n"+key+" = ") {
+		if key := field.Tag.Get("toml"); field.IsExported() && !strings.Contains(Sample, "\n"+key+" = ") && !strings.Contains(Sample, "\n# [["+key+"]]") {
 			t.Errorf("the sample lacks %s", key)
 		}
 	}

@@ -1,0 +1,107 @@
+// Package budget divides one upload among the channels of a server. Each is sure of its part, and may borrow what the others have no use for.
+// journal/channels.md has the alternatives.
+package budget
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+)
+
+// idlePart is how much of its own part a channel keeps when it has no use for any, so that it can answer a first visitor.
+const idlePart = 0.1
+
+// Budget is an upload, in bytes a second. It is safe for concurrent use, as are its shares.
+type Budget struct {
+	upload float64
+
+	mu     sync.Mutex
+	shares []*Share
+}
+
+// Share is one channel's.
+type Share struct {
+	budget *Budget
+	weight float64
+
+	// Guarded by budget.mu.
+	demand float64
+	held   float64 // all of these together are never more than the upload
+}
+
+// New returns one with no shares.
+func New(upload float64) *Budget { return &Budget{upload: upload} }
+
+// Join adds a share, whose part is in proportion to a weight. It holds nothing until it claims.
+func (b *Budget) Join(weight float64) *Share {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := &Share{budget: b, weight: weight}
+	b.shares = append(b.shares, s)
+	return s
+}
+
+// Leave gives a share up for good.
+func (s *Share) Leave() {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.shares = slices.DeleteFunc(b.shares, func(other *Share) bool { return other == s })
+}
+
+// Claim says what a channel has a use for, and returns the most that it may send until it next claims.
+// It gains only what the others have already given up, so each must claim often, and keep to the answer at once.
+func (s *Share) Claim(demand float64) float64 {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.demand, s.held = demand, 0
+	free := b.upload
+	for _, other := range b.shares {
+		free -= other.held
+	}
+	s.held = max(min(b.due(s), free), 0)
+	return s.held
+}
+
+// Release is a claim for nothing, by a channel that has stopped for now.
+func (s *Share) Release() {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	s.demand, s.held = 0, min(s.held, idlePart*s.budget.part(s))
+}
+
+// Whole returns the upload that it is a share of.
+func (s *Share) Whole() float64 { return s.budget.upload }
+
+// Part returns what a channel is sure of, whatever the others claim.
+func (s *Share) Part() float64 {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.budget.part(s)
+}
+
+func (b *Budget) part(s *Share) float64 { return b.upload * (s.weight / b.weight()) }
+
+func (b *Budget) weight() (all float64) {
+	for _, s := range b.shares {
+		all += s.weight
+	}
+	return all
+}
+
+// due returns a share's weighted max-min fair rate. If every demand is met, the rest is divided by weight too.
+func (b *Budget) due(s *Share) float64 {
+	wants := func(s *Share) float64 { return max(s.demand, idlePart*b.part(s)) }
+	modestFirst := slices.SortedStableFunc(slices.Values(b.shares), func(x, y *Share) int { return cmp.Compare(wants(x)/x.weight, wants(y)/y.weight) })
+	left, weight, own := b.upload, b.weight(), 0.0
+	for _, other := range modestFirst {
+		given := min(wants(other), left*(other.weight/weight))
+		left, weight = left-given, weight-other.weight
+		if other == s {
+			own = given
+		}
+	}
+	return math.Round(own + max(left, 0)*s.weight/b.weight())
+}

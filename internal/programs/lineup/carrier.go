@@ -1,0 +1,228 @@
+package lineup
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/chore"
+	"layermesh/internal/programs/metrics"
+)
+
+const (
+	// A channel gives way to another broadcast of its name once its origin has not spoken of it for replaceAfter.
+	replaceAfter = 3 * inviteEvery
+	// One that came by invitation is dropped after dropAfter. Until then, an origin that has lost its disk or its clock may need it.
+	dropAfter = time.Hour
+)
+
+// Service is a tracker's or a relay's, for one channel. It must serve /healthz.
+type Service interface {
+	http.Handler
+	Figures() []metrics.Figure
+	Close()
+}
+
+// Carrier serves the channels of the links that it is given, and all others that their broadcaster invites it to.
+type Carrier struct {
+	kind    string
+	key     ed25519.PublicKey
+	start   func(name string, link streamlink.Link) (Service, error)
+	log     *slog.Logger
+	refused rate.Sometimes
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	changing sync.Mutex // is held while a service starts or stops, which the others must not wait for
+	mu       sync.Mutex
+	carried  []*carried // in the order that they came
+}
+
+type carried struct {
+	Service
+	name string
+	link streamlink.Link
+
+	// Guarded by changing.
+	given   bool      // on the command line
+	signed  time.Time // its latest invitation
+	invited time.Time // when that came
+}
+
+// Carry starts a service for each link. The kind is that of the server, for its metrics.
+func Carry(kind string, links []streamlink.Link, start func(name string, link streamlink.Link) (Service, error), log *slog.Logger) (*Carrier, error) {
+	ctx, stop := context.WithCancel(context.Background())
+	c := &Carrier{kind: kind, key: links[0].Stream.Key, start: start, log: log, stop: stop, refused: rate.Sometimes{Interval: time.Minute}}
+	for _, link := range links {
+		if err := c.give(link); err != nil {
+			c.Close()
+			return nil, err
+		}
+	}
+	c.running.Go(func() { chore.After(ctx, time.Minute, c.dropForgotten) })
+	return c, nil
+}
+
+func (c *Carrier) give(link streamlink.Link) error {
+	if !c.key.Equal(link.Stream.Key) {
+		return fmt.Errorf("the links have different keys; run a %s for each broadcaster", c.kind)
+	} else if c.named(NameOf(link)) != nil {
+		return fmt.Errorf("two links are of the channel %q; give only its present one", NameOf(link))
+	}
+	return c.add(&carried{name: NameOf(link), link: link, given: true})
+}
+
+// add needs changing, once requests are being served.
+func (c *Carrier) add(ch *carried) (err error) {
+	if len(c.all()) >= Most {
+		return fmt.Errorf("a %s carries at most %d channels", c.kind, Most)
+	}
+	ch.Service, err = c.start(ch.name, ch.link)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.carried = append(slices.Clip(c.carried), ch)
+	return nil
+}
+
+// remove needs changing.
+func (c *Carrier) remove(ch *carried) {
+	c.mu.Lock()
+	c.carried = slices.DeleteFunc(slices.Clone(c.carried), func(other *carried) bool { return other == ch })
+	c.mu.Unlock()
+	ch.Close()
+}
+
+func (c *Carrier) all() []*carried {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.carried
+}
+
+func (c *Carrier) find(is func(*carried) bool) *carried {
+	all := c.all()
+	if i := slices.IndexFunc(all, is); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+func (c *Carrier) named(name string) *carried {
+	return c.find(func(ch *carried) bool { return ch.name == name })
+}
+
+// Services returns those that are running.
+func (c *Carrier) Services() (all []Service) {
+	for _, ch := range c.all() {
+		all = append(all, ch.Service)
+	}
+	return all
+}
+
+// accept takes up a channel, or notes that it goes on. An invitation that is played again changes nothing.
+func (c *Carrier) accept(link streamlink.Link, signed time.Time) error {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	next := &carried{name: NameOf(link), link: link, signed: signed, invited: time.Now()}
+	switch was := c.named(next.name); {
+	case c.start == nil:
+		return errors.New("this server is stopping")
+	case was == nil:
+	case !signed.After(was.signed):
+		return nil
+	case was.link.Stream.Tag() == link.Stream.Tag() && (was.given || was.link.Issuer.Equal(link.Issuer)):
+		was.signed, was.invited = signed, next.invited
+		return nil
+	case time.Since(was.invited) < replaceAfter:
+		return errors.New("another broadcast has that channel's name")
+	default:
+		c.remove(was)
+	}
+	err := c.add(next)
+	if err == nil {
+		c.log.Info("carrying another channel", "channel", next.name, "stream", link.Stream.Name)
+	}
+	return err
+}
+
+func (c *Carrier) dropForgotten() {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	for _, ch := range c.all() {
+		if !ch.given && time.Since(ch.invited) > dropAfter {
+			c.log.Info("no origin has spoken of this channel for an hour, so it is no longer carried", "channel", ch.name)
+			c.remove(ch)
+		}
+	}
+}
+
+// Close stops every service.
+func (c *Carrier) Close() {
+	c.stop()
+	c.running.Wait()
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	c.start = nil
+	for _, ch := range c.all() {
+		c.remove(ch)
+	}
+}
+
+// ServeHTTP gives each request to the channel that it is for.
+func (c *Carrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	name, inner := Route(r)
+	switch ch := c.choose(name, inner); {
+	case r.URL.Path == InvitationPath && r.Method == http.MethodPost:
+		c.serveInvitation(w, r)
+	case r.URL.Path == "/metrics" && (len(c.all()) > 1 || ch == nil):
+		metrics.Labelled(c.kind, c.figures).ServeHTTP(w, r)
+	case ch == nil:
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		http.Error(w, fmt.Sprintf("this %s has not been told of the channel %q", c.kind, cmp.Or(name, Main)), http.StatusServiceUnavailable)
+	case !AddSlash(w, r, name):
+		ch.ServeHTTP(w, inner)
+	}
+}
+
+// choose returns the channel that a request names, or else whose objects it asks for, or else the main one. If there is none, any will say how the server is.
+func (c *Carrier) choose(name string, r *http.Request) *carried {
+	if name != "" {
+		return c.named(name)
+	}
+	return cmp.Or(c.find(func(ch *carried) bool { return Asks(r, ch.link) }), c.named(Main), c.find(func(*carried) bool { return r.URL.Path == "/healthz" }))
+}
+
+func (c *Carrier) serveInvitation(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(http.MaxBytesReader(w, r.Body, longestInvitation)) // one that is cut short has no signature
+	link, signed, err := open(c.key, body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	}
+	if err := c.accept(link, signed); err != nil {
+		c.refused.Do(func() { c.log.Warn("cannot carry a channel", "channel", NameOf(link), "error", err) })
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+func (c *Carrier) figures() map[string][]metrics.Figure {
+	all := map[string][]metrics.Figure{}
+	for _, ch := range c.all() {
+		all[ch.name] = ch.Figures()
+	}
+	return all
+}
