@@ -141,7 +141,7 @@ func (o *Options) aim(names []string) error {
 
 func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0].cfg.IsMain() }
 
-// startChannels returns once each has been tried. It fails if none is running, or if the one that was to be begun is not.
+// startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
 	for _, sl := range s.slots {
@@ -160,15 +160,15 @@ func (s *Server) startChannels(ctx context.Context, o Options) error {
 	late := time.Now().Add(startWithin)
 	for _, sl := range s.slots {
 		begun := o.New && o.Channel == sl.cfg.ChannelName()
-		for !sl.awaitTried(time.Until(late)) && (begun || s.running() == 0) {
+		for !sl.awaitTried(time.Until(late)) && (begun || !s.hasStarted()) {
 			late = time.Now().Add(startWithin)
 		}
 		if err := sl.failure(); err != nil && begun { // to go on without --new would resume the broadcast that the operator meant to leave
 			return err
 		}
 	}
-	if s.running() == 0 {
-		return cmp.Or(s.failures(), context.Cause(s.ctx), context.Cause(ctx))
+	if !s.hasStarted() {
+		return s.failures()
 	}
 	s.log.Info("origin started", append(s.facts(), "data", s.cfg.Data, "dashboard", s.admin.URL)...)
 	return nil
@@ -182,13 +182,9 @@ func (s *Server) facts() []any {
 	return s.slots[0].last.Load().facts()
 }
 
-func (s *Server) running() (n int) {
-	for _, sl := range s.slots {
-		if sl.channel.Load() != nil {
-			n++
-		}
-	}
-	return n
+// hasStarted reports whether any channel has.
+func (s *Server) hasStarted() bool {
+	return slices.ContainsFunc(s.slots, func(sl *slot) bool { return sl.last.Load() != nil })
 }
 
 // failures returns why every channel is down, or nil if any is not.
