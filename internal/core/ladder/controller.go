@@ -76,7 +76,7 @@ type Controller struct {
 
 // New returns a controller that advises nothing until it has seen a segment, since a match may be under way.
 func New(now mesh.Time, cfg Config) *Controller {
-	return &Controller{cfg: cfg, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - takesEffect}
+	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - takesEffect}
 }
 
 // Reset is for while the broadcast has no ladder, as between matches. It advises the first rates, if the member's upload allows them.

@@ -330,11 +330,12 @@ func TestASegmentsLayersAreReadAsRenditions(t *testing.T) {
 		{[]int{400}, 0, ladder.Rates{Base: 400}},
 		{[]int{400, 1, 2500}, 0, ladder.Rates{Base: 400, Top: 2500}},
 		{[]int{400, 700, 2100, 400}, 1 << 3, ladder.Rates{Base: 400, Middle: 700, Top: 2500}},
+		{[]int{400, 1, 1, 2500}, 0, ladder.Rates{Base: 400, Top: 2500}},
 		{[]int{400, 500, 700, 1000, 1400}, 0, ladder.Rates{Base: 400, Middle: 2200, Top: 1400}},
 	} {
 		var m stream.Manifest
 		m.Format.Ladder, m.Run.Adds = c.layers, c.adds
-		if got := ladder.Of(&m); got != c.want {
+		if got := ladder.LayoutOf(&m).Rates(); got != c.want {
 			t.Errorf("%v is read as %+v", c.layers, got)
 		}
 	}

@@ -1,8 +1,6 @@
 // Package ladder sizes a broadcast's renditions to its audience.
 package ladder
 
-import "layermesh/internal/core/stream"
-
 // Rates are those of the renditions, each its own, in kbit/s. They include the boxes, and the base's includes the sound.
 type Rates struct {
 	Base   int
@@ -18,20 +16,6 @@ func (r Rates) Total() int { return r.Base + r.Middle + r.Top }
 
 // Layers returns the ladder of an encoder that gives each rendition one layer. See [stream.Format.Omits].
 func (r Rates) Layers() []int { return []int{r.Base, max(r.Middle, 1), r.Top} }
-
-// Of returns the rates at which a segment was made. All that lies between its base and its top rendition is the middle.
-func Of(m *stream.Manifest) Rates {
-	kbps := m.Format.Ladder
-	r, top := Rates{Base: kbps[0]}, m.RenditionOf(len(kbps)-1)
-	for j := 1; j < len(kbps); j++ {
-		if j >= top {
-			r.Top += kbps[j]
-		} else if !m.Format.Omits(j) {
-			r.Middle += kbps[j]
-		}
-	}
-	return r
-}
 
 // near reports whether two sets of rates differ by no more than an encoder's rounding.
 func (r Rates) near(other Rates) bool {

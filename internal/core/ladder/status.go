@@ -15,7 +15,7 @@ type Why string
 
 // The reasons.
 const (
-	Unknown   Why = ""          // too little is known of the audience, so it holds
+	Unknown   Why = "unknown"   // too little is known of the audience, so it holds
 	Rising    Why = "rising"    // nothing but the pace at which it rises
 	Resting   Why = "resting"   // the last rise was too much
 	Limit     Why = "limit"     // the operator's

@@ -88,7 +88,7 @@ func (m *Member) steer(now mesh.Time) {
 	}
 	seeding := m.Seeder.Stats()
 	m.Ladder.Review(now, ladder.Situation{
-		Made: ladder.Of(m.newest), Segment: m.newest.Format.Segment, Voices: m.Tracker.Voices(now), Children: seeding.Children, Upload: seeding.Upload, Bought: m.bought,
+		Made: ladder.LayoutOf(m.newest).Rates(), Segment: m.newest.Format.Segment, Voices: m.Tracker.Voices(now), Children: seeding.Children, Upload: seeding.Upload, Bought: m.bought,
 	})
 }
 

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
@@ -45,13 +46,24 @@ func count(c tracker.Census, relays []Relay, f stream.Format) audience {
 }
 
 // watched returns the bytes a second that a server would have to send to give each viewer the picture that it has.
-// A layer is a whole rendition, so only the highest counts, though the mesh carries those below it too.
-func (a audience) watched(f stream.Format) (rate float64) {
+// Only the highest rendition counts, though the mesh carries those below it too.
+func (a audience) watched(l ladder.Layout) (rate float64) {
 	if a.Reports == 0 { // or viewers who have gone would pass for bandwidth saved
 		return 0
 	}
 	for layers := 1; layers < len(a.Layers); layers++ {
-		rate += float64(a.Layers[layers]) * (f.Rate(layers) - f.Rate(layers-1))
+		rate += float64(a.Layers[layers]) * float64(l.Shown(layers)) * mesh.Kbps
+	}
+	return rate
+}
+
+// played returns the bytes a second that are carried to them for that.
+func (a audience) played(f stream.Format) (rate float64) {
+	if a.Reports == 0 {
+		return 0
+	}
+	for layers, n := range a.Layers {
+		rate += float64(n) * f.Rate(layers)
 	}
 	return rate
 }

@@ -4,6 +4,7 @@
 //
 //	verdict.go   whether all is well, and if not why: one pure function of the facts
 //	audience.go  each viewer once; savings.go, the bandwidth that they save
+//	ladder.go    the picture that they see, and why it is no better
 //	encoders.go  what encoders say and are told
 //	relays.go    what relays report, and which are believed; report.go, the format
 //	trackers.go  whether those that stand alone are working
@@ -66,6 +67,7 @@ type Snapshot struct {
 	Link    string
 	Format  stream.Format // with no ladder until the broadcast has one
 	Ladder  ladder.Status // what encoders are advised, and why
+	Fixed   bool          // by the settings, so that they are not
 	Status  Status
 	Problem string // what is wrong and what to do, if anything
 
@@ -102,6 +104,7 @@ type Action struct {
 type point struct {
 	AtMs int64 `json:"at_ms"`
 	audience
+	picture
 	OnTime      *float64 `json:"base_on_time"`
 	Spare       *float64 `json:"spare"`
 	Watched     float64  `json:"watched"` // by televisions too
@@ -127,6 +130,7 @@ type Dashboard struct {
 
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)
+	adds       atomic.Uint32 // the last segment's [stream.Coding.Adds]
 	relayAddrs atomic.Pointer[map[mesh.Addr]bool]
 
 	mu       sync.Mutex
@@ -240,6 +244,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	census, counting := d.census(now)
 	p.audience = count(census, reports, s.Format)
+	p.picture = p.meanPicture(d.layout(s))
 	p.Televisions, p.Children, p.Upload = hls > 0, s.Children, p.own
 	if census.Reports > 0 {
 		p.Spare = new(census.Spare)
@@ -314,7 +319,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
-		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder,
+		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder, "ladder": viewLadder(s, d.layout(s)),
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
 		"actions": d.actions, "summary": d.relays.told != nil, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),

@@ -59,7 +59,7 @@ func TestNothingIsClaimedWithoutFreshReports(t *testing.T) {
 	for _, reports := range []int{5, 0} {
 		d.Record(Snapshot{Format: stream.Format{Ladder: []int{8}}, Census: tracker.Census{Audience: 7, Layers: [9]int{1: 7}, Reports: reports}})
 		metrics := request(d, "GET", "/metrics", "none").Body.String()
-		watched := d.history[len(d.history)-1].watched(d.latest.Format)
+		watched := d.history[len(d.history)-1].watched(d.layout(d.latest))
 		if played := !strings.Contains(metrics, "played_bytes_per_second 0\n"); played != (reports > 0) || played != (watched > 0) {
 			t.Errorf("with %d reports, something is played: %v, and %v is watched", reports, played, watched)
 		}

@@ -55,12 +55,8 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	for state, n := range c.States {
 		by("state", mesh.State(state).String(), "viewers", "Viewers in each state, estimated from a sample.", n)
 	}
-	var played float64
 	for layers, n := range c.Layers[:len(s.Format.Ladder)+1] {
 		by("layers", strconv.Itoa(layers), "viewers_by_layers", "The same viewers, by how many layers they play.", n)
-		if c.Reports > 0 {
-			played += float64(n) * s.Format.Rate(layers)
-		}
 	}
 	one(gauge, "audience", "Viewers in the mesh and at relays, each counted once.", float64(p.Total))
 	one(gauge, "viewers_unreached", "Viewers who have no picture because they cannot connect to anyone who has the stream.", float64(p.Unreached))
@@ -72,7 +68,15 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	if p.Spare != nil {
 		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", *p.Spare)
 	}
-	one(gauge, "played_bytes_per_second", "What viewers in the mesh are playing, at the ladder's nominal rates.", played)
+	one(gauge, "played_bytes_per_second", "What viewers in the mesh are playing, at the ladder's nominal rates.", p.played(s.Format))
+	one(gauge, "mean_carried_bytes_per_second", "The same, for the mean viewer who has a picture.", p.Carried)
+	one(gauge, "mean_shown_bytes_per_second", "The part of that which is its picture.", p.Shown)
+	for j, kbps := range d.layout(s).Renditions() {
+		by("rendition", strconv.Itoa(j+1), "rendition_bytes_per_second", "Each rendition's own rate, from the base up.", int(float64(kbps)*mesh.Kbps))
+	}
+	for bound := range bounds {
+		by("by", bound, "ladder_bound", "1 for what keeps the ladder where it is.", oneIf(bound == s.bound()))
+	}
 	one(gauge, "watched_bytes_per_second", "What servers would send to give every viewer the one rendition that it shows.", p.Watched)
 	one(counter, "saved_bytes_total", "Bytes watched that no origin, relay or CDN had to send.", d.savedTotal())
 	one(counter, "cdn_base_bytes_total", "Bytes of the base and of manifests that viewers say they have taken from the CDN.", c.Drawn.Base)

@@ -46,7 +46,7 @@ func (s *savings) adopt(other savings) {
 
 // save adds a point to the total. What relays send televisions is both watched and sent.
 func (d *Dashboard) save(p *point, hls float64) {
-	f, watched := d.latest.Format, p.watched(d.latest.Format)
+	f, watched := d.latest.Format, p.watched(d.layout(d.latest))
 	if d.savings.Tag != d.latest.Tag {
 		d.savings = savings{Tag: d.latest.Tag}
 	}

@@ -154,6 +154,8 @@ func (c *Channel) signed(news keeper.Signed) {
 	for _, seg := range news.Segments {
 		c.intake.Aired(media.Layers(seg, 1)[0], seg.Format.Segment)
 		c.library.Wake()
+		c.tally.Signed(seg.Manifest)
+		c.dashboard.Signed(seg.Manifest)
 	}
 }
 

@@ -74,7 +74,8 @@ func (c *Channel) snapshot() dashboard.Snapshot {
 	snap := dashboard.Snapshot{
 		At: node.Now(), Name: c.broadcast.Name, Tag: c.roster.Bare().TagText(), Link: c.tender.Text(), Format: st.Format, Programme: &st.Programme,
 		Status: now.Status, Problem: now.Problem, Seq: now.Seq, Archive: c.library.Status(),
-		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census, Ladder: c.seeding.Ladder(),
+		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census,
+		Ladder: c.seeding.Ladder(), Fixed: c.cfg.Ladder().MostKbps == 0,
 		Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: c.cfg.RelayKeys,
 		CDN: dashboard.CDN{Address: list.CDN, Cap: c.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(c.seat.Bulletin(stream.Allowance).Body), Problem: c.prober.Problem()},
 	}

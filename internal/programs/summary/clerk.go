@@ -100,6 +100,7 @@ type Clerk struct {
 
 	inGroup, lacking atomic.Bool
 	backlog          backlog
+	layouts          layouts
 
 	mu    sync.Mutex
 	own   map[sheet]*minute
@@ -231,6 +232,7 @@ func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 
 // file counts an entry, unless it has been. It takes the place of any guess at it.
 func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
+	e.Shown = c.layouts.shown(e.figures, e.span, a.Format)
 	was, came := c.counted[e.id]
 	if came && e.id != 0 && (e.guessed || was.guess == nil) {
 		return
@@ -297,6 +299,7 @@ func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, part 
 	device, network, route := diary.Names(e.kind)
 	for _, name := range []string{device, network, route} {
 		g := cmp.Or(m.Groups[name], new(group))
+		g.figures = m.whole(g)
 		g.add(e.figures, share*e.viewers)
 		grow(&g.Audience[at%time.Minute/slotLength], audience*e.viewers)
 		m.Groups[name] = g

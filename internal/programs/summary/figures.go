@@ -27,6 +27,7 @@ const (
 // figures is the sums for some viewers. Times are in seconds.
 type figures struct {
 	Watched  [stream.MaxLayers]float64 `json:"watched"`
+	Shown    float64                   `json:"shown,omitzero"` // the bytes of the pictures in that time
 	Replayed float64                   `json:"replayed,omitzero"`
 	Dark     float64                   `json:"dark,omitzero"`
 	Bytes    [wire.Carriers]float64    `json:"bytes"`
@@ -50,6 +51,7 @@ func (f *figures) add(other figures, times float64) {
 		}
 		f.Starts[bin] = max(f.Starts[bin]+times*viewers, 0)
 	}
+	grow(&f.Shown, times*other.Shown)
 	grow(&f.Replayed, times*other.Replayed)
 	grow(&f.Dark, times*other.Dark)
 }
@@ -59,19 +61,6 @@ func grow(sum *float64, by float64) { *sum = max(*sum+by, 0) }
 
 // present returns the time for which the viewers had a picture, or wanted one.
 func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark }
-
-// worth returns the bytes of the renditions that the viewers showed. A replay is taken to be as good as live viewing, or else to be the base.
-func (f figures) worth(ladder []int) float64 {
-	const bytesPerKbit = 125
-	if len(ladder) == 0 {
-		return 0
-	}
-	kbits, live := 0.0, sum(f.Watched[:])
-	for j, kbps := range ladder {
-		kbits += f.Watched[j] * float64(kbps)
-	}
-	return bytesPerKbit * (kbits + f.Replayed*max(kbits/max(live, 1), float64(ladder[0])))
-}
 
 func sum(values []float64) (total float64) {
 	for _, v := range values {

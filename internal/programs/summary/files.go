@@ -70,7 +70,7 @@ func (m *minute) isSound() bool {
 		if g == nil || slices.ContainsFunc(slices.Collect(maps.Keys(g.Starts)), func(bin int) bool { return bin < -lastBin || bin > lastBin }) {
 			return false
 		}
-		numbers = append(numbers, slices.Concat(g.Watched[:], g.Bytes[:], g.Audience[:], slices.Collect(maps.Values(g.Starts)), []float64{g.Dark, g.Replayed})...)
+		numbers = append(numbers, slices.Concat(g.Watched[:], g.Bytes[:], g.Audience[:], slices.Collect(maps.Values(g.Starts)), []float64{g.Dark, g.Replayed, g.Shown})...)
 	}
 	return slices.Min(numbers) >= 0 && slices.Max(numbers) <= largest
 }

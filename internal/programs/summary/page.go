@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"layermesh/internal/core/ladder"
 	"layermesh/internal/network/programme"
 )
 
@@ -36,6 +37,9 @@ func (s Summary) WritePage(w io.Writer, matches []programme.Match) error {
 	}
 	var quality []part
 	for j, share := range slices.Backward(s.quality()) {
+		if share == 0 && (ladder.Layout{Kbps: s.LayersKbps}).Omits(j) {
+			continue
+		}
 		name := fmt.Sprint("Layer ", j+1)
 		if j == len(s.LayersKbps)-1 {
 			name = "Best"

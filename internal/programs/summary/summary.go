@@ -30,7 +30,7 @@ type Summary struct {
 	End   time.Time `json:"end"`   // or the newest picture so far
 	// FeedPausedS is the time between those two for which no video was made.
 	FeedPausedS float64 `json:"feed_paused_s"`
-	LayersKbps  []int   `json:"layers_kbps"`
+	LayersKbps  []int   `json:"layers_kbps"` // as the match began
 	// Doubts has a sentence for each reason why the figures may not be whole.
 	Doubts []string `json:"doubts,omitempty"`
 
@@ -52,6 +52,9 @@ type Viewers struct {
 	MinutesDark     float64   `json:"minutes_without_picture"`
 	FirstPicture    Waits     `json:"first_picture"`
 	Bytes           Carried   `json:"bytes"`
+	// ShownKbps is the mean rate of the pictures that were shown, and CarriedKbps that of all the video that was received for them.
+	ShownKbps   float64 `json:"shown_kbps"`
+	CarriedKbps float64 `json:"carried_kbps"`
 	// BytesSaved is what servers would have sent to give each viewer only the picture that it showed, less what they did send. A loss is negative.
 	BytesSaved float64 `json:"bytes_saved"`
 }
@@ -168,7 +171,7 @@ func add(all minutes) totals {
 			if t.groups[name] == nil {
 				t.groups[name], t.slots[name] = new(figures), map[int64]float64{}
 			}
-			t.groups[name].add(g.figures, 1)
+			t.groups[name].add(m.whole(g), 1)
 			for i, viewers := range g.Audience {
 				t.slots[name][n*int64(slots)+int64(i)] = viewers
 			}
@@ -218,6 +221,7 @@ func (t totals) viewers(kind string, groups ...string) Viewers {
 		Bytes: Carried{f.Bytes[wire.ByViewers] - relayed, f.Bytes[wire.ByOrigin], f.Bytes[wire.ByRelays] + relayed, f.Bytes[wire.ByCDN]},
 	}
 	v.BytesSaved = f.worth(t.ladder) - v.Bytes.served()
+	v.ShownKbps, v.CarriedKbps = f.kbps(f.worth(t.ladder)), f.kbps(v.Bytes.all())
 	for j := range t.ladder {
 		v.MinutesByLayers = append(v.MinutesByLayers, f.Watched[j]/60)
 	}

@@ -56,6 +56,9 @@ func (s Summary) findings() []string {
 	if shares := s.quality(); len(shares) > 1 {
 		said = append(said, fmt.Sprintf("They had the best quality for %s of the time, and the lowest for %s.", Percent(shares[len(shares)-1]), Percent(shares[0])))
 	}
+	if s.ShownKbps > 0 && s.CarriedKbps > 0 {
+		said = append(said, fmt.Sprintf("The picture that they saw averaged %s, and %s was carried to each of them.", mbps(s.ShownKbps), mbps(s.CarriedKbps)))
+	}
 	if carriers := s.carriers(); len(carriers) > 0 {
 		var parts []string
 		for _, c := range carriers {
@@ -180,6 +183,8 @@ func length(seconds float64) string {
 	}
 	return amount(seconds/3600) + " hours"
 }
+
+func mbps(kbps float64) string { return fmt.Sprintf("%.2f Mbps", kbps/1000) }
 
 func size(bytes float64) string {
 	units := []string{"MB", "GB", "TB", "PB"}

@@ -26,6 +26,7 @@ const STATES = [
 const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
 const compact = (/** @type {number} */ n) => n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 1 });
 const rate = (/** @type {number} */ bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
+const kbps = (/** @type {number} */ n) => rate(n * 125).join(" ");
 const size = (/** @type {number} */ bytes) => scaled(bytes / 1e6, ["MB", "GB", "TB", "PB"]);
 const dark = (/** @type {Point} */ p) => p.layers[0];
 /** Joins those parts of a note that apply. */
@@ -190,6 +191,20 @@ function bars(id, total, rows) {
  * @param {State} state
  * @param {Point} now
  */
+function showLadder({ ladder }, now) {
+  stack($("#picture"), points, span(), [
+    { value: (p) => p.shown, colour: "var(--calm)" },
+    { value: (p) => p.carried - p.shown, colour: "var(--none)" },
+  ], (v) => rate(v).join(" "), MBPS);
+  $("#ladder b").textContent = ladder.renditions_kbps?.map(kbps).join(" + ") ?? "–";
+  $("#rates").textContent = now.carried ? `Each viewer sees ${rate(now.shown).join(" ")}, of ${rate(now.carried).join(" ")} carried.` : "";
+  $("#why").textContent = ladder.renditions_kbps ? ladder.why : "There is none until an encoder sends video.";
+}
+
+/**
+ * @param {State} state
+ * @param {Point} now
+ */
 function showCharts(state, now) {
   const ladder = state.layers_kbps ?? []; // there is none before the first feed
   const bands = [0, ...ladder].map((_, n) => ({
@@ -203,10 +218,11 @@ function showCharts(state, now) {
     { value: (p) => Math.max(p.watched - p.upload - p.relay_upload - p.cdn_upload, 0), colour: "var(--calm)" },
   ], (v) => rate(v).join(" "), MBPS);
 
-  bars("#layers", now.audience, bands.map(({ n, value, colour }) => {
-    const kbps = ladder.slice(0, n).reduce((a, b) => a + b, 0);
-    return [["No picture", "Base"][n] ?? `${n} layers`, n ? rate(kbps * 125).join(" ") : "", value(now), colour];
-  }));
+  const shown = [0, ...state.ladder.shown_kbps];
+  bars("#layers", now.audience, bands.filter(({ n, value }) => !n || shown[n] || value(now)).map(({ n, value, colour }) => (
+    [["No picture", "Base"][n] ?? `${n} layers`, shown[n] ? kbps(shown[n]) : "", value(now), colour]
+  )));
+  showLadder(state, now);
   bars("#states", now.audience, STATES.map(([value, name, colour]) => [name, "", value(now), colour]));
 }
 

@@ -25,6 +25,8 @@
  * @property {number} children
  * @property {number} at_relays
  * @property {number | null} spare
+ * @property {number} shown
+ * @property {number} carried
  * @property {number} watched
  * @property {number} upload
  * @property {number} relay_upload
@@ -45,6 +47,7 @@
  * @property {number} delay_ms
  * @property {number} behind_ms from when the picture is made until it is shown, or 0 if the encoder does not say
  * @property {number[] | null} layers_kbps
+ * @property {{renditions_kbps: number[] | null, shown_kbps: number[], bound: string, why: string}} ladder
  * @property {number} upload_limit
  * @property {number} saved_bytes
  * @property {string} self

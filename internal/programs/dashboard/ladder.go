@@ -1,0 +1,84 @@
+package dashboard
+
+import (
+	"fmt"
+
+	"layermesh/internal/core/ladder"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+// Signed takes each new segment's manifest, which says which of its layers are renditions. It never waits.
+func (d *Dashboard) Signed(m *stream.Manifest) { d.adds.Store(uint32(m.Run.Adds)) }
+
+// layout returns that of a snapshot.
+func (d *Dashboard) layout(s Snapshot) ladder.Layout {
+	return ladder.Layout{Kbps: s.Format.Ladder, Adds: stream.Layers(d.adds.Load())}
+}
+
+// picture is the video of the mean viewer who has any, in bytes a second at the ladder's rates.
+type picture struct {
+	Shown   float64 `json:"shown"`
+	Carried float64 `json:"carried"`
+}
+
+func (a audience) meanPicture(l ladder.Layout) picture {
+	viewers := 0.0
+	for _, n := range a.Layers[1:] {
+		viewers += float64(n)
+	}
+	return picture{a.watched(l) / max(viewers, 1), a.played(stream.Format{Ladder: l.Kbps}) / max(viewers, 1)}
+}
+
+// ladderView is the ladder as the page shows it.
+type ladderView struct {
+	Renditions []int  `json:"renditions_kbps"`
+	Shown      []int  `json:"shown_kbps"` // by the number of layers, less one; 0 for a layer that is empty
+	Bound      string `json:"bound"`
+	Why        string `json:"why"`
+}
+
+// Besides the controller's reasons, a ladder may be fixed by the origin's settings, or by an encoder that does not follow.
+const (
+	boundFixed   = "fixed"
+	boundEncoder = "encoder"
+)
+
+// bounds are all that can keep a ladder where it is, each with its explanation.
+var bounds = map[string]string{
+	boundFixed:               "The origin's settings fix these rates.",
+	boundEncoder:             "The encoder keeps to its own rates.",
+	string(ladder.Unknown):   "It holds until enough is known of the audience.",
+	string(ladder.Rising):    "It is rising, a step at a time, since the audience can take more.",
+	string(ladder.Resting):   "The last rise was too much for the audience, so it waits before it tries again.",
+	string(ladder.Limit):     "It is at your limit. The origin's most_kbps sets that.",
+	string(ladder.Origin):    "The origin's upload cannot seed more. Raise upload_mbps if its line allows.",
+	string(ladder.Supply):    "It is as much as the viewers' uploads can carry.",
+	string(ladder.Downloads): "More would be too much for too many downloads.",
+}
+
+func (s Snapshot) bound() string {
+	switch {
+	case s.Fixed:
+		return boundFixed
+	case s.Ladder.Ignored:
+		return boundEncoder
+	case s.Status != OnAir || s.Ladder.Why == "":
+		return string(ladder.Unknown)
+	}
+	return string(s.Ladder.Why)
+}
+
+func viewLadder(s Snapshot, l ladder.Layout) ladderView {
+	v := ladderView{Renditions: l.Renditions(), Bound: s.bound(), Shown: make([]int, len(l.Kbps))}
+	for j := range l.Kbps {
+		if !l.Omits(j) {
+			v.Shown[j] = l.Shown(j + 1)
+		}
+	}
+	v.Why = bounds[v.Bound]
+	if st := s.Ladder; s.Status == OnAir && st.Supply > 0 {
+		v.Why += fmt.Sprintf(" The mesh can send %.1f Mbps to each viewer, and %.0f%% of downloads are too narrow for the top.", st.Supply*mesh.Kbps/mesh.Mbps, 100*st.Narrow)
+	}
+	return v
+}

@@ -1,0 +1,43 @@
+package summary
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+func TestTheRateThatWasShownFollowsTheLadder(t *testing.T) {
+	m := match(1, 0, 2*time.Minute)
+	clerk := clerkOf(t.TempDir(), m)
+	sign := func(at time.Duration, adds stream.Layers, ladder ...int) {
+		var signed stream.Manifest
+		signed.Due, signed.Format.Ladder, signed.Run.Adds = kickOff+at, ladder, adds
+		clerk.Signed(&signed)
+	}
+	sign(0, 0, 400, 1, 3000)
+	sign(15*s, 0, 400, 1, 1000)
+	sign(90*s, 1<<2, 400, 1800, 200) // one rendition, in two layers
+	for from := 0 * s; from < 120*s; from += 10 * s {
+		seen := watched(10*s, from, from+10*s)
+		seen.Bytes[wire.ByViewers] = 2.5e6
+		clerk.Hear(seen)
+	}
+	got := must(clerk.Sum(m))
+	near(t, "shown", got.ShownKbps, (15*3000+75*1000+30*2000)/120, 0.001)
+	near(t, "carried", got.CarriedKbps, 2000, 0.001)
+	near(t, "saved", got.BytesSaved, 120*1500*125, 0.001)
+	if said := strings.Join(got.Sentences(), " "); !strings.Contains(said, "averaged 1.50 Mbps, and 2.00 Mbps was carried") {
+		t.Error(said)
+	}
+}
+
+func TestAMinuteFromBeforeRatesCouldChangeIsShownAtItsLadder(t *testing.T) {
+	m, folder := match(1, 0, time.Minute), t.TempDir()
+	overwrite(folder, m, `{"ladder":[400,1200,2400],"groups":{"phone":{"watched":[0,30,30,0,0,0,0,0],"bytes":[21e6,0,0,0],"audience":[1,1,1,1,1,1,1,1,1,1,1,1]}}}`)
+	got := must(clerkOf(folder, m).Sum(m))
+	near(t, "shown", got.ShownKbps, 1800, 0.001)
+	near(t, "carried", got.CarriedKbps, 2800, 0.001)
+}
