@@ -28,6 +28,9 @@ const (
 	// Advice shows in the segments within takesEffect. A supply that is falling is judged as of then, and new rates are for fallsFor later.
 	takesEffect = 4 * time.Second
 	fallsFor    = 12 * time.Second
+	// Advice lapses if it does not show within lapse, and two segments. An encoder that has let deaf in a row lapse is not following.
+	lapse = 8 * time.Second
+	deaf  = 3
 	// Falls come at least fallEvery apart, and are of at least leastFall.
 	fallEvery = 2 * time.Second
 	leastFall = 0.03
@@ -69,6 +72,7 @@ type Controller struct {
 	peopled  mesh.Time // when it last saw a viewer
 	advised  mesh.Time // when it last asked for a change
 	changed  mesh.Time // when either it did so, or the segments' rates changed
+	unheeded int       // the advice that has lapsed since they did
 	past     history
 	regret   float64 // the gain that a change would have brought so far, times its seconds
 	caution  caution
@@ -76,7 +80,7 @@ type Controller struct {
 
 // New returns a controller that advises nothing until it has seen a segment, since a match may be under way.
 func New(now mesh.Time, cfg Config) *Controller {
-	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - takesEffect}
+	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - time.Hour}
 }
 
 // Reset is for while the broadcast has no ladder, as between matches. It advises the first rates, if the member's upload allows them.
@@ -126,7 +130,7 @@ func (c *Controller) Review(now mesh.Time, s Situation) {
 	c.confine(now, &a, most)
 }
 
-// track notes what is being made. If that has changed unasked, another member or a standby has decided, and the advice goes along.
+// track notes what is being made. Advice that has not been taken lapses, since the encoder may be heeding another member.
 func (c *Controller) track(now mesh.Time, s Situation) {
 	if now-c.reviewed > s.Segment+longBreak {
 		c.settled = now + settling
@@ -135,13 +139,15 @@ func (c *Controller) track(now mesh.Time, s Situation) {
 		c.peopled = now
 	}
 	if s.Made != c.status.Made {
-		c.changed = now
-		if now-c.advised > takesEffect+s.Segment || c.status.Made == (Rates{}) {
-			c.status.Advice = s.Made
-		}
+		c.changed, c.unheeded = now, 0
 	}
-	c.reviewed, c.status.Made = now, s.Made
-	c.status.Ignored = now-c.changed > riseEvery && !s.Made.near(c.status.Advice)
+	if now-c.advised > lapse+2*s.Segment && !s.Made.near(c.status.Advice) {
+		if c.advised >= c.changed {
+			c.unheeded++
+		}
+		c.status.Advice = s.Made
+	}
+	c.reviewed, c.status.Made, c.status.Ignored = now, s.Made, c.unheeded >= deaf
 }
 
 // room returns what can reach the audience, if that is known. Viewers take no more than the tide,

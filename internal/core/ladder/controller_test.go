@@ -125,6 +125,19 @@ func TestItSettlesJustUnderTheSupplyAndStaysThere(t *testing.T) {
 	}
 }
 
+func TestASupplyThatWaversIsNotTakenForOneThatIsFalling(t *testing.T) {
+	m := newMatch(t, 500, 3100)
+	m.run(2 * time.Minute)
+	before := m.made
+	m.supply *= 0.957
+	if m.run(8 * time.Second); float64(m.made.Total()) < 0.94*float64(before.Total()) {
+		t.Errorf("it went from %+v to %+v", before, m.made)
+	}
+	if changes := m.run(time.Minute); changes > 0 {
+		t.Errorf("it changed %d times more", changes)
+	}
+}
+
 func TestItComesDownWithinSecondsAndRisesSlowly(t *testing.T) {
 	m := newMatch(t, 500, 4500)
 	m.run(2 * time.Minute)
@@ -308,7 +321,7 @@ func TestItSteersFromWhatIsReallyMade(t *testing.T) {
 		t.Errorf("with an encoder that does not follow: %+v", s)
 	}
 	m.made.Top = 1000 // as another member has advised
-	m.run(5 * time.Second)
+	m.run(12 * time.Second)
 	if s := m.Status(); s.Ignored || s.Advice != m.made {
 		t.Errorf("once the rates have changed: %+v", s)
 	}

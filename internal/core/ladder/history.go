@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// The supply is falling if it has lost over leastTrend since trendOver ago. It is expected to lose no more than mostTrend.
-	trendOver  = 4 * time.Second
-	leastTrend = 0.025
+	// The supply is falling if it has lost over leastTrend since trendOver ago, which is more than it wavers. It is expected to lose no more than mostTrend.
+	trendOver  = 8 * time.Second
+	leastTrend = 0.06
 	mostTrend  = 0.2
 )
 

@@ -4,7 +4,7 @@ package ladder
 type Status struct {
 	Advice  Rates // zero if the ladder is fixed, or not yet known
 	Made    Rates // of the last segment, or zero before the first
-	Ignored bool  // the encoder has had time to follow the advice, and has not
+	Ignored bool  // the encoder does not follow the advice
 	Why     Why
 	Supply  float64 // in kbit/s for each viewer, or 0 if that is not known
 	Narrow  float64 // the part of the audience whose download does not carry all that is made

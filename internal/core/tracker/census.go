@@ -29,7 +29,7 @@ const (
 )
 
 // Census estimates the audience from a random panel of viewers. It rests on their
-// word, so it informs the operator, and decides nothing but how a cap on the CDN is kept.
+// word, so it informs the operator, and decides nothing but how a cap on the CDN is kept, and the ladder's upper rates.
 type Census struct {
 	Audience  int
 	Margin    int                       // of Audience, nineteen times in twenty; 0 if everyone is counted
