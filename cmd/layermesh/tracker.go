@@ -9,9 +9,8 @@ import (
 	"layermesh/internal/core/door"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
-	"layermesh/internal/network/knock"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/network/udp"
 	"layermesh/internal/programs/replica"
 )
 
@@ -50,14 +49,13 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	knocks, err := udp.Listen(listener.Addr().String())
+	reception, err := rtc.Receive(listener.Addr().String(), gate)
 	if err != nil {
 		return fmt.Errorf("%w; a tracker needs UDP at its port too, so choose another address with --listen", err)
 	}
-	defer knocks.Close()
-	go knock.Door(gate.Ask).Serve(knocks)
+	defer reception.Close()
 
-	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded}, log)
+	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded, Reception: reception}, log)
 	defer r.Close()
 	log.Info("waiting for the origin", "stream", link.Stream.Name, "listen", listener.Addr())
 	return httpd.Serve(ctx, listener, r, log)

@@ -59,9 +59,18 @@ type book struct {
 
 // add gives a source the first free turn from some time on, where a visit takes each.
 func (b *book) add(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {
-	step := time.Duration(float64(each) * max(1-b.missed, 1.0/mostOverbooked))
-	l := &b.light
-	at := max(l.next, from)
+	l, at, step := b.place(now, from, s, each)
+	if !b.hasRoom(now, at, s, each) {
+		return min(at, now+LongestWait)
+	}
+	return l.give(at, step, key, s)
+}
+
+// place returns that turn, its lane, and for how long it would take the lane.
+func (b *book) place(now, from mesh.Time, s *source, each time.Duration) (l *lane, at mesh.Time, step time.Duration) {
+	step = time.Duration(float64(each) * max(1-b.missed, 1.0/mostOverbooked))
+	l = &b.light
+	at = max(l.next, from)
 	if len(s.turns) >= fewTurns {
 		l, at = &b.heavy, max(at, b.heavy.next)
 	}
@@ -71,10 +80,12 @@ func (b *book) add(now, from mesh.Time, key mesh.Source, s *source, each time.Du
 	if l == &b.heavy || at < b.heavy.next {
 		step *= 2
 	}
-	if at > now+LongestWait || len(s.turns) > max(int(heavyHold/(2*each)), fewTurns) || b.len() >= mostKept {
-		return min(at, now+LongestWait)
-	}
-	return l.give(at, step, key, s)
+	return l, at, step
+}
+
+// hasRoom reports whether a source may be given one more turn, at some time.
+func (b *book) hasRoom(now, at mesh.Time, s *source, each time.Duration) bool {
+	return at <= now+LongestWait && len(s.turns) <= max(int(heavyHold/(2*each)), fewTurns) && b.len() < mostKept
 }
 
 // delay makes the queue run later. Those whose turns come meanwhile are given new ones, in the late lane, until it has caught up.

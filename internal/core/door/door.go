@@ -4,7 +4,7 @@
 // While there is room, whoever calls walks in. Otherwise the call is refused before it has cost anything, and its caller
 // asks for a turn, in one small packet each way. It sends nothing more until then.
 //
-// Only a source whose call was refused may ask. A call proves its address, so a forged one books nothing and draws no answer.
+// Only a source that has proved its address may book: by a call that was refused, or by returning the stamp on a [Door.Quote].
 // The door does not know how a call is made. Of a visit it knows only the [Way].
 package door
 
@@ -63,6 +63,7 @@ type Door struct {
 	patience time.Duration
 	pace     pace
 	book     book
+	quotes   quotes
 	sources  map[mesh.Source]*source
 	calls    queue // within callMemory
 
@@ -87,7 +88,7 @@ type source struct {
 // Counts is what a door has done.
 type Counts struct {
 	Entered, Refused, Told int64 // calls, by verdict
-	Booked, Kept           int64 // turns
+	Quoted, Booked, Kept   int64 // turns
 }
 
 // New returns a door with nobody waiting.
@@ -99,12 +100,20 @@ func New(now mesh.Time, cfg Config) *Door {
 func (d *Door) Call(now mesh.Time, from mesh.Source) Verdict {
 	d.forget(now)
 	s := d.note(now, from)
-	if !d.honours(now, s) && (now < d.book.late.next || d.busy-now >= d.patienceFor(now, s)) {
+	if !d.letIn(now, s, d.patienceFor(now, s)) {
 		return d.refuse(now, s)
+	}
+	return Enter
+}
+
+// letIn does so if the source's turn has come, or if it would wait inside for less than some time.
+func (d *Door) letIn(now mesh.Time, s *source, patience time.Duration) bool {
+	if !d.honours(now, s) && (now < d.book.late.next || d.busy-now >= patience) {
+		return false
 	}
 	d.busy = min(max(d.busy, now), now+mostBehind) + d.pace.each()
 	d.counts.Entered++
-	return Enter
+	return true
 }
 
 // honours uses up a source's turn, if that has come, and reports whether the turn stands. While the queue is running late, each is put off once.
@@ -178,8 +187,11 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 		s.late++
 		return d.book.late.give(max(now, d.book.late.next), d.pace.each(), from, s)
 	}
-	return d.book.add(now, max(now, d.busy, d.book.late.next), from, s, d.pace.each())
+	return d.book.add(now, d.firstFree(now), from, s, d.pace.each())
 }
+
+// firstFree returns the earliest that a turn can be, if none is booked.
+func (d *Door) firstFree(now mesh.Time) mesh.Time { return max(now, d.busy, d.book.late.next) }
 
 // note remembers a call.
 func (d *Door) note(now mesh.Time, from mesh.Source) *source {

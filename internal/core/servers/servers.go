@@ -28,6 +28,10 @@ const (
 	Relay
 )
 
+// Direct is all that a viewer needs to open a data channel straight to a tracker: the hash of its certificate,
+// and its UDP ports. It holds the bytes that the list and the link carry, and is empty for a tracker that has only sockets.
+type Direct string
+
 // Server is one entry of the list.
 type Server struct {
 	// Slot is its address in the mesh, which it keeps while it is listed. It is 0 if there is no Address.
@@ -41,6 +45,8 @@ type Server struct {
 	ForRelays string
 	// Key, if not empty, is the one under which it reports to the origin.
 	Key ed25519.PublicKey
+	// Direct is a tracker's, in place of a Key. It follows from the rest, and is made afresh for each list.
+	Direct Direct `json:"-"`
 }
 
 // is reports whether two entries are of the same server.
@@ -116,7 +122,7 @@ func (l List) Encode() []byte {
 	b := appendField(nil, []byte(l.CDN))
 	for _, s := range l.Servers {
 		b = binary.AppendUvarint(append(b, byte(s.Slot), byte(s.Role)), s.ID)
-		b = appendField(appendField(b, []byte(cmp.Or(s.Address, s.ForRelays))), s.Key)
+		b = appendField(appendField(b, []byte(cmp.Or(s.Address, s.ForRelays))), []byte(cmp.Or(string(s.Key), string(s.Direct))))
 	}
 	return b
 }
@@ -141,6 +147,7 @@ func Decode(body []byte) (l List, err error) {
 			break
 		}
 		s := Server{Slot: mesh.Addr(head[0]), Role: Role(head[1]), ID: r.uvarint(), Address: string(r.field()), Key: r.field()}
+		s.Key, s.Direct = keyOrDirect(s.Role, s.Key)
 		switch {
 		case len(s.Key) != 0 && len(s.Key) != ed25519.PublicKeySize:
 			r.bad = true
@@ -159,6 +166,14 @@ func Decode(body []byte) (l List, err error) {
 		return List{}, errMalformed
 	}
 	return l, nil
+}
+
+// keyOrDirect reads the field that holds either.
+func keyOrDirect(role Role, field []byte) (ed25519.PublicKey, Direct) {
+	if role != Relay && len(field) > ed25519.PublicKeySize {
+		return nil, Direct(field)
+	}
+	return field, ""
 }
 
 type reader struct {

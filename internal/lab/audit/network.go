@@ -34,10 +34,10 @@ func enlist(set string, add bool, hosts ...int) {
 	shell("nft %s element ip audit %s '{ %s }'", map[bool]string{true: "add", false: "delete"}[add], set, strings.Join(addresses, ","))
 }
 
-// hideTrackers takes TCP from everyone, so that word of a pause can come only through the mesh.
+// hideTrackers takes TCP and visits by UDP from everyone, so that word of a pause can come only through the mesh.
 func (w *world) hideTrackers() {
 	w.note(event{Kind: hidden})
-	shell("nft add rule ip audit router ip protocol tcp drop")
+	shell("nft 'add rule ip audit router ip protocol tcp drop; add rule ip audit router ct mark 1 drop'")
 }
 
 // throttle slows a host's download or its upload, and returns what undoes that.
@@ -58,13 +58,14 @@ func (w *world) throttle(host, kbps int, upload bool) (undo func()) {
 type detour struct{ there, back [hostCount]atomic.Int64 }
 
 // divert sends all that is for the lone tracker by way of the audit, unknown to either end.
-// Not every kernel can delay packets.
+// Not every kernel can delay packets, and the audit passes on only TCP.
 func divert() *detour {
 	d := new(detour)
 	l, err := net.Listen("tcp", ":8082")
 	must(err)
 	shell(`nft 'add chain ip audit detour { type nat hook prerouting priority -100; }
-		add rule ip audit detour ip daddr %s tcp dport 8082 redirect'`, address(trackerHost))
+		add rule ip audit detour ip daddr %s tcp dport 8082 redirect
+		insert rule ip audit router ip daddr %[1]s udp dport 8082 drop'`, address(trackerHost))
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
 			far, err := net.Dial("tcp", address(trackerHost)+":8082")

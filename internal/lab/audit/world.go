@@ -110,6 +110,7 @@ func (w *world) build() {
 		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
 		for set in far alone office strict severed mute lossy; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
 		nft 'add chain ip audit router { type filter hook forward priority 0; }
+			add rule ip audit router meta l4proto udp @th,256,32 0x63616c6c ct mark set 1 comment "a visit, whose first check begins with call"
 			add chain ip audit apart
 			add rule ip audit apart ip saddr @far ip daddr != @far drop
 			add rule ip audit apart ip saddr != @far ip daddr @far drop

@@ -40,6 +40,9 @@ var (
 	ticketed = flag.Bool("tickets", false, "have everyone at kick-off show a ticket")
 )
 
+// crowdBlock holds the addresses that a crowd comes from.
+const crowdBlock = "198.16.0.0/12"
+
 var rewired bool
 
 // makeRoomForACrowd gives this machine the addresses that a crowd comes from.
@@ -48,7 +51,7 @@ func makeRoomForACrowd(t *testing.T) {
 		t.Fatal("this test rewires the network, so it needs an empty namespace: run make kick-off")
 	}
 	rewired = true
-	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route replace local 198.18.0.0/15 dev lo")
+	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route replace local %s dev lo", crowdBlock)
 }
 
 // meter returns a count of the megabits that have left a server's address, by TCP and by UDP.

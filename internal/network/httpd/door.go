@@ -4,7 +4,6 @@ package httpd
 
 import (
 	"net/http"
-	"net/netip"
 	"time"
 
 	"layermesh/internal/core/door"
@@ -32,13 +31,6 @@ func (g *Gate) begin(c *conn) {
 		waited = now - c.moved
 	}
 	g.door.Began(now, waited, door.Socket)
-}
-
-// Ask is the gate's [knock.Door].
-func (g *Gate) Ask(ip netip.Addr) (wait time.Duration, ok bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.door.Ask(node.Now(), fair.SourceOf(ip))
 }
 
 // Queue returns how long a newcomer would be told to wait, and whether that makes a crowd.

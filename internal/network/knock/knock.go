@@ -1,113 +1,106 @@
-// Package knock is how a viewer asks a tracker's door for a turn, and is told it.
+// Package knock is how a viewer asks a tracker's door when it may come, and is told.
 //
-// It is a STUN binding, at the UDP port that has the number of the tracker's TCP port, since that is
-// the only small exchange that a browser can make. The answer is an address that cannot be anyone's, and its port is the wait.
+// It is a STUN binding, since that is the only small exchange that a browser can make.
+// The answer is a [Pass], in the form of an address that cannot be anyone's.
 package knock
 
 import (
-	"net"
 	"net/netip"
 	"time"
 
 	"github.com/pion/stun/v4"
 
-	"layermesh/internal/core/wire"
 	"layermesh/internal/network/host"
 	"layermesh/internal/network/udp"
 )
 
 const (
-	// The port is firstPort, and one more for each [wire.TurnUnit]. Browsers distrust lower ones.
-	firstPort = 1024
 	// A question is sent up to tries times, again apart.
 	tries = 3
 	again = 300 * time.Millisecond
+	// Of a tracker's ports, each has headStart over the next. Every answer costs it something.
+	headStart = 150 * time.Millisecond
 )
 
-// The addresses of an answer: one that is reserved, and one of the block for discarding.
-var (
-	marker4 = net.IPv4(240, 0, 0, 1).To4()
-	marker6 = net.ParseIP("100::1")
-)
+// discard is the block of IPv6 in which an answer's address lies. In IPv4 the pass is itself a reserved one.
+var discard = [12]byte{1}
 
-// Door returns how long the viewer at an address is to wait. If it is not ok, nothing is sent.
-type Door func(ip netip.Addr) (wait time.Duration, ok bool)
+// Is reports whether a message is a knock. An ICE check is none, since it names a user.
+func Is(m *stun.Message) bool { return m.Type == stun.BindingRequest && !m.Contains(stun.AttrUsername) }
 
-// Answer returns the reply to a packet, or nil. An ICE check is no knock, since it names a user.
-func (door Door) Answer(packet []byte, from netip.Addr) []byte {
-	request := stun.Message{Raw: packet}
-	if door == nil || request.Decode() != nil || request.Type != stun.BindingRequest || request.Contains(stun.AttrUsername) {
-		return nil
-	}
-	wait, ok := door(from)
-	if !ok {
-		return nil
-	}
-	turn := stun.XORMappedAddress{IP: marker4, Port: firstPort + int(min(wait, wire.LongestTurn)/wire.TurnUnit)}
+// Answer returns the reply to a knock from an address.
+func Answer(knock *stun.Message, from netip.Addr, p Pass) []byte {
+	mapped := stun.XORMappedAddress{IP: p[:4], Port: int(be.Uint16(p[4:]))}
 	if from.Is6() {
-		turn.IP = marker6
+		mapped.IP = append(discard[:], p[:4]...)
 	}
-	return stun.MustBuild(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, turn).Raw
+	return stun.MustBuild(stun.NewTransactionIDSetter(knock.TransactionID), stun.BindingSuccess, mapped).Raw
 }
 
-// Serve answers at a port that has no other use, until it is closed.
-func (door Door) Serve(socket *udp.Socket) {
-	take := func(packet []byte, from udp.Path) {
-		if reply := door.Answer(packet, from.Far.Addr()); reply != nil {
-			socket.Write(reply, from)
-		}
+// read returns the pass in an answer. An ordinary STUN server's has none.
+func read(packet []byte, id [stun.TransactionIDSize]byte) (p Pass, ok bool) {
+	var mapped stun.XORMappedAddress
+	reply := stun.Message{Raw: packet}
+	if reply.Decode() != nil || reply.TransactionID != id || mapped.GetFrom(&reply) != nil {
+		return p, false
 	}
-	for {
-		if _, err := socket.Read(take); err != nil {
-			return
-		}
-	}
+	block := len(mapped.IP) - 4
+	copy(p[:], mapped.IP[block:])
+	be.PutUint16(p[4:], uint16(mapped.Port))
+	return p, p.isMarked() && (block == 0 || [12]byte(mapped.IP) == discard)
 }
 
-// Ask knocks at each of a tracker's addresses, from a local one, and returns the first answer. Only the one that refused the call gives any.
-func Ask(local string, doors ...netip.AddrPort) (wait time.Duration, ok bool) {
+// Reply is a door's answer.
+type Reply struct {
+	Pass
+	Door netip.AddrPort
+}
+
+// Ask knocks at a tracker's ports in turn, from a local address, and returns the first answer.
+func Ask(local string, doors ...netip.AddrPort) (r Reply, ok bool) {
+	return ask(local, doors, headStart, func(Pass) bool { return true })
+}
+
+// AskRefuser is Ask for a viewer whose socket has been refused. It knocks at all the servers
+// behind a name at once, and returns the answer of the one that refused it, which is a booked turn.
+func AskRefuser(local string, doors ...netip.AddrPort) (r Reply, ok bool) {
+	return ask(local, doors, 0, Pass.Booked)
+}
+
+func ask(local string, doors []netip.AddrPort, apart time.Duration, wanted func(Pass) bool) (r Reply, ok bool) {
 	conn, err := host.ListenUDP(local)
 	if err != nil {
-		return 0, false
+		return r, false
 	}
 	defer conn.Close()
 	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest)
-	answers := make(chan time.Duration, 1)
-	go listen(conn, request.TransactionID, answers)
-	for range tries {
-		for _, door := range doors {
-			_, _ = conn.WriteToUDPAddrPort(request.Raw, door) // silence covers failure too
+	answers := make(chan Reply, 1)
+	go listen(conn, request.TransactionID, wanted, answers)
+	for i := range tries * len(doors) {
+		_, _ = conn.WriteToUDPAddrPort(request.Raw, doors[i%len(doors)]) // silence covers failure too
+		pause := apart
+		if (i+1)%len(doors) == 0 {
+			pause = again
 		}
 		select {
-		case wait := <-answers:
-			return wait, true
-		case <-time.After(again):
+		case r = <-answers:
+			return r, true
+		case <-time.After(pause):
 		}
 	}
-	return 0, false
+	return r, false
 }
 
 // listen reads until an answer comes, or the port is closed.
-func listen(conn host.UDPConn, id [stun.TransactionIDSize]byte, answers chan<- time.Duration) {
+func listen(conn host.UDPConn, id [stun.TransactionIDSize]byte, wanted func(Pass) bool, answers chan<- Reply) {
 	for packet := make([]byte, 256); ; {
-		n, _, err := conn.ReadFromUDPAddrPort(packet)
+		n, from, err := conn.ReadFromUDPAddrPort(packet)
 		if err != nil {
 			return
 		}
-		if wait, ok := read(packet[:n], id); ok {
-			answers <- wait
+		if p, ok := read(packet[:n], id); ok && wanted(p) {
+			answers <- Reply{p, udp.Unmapped(from)}
 			return
 		}
 	}
-}
-
-// read returns the wait in an answer. An ordinary STUN server's has none.
-func read(packet []byte, id [stun.TransactionIDSize]byte) (wait time.Duration, ok bool) {
-	var turn stun.XORMappedAddress
-	reply := stun.Message{Raw: packet}
-	if reply.Decode() != nil || reply.TransactionID != id || turn.GetFrom(&reply) != nil {
-		return 0, false
-	}
-	marked := turn.IP.Equal(marker4) || turn.IP.Equal(marker6)
-	return time.Duration(turn.Port-firstPort) * wire.TurnUnit, marked && turn.Port >= firstPort
 }

@@ -12,27 +12,43 @@ import (
 	"layermesh/internal/network/udp"
 )
 
-func waiting(wait time.Duration, ok bool) Door {
-	return func(netip.Addr) (time.Duration, bool) { return wait, ok }
+const (
+	home  = 7
+	today = 1000 * time.Hour
+)
+
+// doorWith opens one that gives every knock the same pass, or with a zero one, nothing.
+func doorWith(t *testing.T, p Pass) netip.AddrPort {
+	socket, err := udp.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { socket.Close() })
+	answer := func(packet []byte, from udp.Path) {
+		if m := (&stun.Message{Raw: packet}); m.Decode() == nil && p != (Pass{}) {
+			socket.Write(Answer(m, from.Far.Addr(), p), from)
+		}
+	}
+	go func() {
+		for err == nil {
+			_, err = socket.Read(answer)
+		}
+	}()
+	return socket.Addr()
 }
 
 func TestAKnockIsToldTheWaitByTheDoorThatHasOne(t *testing.T) { memnet.Test(t, testKnock) }
 
 func testKnock(t *testing.T) {
-	var doors []netip.AddrPort
-	for _, door := range []Door{waiting(0, false), waiting(90*time.Second, true)} {
-		socket, err := udp.Listen("127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer socket.Close()
-		go door.Serve(socket)
-		doors = append(doors, socket.Addr())
+	s := NewStamper()
+	silent, idle, refuser := doorWith(t, Pass{}), doorWith(t, s.Issue(today, home, 0, false)), doorWith(t, s.Issue(today, home, 90*time.Second, true))
+	if r, ok := AskRefuser("127.0.0.1:0", silent, idle, refuser); !ok || r.Wait() != 90*time.Second {
+		t.Errorf("it was told %v, %v", r.Wait(), ok)
 	}
-	if wait, ok := Ask("127.0.0.1:0", doors...); !ok || wait != 90*time.Second {
-		t.Errorf("it was told %v, %v", wait, ok)
+	if r, ok := Ask("127.0.0.1:0", silent, idle, refuser); !ok || r.Door != idle || r.Booked() {
+		t.Errorf("it was told %v, %v", r, ok)
 	}
-	if _, ok := Ask("127.0.0.1:0", doors[0]); ok {
+	if _, ok := Ask("127.0.0.1:0", silent); ok {
 		t.Error("a door with nothing to say answered")
 	}
 }
@@ -41,8 +57,8 @@ func TestAnAnswerIsShortAndCarriesAnyWait(t *testing.T) {
 	request := stun.MustBuild(stun.TransactionID, stun.BindingRequest)
 	for from, most := range map[string]int{"192.0.2.1": 32, "2001:db8::1": 44} {
 		for _, wait := range []time.Duration{0, wire.TurnUnit, wire.LongestTurn, 24 * time.Hour} {
-			reply := waiting(wait, true).Answer(request.Raw, netip.MustParseAddr(from))
-			if got, ok := read(reply, request.TransactionID); !ok || got != min(wait, wire.LongestTurn) || len(reply) > most {
+			reply := Answer(request, netip.MustParseAddr(from), NewStamper().Issue(today, home, wait, false))
+			if got, ok := read(reply, request.TransactionID); !ok || got.Wait() != min(wait, wire.LongestTurn) || len(reply) > most {
 				t.Errorf("%v to %s was read as %v, from %d bytes", wait, from, got, len(reply))
 			}
 		}
@@ -50,9 +66,8 @@ func TestAnAnswerIsShortAndCarriesAnyWait(t *testing.T) {
 }
 
 func TestAnICECheckIsNoKnockAndAnAddressIsNoTurn(t *testing.T) {
-	check := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("a:b"))
-	if waiting(0, true).Answer(check.Raw, netip.IPv6Loopback()) != nil {
-		t.Error("a check was answered")
+	if Is(stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("a:b"))) {
+		t.Error("a check was taken for a knock")
 	}
 	plain := stun.MustBuild(stun.TransactionID, stun.BindingSuccess, stun.XORMappedAddress{IP: []byte{192, 0, 2, 1}, Port: 5000})
 	if _, ok := read(plain.Raw, plain.TransactionID); ok {
@@ -60,12 +75,31 @@ func TestAnICECheckIsNoKnockAndAnAddressIsNoTurn(t *testing.T) {
 	}
 }
 
+func TestAPassIsGoodOnlyForItsSourceAndItsTurn(t *testing.T) {
+	const wait = 10 * time.Minute
+	s := &Stamper{}
+	p := s.Issue(today, home, wait, false)
+	sooner := p
+	sooner[4]--
+	for after := time.Duration(0); after < 2*wait; after += tick {
+		now := today + after
+		if got, want := s.Admits(now, home, p), after >= wait-early && after < wait+Life; got != want {
+			t.Fatalf("after %v, it admits: %v", after, got)
+		}
+		if at, ok := s.Turn(now, home, p); ok != (after < Life) || ok && at != today+wait {
+			t.Fatalf("after %v, it reserves %v: %v", after, at-today, ok)
+		}
+		if s.Admits(now, home+1, p) || s.Admits(now, home, sooner) {
+			t.Fatalf("after %v, a forgery is admitted", after)
+		}
+	}
+}
+
 func FuzzPackets(f *testing.F) {
-	f.Add(stun.MustBuild(stun.TransactionID, stun.BindingRequest).Raw)
+	f.Add(Answer(new(stun.Message), netip.IPv6Loopback(), NewStamper().Issue(today, home, 0, true)))
 	f.Fuzz(func(t *testing.T, packet []byte) {
-		read(packet, [stun.TransactionIDSize]byte{})
-		if reply := waiting(0, true).Answer(packet, netip.IPv4Unspecified()); len(reply) > len(packet)+12 {
-			t.Errorf("%d bytes drew %d", len(packet), len(reply))
+		if p, ok := read(packet, [stun.TransactionIDSize]byte{}); ok && p.Wait() < 0 {
+			t.Errorf("a wait of %v", p.Wait())
 		}
 	})
 }

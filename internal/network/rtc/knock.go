@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"layermesh/internal/network/knock"
-	"layermesh/internal/network/udp"
 )
 
 // A knock goes to no more than mostDoors of a name's addresses, which must be found within lookUpWithin.
@@ -21,8 +20,8 @@ const (
 // Knock implements [transport.Knocker].
 func (s *Stack) Knock(address string, told func(time.Duration)) {
 	go func() {
-		if wait, ok := knock.Ask(":0", s.doors(address)...); ok {
-			told(wait)
+		if reply, ok := knock.AskRefuser(":0", s.doors(address)...); ok {
+			told(reply.Wait())
 		}
 	}()
 }
@@ -41,14 +40,4 @@ func (s *Stack) doors(address string) (doors []netip.AddrPort) {
 		doors = append(doors, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
 	}
 	return doors
-}
-
-// answerKnock reports whether a packet was one that the door has answered.
-func (m *mux) answerKnock(data []byte, from udp.Path) bool {
-	reply := m.door.Answer(data, from.Far.Addr())
-	if reply != nil {
-		m.uplink.sent.Add(int64(len(reply) + headersIPv4))
-		m.socket.Write(reply, from)
-	}
-	return reply != nil
 }

@@ -25,7 +25,6 @@ import (
 	"github.com/pion/stun/v4"
 	"github.com/pion/transport/v5/stdnet"
 
-	"layermesh/internal/network/knock"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -59,13 +58,14 @@ type Config struct {
 	Upload float64
 	// Capacity is the upload of a node that keeps to it by other means. It sizes how many neighbours it may have, and what they may draw.
 	Capacity float64
-	// Door, if set, is that of a tracker whose TCP port has the same number.
-	Door knock.Door
+	// Door, if set, gives the port a [Reception].
+	Door Door
 }
 
 // Stack implements [transport.Stack]. A pair of ports carries one connection,
 // so each endpoint needs a stack of its own, or a [Share] of one.
 type Stack struct {
+	*Caller
 	mux         *mux
 	budget      *budget
 	finder      *finder
@@ -96,6 +96,7 @@ func Listen(cfg Config) (*Stack, error) {
 		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, dialer: newDialer(),
 		certificate: certificate, fingerprint: sha256.Sum256(certificate.Certificate[0]),
 	}
+	s.Caller = &Caller{Local: ":0", Fallback: s.Socket, pipes: &s.pipes, sent: func(bytes int) { m.uplink.sent.Add(int64(bytes)) }}
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
 		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Scheme != stun.SchemeTypeSTUN {
@@ -157,6 +158,9 @@ func (s *Stack) dtlsOptions() []dtls.Option {
 
 // Addr returns the UDP address that the stack is listening on.
 func (s *Stack) Addr() netip.AddrPort { return s.mux.addr }
+
+// Reception returns the port's, if it has a door.
+func (s *Stack) Reception() *Reception { return s.mux.reception }
 
 // Capacity implements [transport.Server].
 func (s *Stack) Capacity() float64 { return s.finder.cfg.Capacity }

@@ -23,7 +23,7 @@ const (
 
 // Handler serves a tracker's sockets, at [streamlink.TrackerPath]. It also serves the signed list of servers.
 func Handler(sb *transport.SignalServer) http.Handler {
-	inbox := &inbox{waiting: make(chan delivery, inboxLen)}
+	inbox := newInbox()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.RawQuery == listQuery {
 			serveList(w, sb)
@@ -82,9 +82,9 @@ func (v *visitor) read() bool {
 	msg, err := v.next()
 	if err != nil {
 		v.pipe.Close()
-		v.inbox.put(delivery{v, nil})
+		v.inbox.put(delivery{&v.events, v.outbox, nil})
 	} else if len(msg) > 0 {
-		v.inbox.put(delivery{v, msg})
+		v.inbox.put(delivery{&v.events, v.outbox, msg})
 	}
 	return err == nil
 }
@@ -137,10 +137,11 @@ func (v *visitor) Close() {
 	}
 }
 
-// delivery is a socket's message, or with none, its end.
+// delivery is a visitor's message, or with none, its end.
 type delivery struct {
-	*visitor
-	msg []byte
+	events *transport.Events
+	outbox *httpd.Outbox // or nil
+	msg    []byte
 }
 
 // inbox hands them over in order. However many visitors speak at once, only one is ahead of the seeder for the loop.
@@ -149,6 +150,8 @@ type inbox struct {
 	waiting chan delivery
 	pending atomic.Int32
 }
+
+func newInbox() *inbox { return &inbox{waiting: make(chan delivery, inboxLen)} }
 
 func (in *inbox) put(d delivery) {
 	d.outbox.Busy(1)

@@ -19,6 +19,7 @@ import (
 	"strings"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 )
 
@@ -37,6 +38,8 @@ type Link struct {
 	// Trackers holds each tracker's http or https address. The i'th is
 	// mesh.Tracker(i).
 	Trackers []string
+	// Direct holds, by their addresses, how trackers are called at their UDP ports.
+	Direct map[string]servers.Direct
 	// Lone says that the origin has no tracker of its own. If it has, that is the first.
 	Lone bool
 	// Members is how many of the first trackers are the origin's own, if lone ones follow. Newcomers then go to those.
@@ -98,6 +101,7 @@ func parse(s string) (l Link, err error) {
 	if l.Lone = fields.Has("lone"); len(l.Trackers) == 0 {
 		l.Trackers = []string{l.Page}
 	}
+	l.readDirect(fields["direct"])
 	if n, err := strconv.Atoi(fields.Get("members")); err == nil && n > 0 && n < len(l.Trackers) {
 		l.Members = n
 	}
@@ -207,6 +211,7 @@ func (l Link) String() string {
 	if l.HLSSignature != nil {
 		s += "&hls=" + base64.RawURLEncoding.EncodeToString(l.HLSSignature)
 	}
+	s += l.writeDirect()
 	if unwrap(s) != s { // such as a name that ends in a full stop
 		s += "&end=1"
 	}

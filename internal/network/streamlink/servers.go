@@ -9,7 +9,7 @@ import (
 func (l Link) Servers() servers.List {
 	list := servers.List{CDN: l.CDN}
 	for _, address := range l.Trackers {
-		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(len(list.Servers)), Role: servers.Tracker, Address: address})
+		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(len(list.Servers)), Role: servers.Tracker, Address: address, Direct: l.Direct[address]})
 	}
 	for _, address := range l.Relays {
 		list.Servers = append(list.Servers, servers.Server{Slot: mesh.Tracker(len(list.Servers)), Role: servers.Relay, Address: address})
@@ -32,7 +32,7 @@ func (l Link) With(list servers.List) Link {
 		l.Page = l.Trackers[0]
 	}
 	if trackers := list.Addresses(servers.Member, servers.Tracker); len(trackers) > 0 {
-		l.Trackers, l.Lone, l.Members = trackers, false, 0
+		l.Trackers, l.Direct, l.Lone, l.Members = trackers, Directs(list), false, 0
 	}
 	l.Relays, l.CDN, l.HLSSignature = list.Addresses(servers.Relay), list.CDN, nil
 	return l

@@ -31,6 +31,7 @@ const (
 	msgTicket  // this replaces the one in my proof
 	msgRefused // from a tracker: your ticket will not do
 	msgUnknown // from a tracker: your proof is not for this broadcast
+	msgSecret  // from the origin to a lone tracker: make your certificate from this
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is the

@@ -22,8 +22,10 @@ type server struct {
 
 // callable returns those of a list that have an address and a known role.
 func callable(list servers.List) (all []server) {
+	directs := streamlink.Directs(list)
 	for _, s := range list.Servers {
 		if socket, ok := streamlink.SocketOf(s); ok {
+			s.Direct = directs[s.Address]
 			all = append(all, server{Server: s, socket: socket})
 		}
 	}

@@ -19,17 +19,18 @@ type Knocker interface {
 
 // knock hands the machine the door's answer, if one comes.
 func (l *line) knock() {
-	k, ok := l.e.stack.(Knocker)
-	if !ok {
-		return
-	}
-	k.Knock(l.url, func(wait time.Duration) {
+	told := func(wait time.Duration) {
 		l.e.site.loop.Do(func(now mesh.Time) {
 			if l.e.line(l.addr) == l {
 				l.frame(now, (&wire.Turn{Wait: wait}).Append(nil))
 			}
 		})
-	})
+	}
+	if c, d, ok := l.caller(); ok {
+		c.Reserve(d, told)
+	} else if k, ok := l.e.stack.(Knocker); ok {
+		k.Knock(l.url, told)
+	}
 }
 
 // Postpone is [SignalServer.Accept] for a socket that is only to be told its turn, which book gives, unless that is nil.

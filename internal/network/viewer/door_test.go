@@ -46,7 +46,7 @@ func crowdedTracker(t *testing.T, proxied bool) streamlink.Link {
 	gate := httpd.NewGate(need(host.Listen("127.0.0.1:0")), limits, quiet)
 	address := gate.Addr().String()
 	if !proxied {
-		stack := need(rtc.Listen(rtc.Config{Listen: address, Door: gate.Ask}))
+		stack := need(rtc.Listen(rtc.Config{Listen: address, Door: gate}))
 		t.Cleanup(func() { stack.Close() })
 	}
 	key, _, _ := ed25519.GenerateKey(nil)
@@ -68,7 +68,7 @@ func crowdedTracker(t *testing.T, proxied bool) streamlink.Link {
 		c := need(host.Dial(t.Context(), "tcp", address))
 		fmt.Fprint(c, "GET /book HTTP/1.0\r\n\r\n")
 		time.Sleep(time.Millisecond)
-		gate.Ask(netip.MustParseAddrPort(address).Addr())
+		gate.Knock(netip.MustParseAddrPort(address).Addr())
 		c.Close()
 	}
 	return link

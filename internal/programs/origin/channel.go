@@ -21,6 +21,7 @@ import (
 	"layermesh/internal/programs/origin/allowance"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/fresh"
 	"layermesh/internal/programs/origin/intake"
@@ -41,6 +42,7 @@ type house struct {
 	home    folder.Folder // the origin's, which it holds
 	page    http.Handler
 	members *group.Port // or nil
+	udp     direct.Own
 	crowded func() bool // the public port is
 
 	// These are the channel's own parts of what all have in common.
@@ -107,6 +109,7 @@ func (c *Channel) openLedger(o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	c.roster.Publish(c.house.udp)
 	c.ingestToken, c.adminToken, err = c.house.home.Tokens()
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
+	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/origin/settings"
@@ -144,6 +145,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
+	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())
 	}
@@ -244,7 +246,7 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 		return err
 	}
 	s.onClose(func() { s.admin.Close() })
-	s.stack, err = rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true, Capacity: cfg.Upload(), Door: s.public.Gate.Ask})
+	s.stack, err = rtc.Listen(rtc.Config{Listen: cfg.UDP, ICE: cfg.ICE, Public: cfg.PublicIPs, Loopback: true, Capacity: cfg.Upload(), Door: s.public.Gate})
 	if err != nil {
 		return fmt.Errorf("--udp: %w", err)
 	}

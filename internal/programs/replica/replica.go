@@ -52,6 +52,8 @@ type Config struct {
 	Locate    transport.Locator
 	// Crowded is as in [tracker.Config].
 	Crowded func() bool
+	// Reception, if set, takes visits at its UDP port, once an origin has given it a certificate.
+	Reception *rtc.Reception
 }
 
 // Start is [New] for a tracker that must tell itself from the others.
@@ -64,6 +66,9 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.site = transport.NewSite(r.loop, link)
 		r.board = r.site.SignalServer(0) // its own place in the link is never used
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
+		if c.Reception != nil {
+			r.board.Entrusted = func(secret []byte) { c.Reception.Host(secret, r.board) }
+		}
 		r.board.HelloRate = tracker.HelloRate(upload)
 		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Crowded: c.Crowded}, r.board, node.Rand())
 		r.machine.Posted = func(now mesh.Time, b stream.Bulletin) {

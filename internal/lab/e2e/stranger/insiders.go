@@ -16,6 +16,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
@@ -206,6 +207,11 @@ func (s *insider) Connected(mesh.Time, mesh.Addr) { close(s.connected) }
 func (s *insider) Closed(mesh.Time, mesh.Addr)    {}
 func (s *insider) Wake(mesh.Time)                 {}
 func (s *insider) NextWake() mesh.Time            { return mesh.Never }
+
+// Call keeps to the socket, which comes from its own source.
+func (s *insider) Call(url string, _ servers.Direct, ev transport.Events) transport.Pipe {
+	return s.Socket(url, ev)
+}
 
 func (s *insider) Socket(url string, ev transport.Events) transport.Pipe { return s.from.pipe(url, ev) }
 

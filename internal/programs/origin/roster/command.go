@@ -25,5 +25,6 @@ func (r *Roster) Replace(retired, added servers.Server) (ledger.Amendment, error
 	if _, err := r.Link(d.list); err != nil {
 		return ledger.Amendment{}, seat.Invalid("%v", err)
 	}
+	r.fillPorts(&d, false)
 	return d.amendment()
 }

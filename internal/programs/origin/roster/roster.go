@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
 	"layermesh/internal/programs/origin/settings"
@@ -43,11 +44,12 @@ type Roster struct {
 	own      servers.Server
 	template streamlink.Link // with no servers
 	settings servers.List
-	keys     []string      // as in [settings.Config.RelayKeys]
-	listed   *servers.List // as in the listedFile, if there is one
-	blank    bool          // the folder had no ledger at the start
-	carried  commanded     // from the last broadcast
-	ledger   Ledger        // set once that is running
+	keys     []string          // as in [settings.Config.RelayKeys]
+	listed   *servers.List     // as in the listedFile, if there is one
+	blank    bool              // the folder had no ledger at the start
+	carried  commanded         // from the last broadcast
+	ledger   Ledger            // set once that is running
+	direct   *direct.Publisher // or nil
 
 	forgotten atomic.Pointer[forgotten]
 }
@@ -257,6 +259,7 @@ func (r *Roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 		d.conclude()
 	}
 	d.memo.Lease.name(members, r.own.ID, r.keys)
+	r.fillPorts(&d, st.Leads)
 	return d
 }
 
@@ -386,6 +389,7 @@ var errNoTracker = errors.New("nobody could join a broadcast with no tracker")
 func (r *Roster) Link(list servers.List) (streamlink.Link, error) {
 	l, members := r.template, list.Addresses(servers.Member)
 	l.Trackers, l.Relays, l.CDN = slices.Concat(members, list.Addresses(servers.Tracker)), list.Addresses(servers.Relay), list.CDN
+	l.Direct = streamlink.Directs(list)
 	if len(l.Trackers) == 0 {
 		return l, errNoTracker
 	}

@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/member"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/core/wire"
@@ -95,6 +96,9 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 	})
 	g.children = recall.Start(cfg.Connections, g.loop, g.endpoint, cfg.Log)
 	s.present.Store(g)
+	if g.board != nil {
+		cfg.Stack.Reception().Host(transport.TrackerSecret(cfg.Key, id, servers.Server{Role: servers.Member}), g.board)
+	}
 	return g
 }
 
@@ -108,6 +112,7 @@ func (s *Seeding) part(ending bool) {
 	}
 	g.children.Close(ending)
 	if g.board != nil {
+		s.cfg.Stack.Reception().Dismiss(g.board)
 		g.loop.Do(func(mesh.Time) { g.board.Close() })
 	}
 	g.loop.Stop()

@@ -94,7 +94,7 @@ func apart(t *testing.T) bool {
 		return false
 	}
 	t.Parallel()
-	cmd := exec.Command(must(os.Executable()), "-test.v", "-test.run=^"+t.Name()+"$")
+	cmd := exec.Command(must(os.Executable()), "-test.v", "-test.run=^"+t.Name()+"$", "-firefox="+*firefox)
 	cmd.Env = append(os.Environ(), apartVariable+"=1")
 	out, err := cmd.CombinedOutput()
 	if t.Logf("%s", out); err != nil || !bytes.Contains(out, []byte("--- PASS: "+t.Name())) {

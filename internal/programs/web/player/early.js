@@ -4,9 +4,10 @@
 // brings back their answers: see network/transport/usher.go. The peer then takes over the pipes, and hears all that they have said.
 
 import { firstToAnswer, fromBase64, under } from "./link.js";
-import { CLOSED, Connection, CONTROL, DESCRIBED, Socket } from "./pipes.js";
+import { CLOSED, Connection, CONTROL, DESCRIBED } from "./pipes.js";
 import { setTimeout } from "./timers.js";
 import { joined } from "./verify.js";
+import { Visit } from "./visit.js";
 
 // A tracker hangs up on a socket whose peer has not spoken in 4 s. An older one than this, in ms, is not worth the risk.
 const FRESH = 3000;
@@ -18,7 +19,7 @@ const GATHERING = 400, SIBLINGS = 30;
 const CONTEXT = "layermesh usher\0";
 
 // Held keeps what a pipe says, until the peer is there to hear it.
-/** @template {Socket | Connection} P */
+/** @template {Visit | Connection} P */
 class Held {
   /** @type {Parameters<PipeListener>[]} */
   #events = [];
@@ -62,10 +63,10 @@ function readAnswer(message) {
 
 export class Handshakes {
   #ice; #open;
-  /** @type {Map<string, Held<Socket>>} By address. */
+  /** @type {Map<string, Held<Visit>>} By address. */
   #sockets = new Map();
   #began = performance.now();
-  /** @type {Promise<{ socket: Socket, challenge: Uint8Array }>} */
+  /** @type {Promise<{ socket: Visit, challenge: Uint8Array }>} */
   #challenge;
   /** @type {{ held: Held<Connection>, offer: Promise<string> }[]} */
   #dials = [];
@@ -83,7 +84,7 @@ export class Handshakes {
     const { ice, open } = link;
     this.#ice = ice.join();
     this.#open = open;
-    this.#challenge = firstToAnswer(link, (tracker) => this.#call(under(tracker.replace(/^http/, "ws"), "/tracker")));
+    this.#challenge = firstToAnswer(link, (tracker) => this.#call(under(tracker.replace(/^http/, "ws"), "/tracker"), link.direct[link.trackers.indexOf(tracker)] ?? ""));
     this.#challenge.catch(() => {}); // the peer will try again
     // A place on a TURN server is too dear to take on a guess.
     if (ice.every((urls) => urls.startsWith("stun:"))) this.#dials = Array.from({ length: FIRST_DIALS }, () => this.#dial(ice));
@@ -92,13 +93,14 @@ export class Handshakes {
 
   /**
    * @param {string} url
-   * @returns {Promise<{ socket: Socket, challenge: Uint8Array }>}
+   * @param {string} direct
+   * @returns {Promise<{ socket: Visit, challenge: Uint8Array }>}
    */
-  #call(url) {
+  #call(url, direct) {
     return new Promise((resolve, reject) => {
       if (this.#over) return;
       let heard = false;
-      const held = new Held((listener) => new Socket(url, listener), (kind, message) => {
+      const held = new Held((listener) => new Visit(url, direct, listener), (kind, message) => {
         if (kind === CLOSED && !heard && !this.#over) this.#refused.add(url);
         heard ||= message instanceof Uint8Array;
         const answer = readAnswer(message);

@@ -34,7 +34,7 @@ export function skim(link) {
   const members = Math.min(Number(fields.get("members")) >>> 0, trackers.length - 1), trackerIndex = members + choose(trackers.slice(members));
   return {
     key: fromBase64(key), name: fields.get("name") ?? "", open: !fields.has("issuer"), ice: fields.getAll("ice"),
-    trackers, members, trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
+    trackers, direct: fields.getAll("direct"), members, trackerIndex, tracker: trackers[trackerIndex], relay: relays.at(choose(relays)), cdn: fields.get("cdn"),
   };
 }
 

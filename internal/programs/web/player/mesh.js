@@ -6,11 +6,12 @@ import { Forbidden } from "./errors.js";
 import { Experience } from "./experience.js";
 import { fetchObject } from "./fetch.js";
 import { skim } from "./link.js";
-import { Connection, hasNoWebRTC, knock, Socket } from "./pipes.js";
+import { Connection, hasNoWebRTC } from "./pipes.js";
 import { isForbidden } from "./policy.js";
 import { Prelude } from "./prelude.js";
 import { canPlay } from "./source.js";
 import { clearTimeout, now, setTimeout, sleep, startWorker } from "./timers.js";
+import { reserve, Visit } from "./visit.js";
 
 /**
  * @typedef {object} Host What the peer needs of the element.
@@ -203,8 +204,8 @@ export async function join(link, player, signal) {
       badLink: (/** @type {string} */ why) => reject(new URIError(why)),
       fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply)),
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => early?.connect(...args) ?? new Connection(...args),
-      socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener) => (servers.add(url), early?.socket(url, listener, adopt) ?? new Socket(url, listener)),
-      knock: (/** @type {string} */ url, /** @type {(ms: number) => void} */ told) => void knock(url).then(later(told)),
+      socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener, direct = "") => (servers.add(url), early?.socket(url, listener, adopt) ?? new Visit(url, direct, listener)),
+      reserve: (/** @type {string} */ url, /** @type {string} */ direct, /** @type {(ms: number) => void} */ told) => void reserve(url, direct).then(later(told)),
       changed: later(player.changed),
       play: (/** @type {Handed} */ segment) => prelude?.hasReported(segment.seq) || later(player.play)({ ...segment, due: now() + segment.left, ...takeOver(segment) }),
       missed: later(player.missed),

@@ -29,41 +29,19 @@ async function newConnection(iceServers) {
   return connection;
 }
 
-// A door's answer is one of these addresses, with a port of FIRST_PORT and one more for each TURN_UNIT ms: see network/knock.
-const TURN = / (?:240\.0\.0\.1|100::1) (\d+) typ srflx/, FIRST_PORT = 1024, TURN_UNIT = 50;
-// It has so many ms to come.
-const KNOCKING = 2000;
-
-// knock asks a tracker's door for a turn, as if it were a STUN server. It resolves to the wait in ms, or to -1.
-/** @param {string} url of the tracker's socket */
-export async function knock(url) {
-  /** @type {RTCPeerConnection | undefined} */
-  let pc;
-  try {
-    const { hostname, port, protocol } = new URL(url);
-    const asking = (pc = await newConnection([{ urls: `stun:${hostname}:${port || (protocol === "wss:" ? 443 : 80)}` }]));
-    asking.createDataChannel("");
-    return await new Promise((resolve, reject) => {
-      setTimeout(() => resolve(-1), KNOCKING);
-      asking.onicecandidate = ({ candidate }) => {
-        const found = candidate?.candidate.match(TURN);
-        if (found) resolve((Number(found[1]) - FIRST_PORT) * TURN_UNIT);
-      };
-      asking.setLocalDescription().catch(reject);
-    });
-  } catch {
-    return -1; // the peer calls again, and is told on the socket
-  } finally {
-    pc?.close();
-  }
+// hasHint reports whether the page has opened a socket already, and that may yet be of use.
+/** @param {string} url */
+export function hasHint(url) {
+  const socket = globalThis.layermeshHint?.socket;
+  return socket?.url === url && socket.readyState <= WebSocket.OPEN;
 }
 
 // newSocket returns a WebSocket, which the page may have opened already, and the messages that it has had.
 /** @param {string} url */
 function newSocket(url) {
-  const hint = globalThis.layermeshHint;
+  const hint = globalThis.layermeshHint, usable = hasHint(url);
   if (hint) globalThis.layermeshHint = undefined;
-  if (hint?.socket.url === url && hint.socket.readyState <= WebSocket.OPEN) return hint;
+  if (hint && usable) return hint;
   hint?.socket.close();
   try {
     return { socket: Object.assign(new WebSocket(url), { binaryType: "arraybuffer" }), heard: [] };
@@ -173,7 +151,7 @@ export class Connection extends Pipe {
         Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
-          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), hear(this.opened), this.receive(id, e.data)),
+          onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.hear(), this.receive(id, e.data)),
           // Only the control lane ends the connection, so that its last words are heard.
           onclose: () => id === CONTROL && this.close(),
         }),
@@ -181,6 +159,10 @@ export class Connection extends Pipe {
       if (offer) await pc.setRemoteDescription({ type: "offer", sdp: offer });
       await pc.setLocalDescription();
     });
+  }
+
+  hear() {
+    hear(this.opened);
   }
 
   // The lanes open together, though their events may come either side of a message.

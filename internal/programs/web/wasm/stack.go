@@ -6,6 +6,7 @@ import (
 	"syscall/js"
 	"time"
 
+	"layermesh/internal/core/servers"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 )
@@ -48,17 +49,25 @@ func (s stack) Connect(offer *transport.Description, ev transport.Events) transp
 	return &pipe{host.Call("connect", s.ice, sdp, listener(metered)), s.meter}
 }
 
-func (s stack) Socket(url string, ev transport.Events) transport.Pipe {
+func (s stack) Socket(url string, ev transport.Events) transport.Pipe { return s.Call(url, "", ev) }
+
+// Call implements [transport.Caller].
+func (s stack) Call(url string, d servers.Direct, ev transport.Events) transport.Pipe {
 	metered := ev
 	metered.Message = func(lane transport.Lane, msg []byte) {
 		s.meter.receivedOnSocket(len(msg))
 		ev.Message(lane, msg)
 	}
-	return &pipe{host.Call("socket", url, listener(metered)), s.meter}
+	return &pipe{host.Call("socket", url, listener(metered), streamlink.DirectText(d)), s.meter}
 }
 
 // Knock implements [transport.Knocker].
-func (stack) Knock(url string, told func(time.Duration)) {
+func (stack) Knock(url string, told func(time.Duration)) { reserve(url, "", told) }
+
+// Reserve implements [transport.Caller].
+func (stack) Reserve(d servers.Direct, told func(time.Duration)) { reserve("", d, told) }
+
+func reserve(url string, d servers.Direct, told func(time.Duration)) {
 	var f js.Func
 	f = js.FuncOf(func(_ js.Value, args []js.Value) any {
 		f.Release()
@@ -67,7 +76,7 @@ func (stack) Knock(url string, told func(time.Duration)) {
 		}
 		return nil
 	})
-	host.Call("knock", url, f)
+	host.Call("reserve", url, streamlink.DirectText(d), f)
 }
 
 // The events of a pipe, as pipes.js numbers them. A message's is its lane.
@@ -119,4 +128,5 @@ func (p pipe) Send(lane transport.Lane, msg []byte) {
 func (p pipe) Buffered(lane transport.Lane) int    { return p.Call("buffered", int(lane)).Int() }
 func (p pipe) Accept(answer transport.Description) { p.Call("accept", answer.SDP(false)) }
 func (p pipe) AddCandidate(c transport.Candidate)  { p.Call("addCandidate", c.SDP()) }
+func (p pipe) IsDirect() bool                      { return p.Get("isDirect").Bool() }
 func (p pipe) Close()                              { p.Call("close") }

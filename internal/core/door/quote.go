@@ -1,0 +1,92 @@
+package door
+
+// A direct visit begins with a knock, whose address may be forged. So a knock is only quoted a wait, which books nothing.
+// The answer bears a stamp, and a caller that returns it has proved its address. It may then reserve that turn, or come in.
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// quoteBytes is what the answer to a knock takes.
+	quoteBytes = 60
+	// A quote holds a place until it is reserved, or all of a stampede would be quoted one turn. Those that
+	// never are, as forged ones, fade in about quoteFade, and together hold no more than mostHeld.
+	quoteFade = time.Second
+	mostHeld  = 2 * time.Second
+	// An old quote is good for a turn no more than mostStale before the queue's end.
+	mostStale = 5 * time.Second
+)
+
+// quotes is what a door remembers of those that it has given. Forged knocks can make neither figure grow for long.
+type quotes struct {
+	held    time.Duration // of the queue, by those who have yet to reserve
+	at      mesh.Time     // when that was so
+	invited mesh.Time     // until when the visits will take of those who were asked to walk in past a queue
+}
+
+// Quote returns how long a source, which need not have proved its address, would have to wait. With no wait, it may [Door.Come] at once.
+func (d *Door) Quote(now mesh.Time, from mesh.Source) time.Duration {
+	d.forget(now)
+	s := cmp.Or(d.sources[from], &source{})
+	if d.invites(now, s) {
+		return 0
+	}
+	d.counts.Quoted++
+	d.pace.refusals += float64(quoteBytes) / refusalBytes
+	_, at, step := d.book.place(now, d.firstFree(now), s, d.pace.each())
+	q := &d.quotes
+	q.held = time.Duration(float64(q.held) * math.Exp(-float64(now-q.at)/float64(quoteFade)))
+	wait := at + q.held - now
+	q.held, q.at = min(q.held+step, mostHeld), now
+	return min(max(wait, earliest), LongestWait)
+}
+
+// invites reports whether a source is to walk in. Half of the patience is left for those who are on their way already.
+func (d *Door) invites(now mesh.Time, s *source) bool {
+	patience := d.patienceFor(now, s)
+	switch {
+	case now < d.book.late.next:
+		return false
+	case patience > gap:
+		return d.busy-now < patience/2
+	case max(d.busy, d.quotes.invited)-now >= gap:
+		return false
+	}
+	d.quotes.invited = max(d.quotes.invited, d.busy, now) + d.pace.each()
+	return true
+}
+
+// Reserve books the turn that a source was quoted, once it has proved its address.
+func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
+	d.forget(now)
+	s := d.note(now, from)
+	each := d.pace.each()
+	l, free, step := d.book.place(now, d.firstFree(now), s, each)
+	if !d.book.hasRoom(now, free, s, each) {
+		return
+	}
+	d.counts.Booked++
+	d.quotes.held = max(d.quotes.held-step, 0)
+	l.give(max(quoted, free-mostStale), 0, from, s)
+	l.next = free + step
+}
+
+// Come is [Door.Call] for one that has been quoted this time. It reports whether the visit may begin.
+func (d *Door) Come(now mesh.Time, from mesh.Source) bool {
+	d.forget(now)
+	s := d.note(now, from)
+	patience := mostBehind
+	if s.calls > household { // one stamp serves any number of calls
+		patience = d.patienceFor(now, s)
+	}
+	if !d.letIn(now, s, patience) {
+		d.counts.Refused++
+		return false
+	}
+	return true
+}

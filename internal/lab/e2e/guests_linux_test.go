@@ -1,0 +1,181 @@
+//go:build netns
+
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var (
+	browsers   = flag.String("browsers", "", "those that arrive in a rush besides watch, such as chromium,firefox-esr")
+	guestEvery = flag.Duration("guest-every", 20*time.Second, "how often one of each arrives")
+	promised   = flag.Duration("promised", 2*time.Second, "how soon after the time that it was told each must have a picture")
+)
+
+// guestPage joins when it is bidden, and posts what it was told and when its first segment came. It never sees a picture, since the broadcast is noise.
+const guestPage = `<!doctype html><script type="module" src="built/layermesh-player.js"></script><script type="module">
+	for (let link; (link = await (await fetch("/bidden" + location.search)).text()); ) {
+		const player = Object.assign(document.createElement("layermesh-player"), { muted: true, autoplay: true }), began = performance.now();
+		const note = (notes) => fetch("/notes?" + link.split(" ")[0], { method: "POST", body: JSON.stringify({ ...notes, Ms: performance.now() - began }) });
+		player.addEventListener("layermesh:state", ({ detail }) => note({ Said: detail.message }));
+		player.addEventListener("layermesh:segment", ({ detail }) => detail.layers && (note({ Played: true }), player.remove()));
+		player.setAttribute("src", link.split(" ")[1]);
+		document.body.append(player);
+	}
+</script><body>`
+
+const firefoxSettings = `user_pref("media.autoplay.default", 0); user_pref("browser.aboutwelcome.enabled", false); user_pref("media.peerconnection.ice.loopback", true);
+user_pref("datareporting.policy.dataSubmissionEnabled", false); user_pref("termsofuse.bypassNotification", true);`
+
+// guests are the real viewers who arrive in a rush. Their page is hosted elsewhere.
+type guests struct {
+	t      *testing.T
+	siege  *siege
+	bidden map[string]chan string // by browser
+	all    sync.WaitGroup
+	notes  sync.Map // a channel for each guest's name
+}
+
+// guestNote is what guestPage posts.
+type guestNote struct {
+	Ms     float64
+	Said   string
+	Played bool
+}
+
+func newGuests(t *testing.T, s *siege) *guests {
+	g := &guests{t: t, siege: s, bidden: map[string]chan string{}}
+	if *browsers == "" {
+		return g
+	}
+	// Chromium offers no address unless it has a default route, even one to nowhere.
+	shell(t, nil, `ip link add lan type veth peer name nowhere; ip link set lan addrgenmode none; ip link set nowhere addrgenmode none
+		ip addr add 192.0.2.1/24 dev lan; ip link set nowhere up; ip link set lan up; ip route add default dev lan`)
+	folder, mux := t.TempDir(), http.NewServeMux()
+	shell(t, nil, "%s player %s", program, folder)
+	mux.Handle("/", http.FileServer(http.Dir(folder)))
+	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, guestPage) })
+	mux.HandleFunc("/notes", g.note)
+	mux.HandleFunc("/bidden", func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case link := <-g.bidden[r.URL.RawQuery]:
+			fmt.Fprint(w, link)
+		case <-t.Context().Done():
+		}
+	})
+	for browser := range strings.SplitSeq(*browsers, ",") {
+		g.bidden[browser] = make(chan string)
+	}
+	site := httptest.NewServer(mux)
+	t.Cleanup(site.Close)
+	for browser := range g.bidden {
+		g.open(browser, site.URL+"/?"+browser)
+	}
+	return g
+}
+
+func (g *guests) open(browser, address string) {
+	home := must(os.MkdirTemp("", "browser"))
+	must(0, os.WriteFile(filepath.Join(home, "user.js"), []byte(firefoxSettings), 0o600))
+	flags := []string{"--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--disable-background-networking", "--remote-debugging-port=0", "--user-data-dir=" + home}
+	if strings.Contains(browser, "firefox") {
+		flags = []string{"--no-remote", "--profile", home}
+	}
+	cmd := exec.Command(browser, append(flags, "--headless", address)...)
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "HOME="+home), &syscall.SysProcAttr{Setsid: true}
+	must(0, cmd.Start())
+	g.t.Cleanup(func() {
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		cmd.Wait()
+		os.RemoveAll(home)
+	})
+}
+
+func (g *guests) note(_ http.ResponseWriter, r *http.Request) {
+	var n guestNote
+	if notes, known := g.notes.Load(r.URL.RawQuery); known && json.NewDecoder(r.Body).Decode(&n) == nil {
+		notes.(chan guestNote) <- n
+	}
+}
+
+// arrive brings each kind in turn, for some time.
+func (g *guests) arrive(length time.Duration) {
+	kinds := []string{"watch"}
+	for browser := range g.bidden {
+		kinds = append(kinds, browser)
+	}
+	gap := *guestEvery / time.Duration(len(kinds))
+	for i := 1; time.Duration(i)*gap < length; i++ {
+		time.Sleep(gap)
+		kind := kinds[i%len(kinds)]
+		g.all.Go(func() { g.judge(kind, time.Duration(i)*gap) })
+	}
+}
+
+func (g *guests) await() { g.all.Wait() }
+
+// judge holds one to the time that it was told.
+func (g *guests) judge(kind string, at time.Duration) {
+	name := fmt.Sprint(kind, "@", at.Round(time.Second))
+	follow := g.followBrowser
+	if kind == "watch" {
+		follow = g.followWatch
+	}
+	told, picture := follow(kind, name)
+	g.t.Logf("%s was told %.1f s, and had a picture after %.1f s", name, told.Seconds(), picture.Seconds())
+	if picture == 0 || told > 0 && picture > told+*promised {
+		g.t.Errorf("%s was misled", name)
+	}
+}
+
+// followWatch returns how long after its start a viewer was first told to expect its turn, and had a picture. Either may be 0.
+func (g *guests) followWatch(_, _ string) (told, picture time.Duration) {
+	began, v := time.Now(), g.siege.watch(nil, loopback)
+	defer v.kill()
+	for picture == 0 && time.Since(began) < told+patience {
+		time.Sleep(100 * time.Millisecond)
+		for _, line := range v.since(began) {
+			after := time.UnixMilli(line.AtMs).Sub(began)
+			if line.Status != nil && line.Status.WaitMs > 0 {
+				told = cmp.Or(told, after+time.Duration(line.Status.WaitMs)*time.Millisecond)
+			} else if line.Play != nil && line.Play.Layers > 0 {
+				picture = cmp.Or(picture, after)
+			}
+		}
+	}
+	return told, picture
+}
+
+// followBrowser is the same for a page. That shows its wait in round figures, so its turn is taken from when it says that this has come.
+func (g *guests) followBrowser(browser, name string) (told, picture time.Duration) {
+	notes := make(chan guestNote, 1000)
+	g.notes.Store(name, notes)
+	g.bidden[browser] <- name + " " + g.siege.broadcast.link
+	for {
+		select {
+		case n := <-notes:
+			after := time.Duration(n.Ms * float64(time.Millisecond))
+			if n.Played {
+				return told, after
+			}
+			if strings.HasPrefix(n.Said, "It is your turn") {
+				told = cmp.Or(told, after)
+			}
+		case <-time.After(3 * patience):
+			return told, 0
+		}
+	}
+}

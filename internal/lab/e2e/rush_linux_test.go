@@ -1,0 +1,116 @@
+//go:build netns
+
+package e2e
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+var (
+	lineMbps = flag.Int("line", 60, "the Mbps to which the kernel holds the origin in a rush; its ladder is in proportion")
+	offered  = flag.Int("offered", 3333, "browsers a second in that rush")
+	admitted = flag.Int("admitted", 3300, "how many a second must be let in")
+	sockets  = flag.Bool("sockets", false, "give that crowd a link that names no UDP port, as an old one")
+)
+
+// totalsEvery is how often the crowd says how it is doing.
+const totalsEvery = 5 * time.Second
+
+// holdTo has the kernel carry no more than so many Mbps from a port, with a queue of 100 ms.
+func holdTo(t *testing.T, address string, mbps int) {
+	_, port, _ := net.SplitHostPort(address)
+	shell(t, nil, `tc qdisc replace dev lo root handle 1: htb default 0; tc class add dev lo parent 1: classid 1:1 htb rate %[2]dmbit burst 15k quantum 1500
+		tc qdisc add dev lo parent 1:1 bfifo limit %[3]d; tc filter add dev lo parent 1: protocol ip u32 match ip src 127.0.0.1 match ip sport %[1]s 0xffff flowid 1:1`,
+		port, mbps, mbps*12_500)
+	t.Cleanup(func() { shell(t, nil, "tc qdisc del dev lo root") })
+}
+
+// toCrowd returns a count of the bytes that have gone from a server to the crowd, but for those of its understudies' video.
+func toCrowd(t *testing.T, address string) func() (bytes int) {
+	_, port, _ := net.SplitHostPort(address)
+	shell(t, nil, `nft 'add table ip crowd; add chain ip crowd out { type filter hook output priority 0; }
+		add rule ip crowd out ip saddr 127.0.0.1 ip daddr %s th sport %s counter'`, crowdBlock, port)
+	t.Cleanup(func() { shell(t, nil, "nft delete table ip crowd") })
+	return func() (bytes int) {
+		_, after, _ := strings.Cut(string(shell(t, nil, "nft list table ip crowd")), " bytes ")
+		fmt.Sscan(after, &bytes)
+		return bytes
+	}
+}
+
+// progress is how a rush stands.
+type progress struct {
+	came, introduced, met, sockets, bytes int
+	mbits, cpu                            float64
+}
+
+func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
+	makeRoomForACrowd(t)
+	ladder := slices.Clone(fullLadder)
+	for i := range ladder {
+		ladder[i] = ladder[i] * *lineMbps / 60
+	}
+	s := prepare(t, ladder)
+	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
+	holdTo(t, s.public, *lineMbps)
+	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
+	s.start()
+	for range *watching {
+		s.viewers = append(s.viewers, s.watch(nil, loopback))
+	}
+	guests := newGuests(t, s)
+	s.await(s.viewers, "[1-5]", "before the crowd")
+
+	link := s.broadcast.link
+	if *sockets {
+		link, _, _ = strings.Cut(link, "&direct=")
+	}
+	crowd := start(t, nil, "setsid", stranger(), "-insistent", fmt.Sprint("-rate=", *offered), fmt.Sprint("-for=", *rush), "-stay=1h", "crowd", link)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { s.watchTheOrigin(t, ctx) })
+	running.Go(func() { guests.arrive(*rush) })
+	began := time.Now()
+	sample := func() progress {
+		sent := count()
+		return progress{bytes: countVisits(), mbits: sent[0] + sent[1], cpu: s.origin.cpuSeconds()}
+	}
+	all := []progress{sample()}
+	for len(all) <= int(*rush/totalsEvery) && crowd.stdout.Scan() {
+		p, unused := sample(), 0
+		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &unused, &p.introduced, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
+			t.Fatal("the crowd says: ", crowd.stdout.Text())
+		}
+		t.Logf("%3d s: %s", len(all)*int(totalsEvery.Seconds()), p.since(all[len(all)-1], totalsEvery))
+		all = append(all, p)
+	}
+	go func() {
+		for crowd.stdout.Scan() {
+		}
+	}()
+	guests.await()
+	stop()
+	running.Wait()
+	wantTheBase(t, s.viewers, began)
+
+	first, last := all[0], all[len(all)-1]
+	t.Logf("in all: %s", last.since(first, *rush))
+	if rate := last.introduced / int(rush.Seconds()); rate < *admitted {
+		t.Errorf("%d a second were let in", rate)
+	}
+}
+
+func (p progress) since(was progress, span time.Duration) string {
+	seconds, in := span.Seconds(), cmp.Or(p.introduced-was.introduced, 1)
+	return fmt.Sprintf("%d in and %d met a second, %d sockets, %d waiting; %.1f Mbps; each %d bytes and %.2f ms",
+		in/int(seconds), (p.met-was.met)/int(seconds), p.sockets-was.sockets, p.came-p.introduced, (p.mbits-was.mbits)/seconds, (p.bytes-was.bytes)/in, 1000*(p.cpu-was.cpu)/float64(in))
+}

@@ -1,0 +1,87 @@
+package httpd
+
+// Visits that come by UDP pass through the same door as those on sockets, and are paid for from the same upload.
+
+import (
+	"net/netip"
+	"runtime"
+	"time"
+
+	"layermesh/internal/core/door"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// Anyone can forge a knock. So quotes, of quoteBytes each, may have only quoteShare of the upload, saved up for quoteBurst.
+	quoteBytes = 60
+	quoteShare = 0.25
+	quoteBurst = time.Second
+	// A visit by UDP may begin while the upload is overdrawn by directLead, so that downloads of the page cannot keep it from its turn.
+	directLead = 20 * time.Millisecond
+)
+
+// Knock returns how long the viewer at an address is to wait, and whether that turn is now booked, as it is if its
+// socket has been refused. If it is not ok, the knock must go unanswered.
+func (g *Gate) Knock(ip netip.Addr) (wait time.Duration, booked, ok bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, source := node.Now(), fair.SourceOf(ip)
+	if wait, booked = g.door.Ask(now, source); booked {
+		return wait, true, true
+	}
+	if g.quoting > now {
+		return 0, false, false
+	}
+	g.quoting = max(g.quoting, now-quoteBurst) + time.Duration(quoteBytes/quoteShare/g.limits.Upload*float64(time.Second))
+	return g.door.Quote(now, source), false, true
+}
+
+// Reserve is [door.Door.Reserve], at a time by [node.Now].
+func (g *Gate) Reserve(ip netip.Addr, quoted time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.door.Reserve(node.Now(), fair.SourceOf(ip), quoted)
+}
+
+// Come is [door.Door.Come].
+func (g *Gate) Come(ip netip.Addr) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.door.Come(node.Now(), fair.SourceOf(ip))
+}
+
+// Begin waits until there is upload and CPU for a visit that came at some time, and pays for so many of its bytes.
+func (g *Gate) Begin(came time.Duration, bytes int) {
+	if node.Now()-came > directLead { // there is a backlog: see [Gate.pace]
+		runtime.Gosched()
+	}
+	for wait := g.tryBegin(came, bytes); wait > 0; wait = g.tryBegin(came, bytes) {
+		time.Sleep(min(wait, settleEvery))
+	}
+}
+
+// tryBegin returns how long the upload will be overdrawn, if it is.
+func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pay(0)
+	wait := time.Duration(-g.tokens / g.limits.Upload * float64(time.Second))
+	if !g.lanes.reserved.busy() {
+		wait -= directLead
+	}
+	if wait <= 0 {
+		now := node.Now()
+		g.pay(bytes)
+		g.door.Began(now, now-came, door.Direct)
+	}
+	return wait
+}
+
+// Sent takes bytes that have left by UDP, of which some were paid for by [Gate.Begin].
+func (g *Gate) Sent(bytes, paid int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pay(bytes - paid)
+	g.unreported += bytes
+}

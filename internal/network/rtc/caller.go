@@ -1,0 +1,139 @@
+package rtc
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/network/knock"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
+)
+
+const (
+	// A socket is tried as well if a knock has had no answer in knockHedge, or a check in that and two of the knock's round trips.
+	// The channel then has openHedge to open, which allows for a wait inside the door.
+	knockHedge = 300 * time.Millisecond
+	openHedge  = 2500 * time.Millisecond
+	// A quote is reserved only within quoteFresh, and a pass is shown from turnEarly before its turn until turnLate after.
+	quoteFresh = 2 * time.Second
+	turnEarly  = 250 * time.Millisecond
+	turnLate   = 5 * time.Second
+)
+
+// Caller is a viewer's way to its trackers, as a [transport.Caller]. The page has the same in player/visit.js.
+type Caller struct {
+	// Local is the UDP address from which it calls, such as ":0".
+	Local string
+	// Fallback opens a WebSocket.
+	Fallback func(url string, ev transport.Events) transport.Pipe
+
+	sent  func(bytes int) // if not nil
+	pipes *sync.WaitGroup // likewise
+	noUDP atomic.Bool     // the last knock went unanswered, and the socket did not
+
+	mu    sync.Mutex
+	turns map[servers.Direct]appointment
+}
+
+// appointment is a door's answer.
+type appointment struct {
+	knock.Reply
+	told     mesh.Time
+	trip     time.Duration
+	reserved bool
+}
+
+func (t appointment) at() mesh.Time { return t.told + t.Wait() }
+
+// ask knocks at a tracker's ports. Those of IPv4 come first, since its packets are shorter.
+func (c *Caller) ask(d servers.Direct) (appointment, bool) {
+	_, ports := streamlink.OpenDirect(d)
+	rand.Shuffle(len(ports), func(i, j int) { ports[i], ports[j] = ports[j], ports[i] })
+	slices.SortStableFunc(ports, func(a, b netip.AddrPort) int { return cmp.Compare(a.Addr().BitLen(), b.Addr().BitLen()) })
+	began := node.Now()
+	reply, ok := knock.Ask(c.Local, ports...)
+	if ok {
+		c.noUDP.Store(false)
+	}
+	now := node.Now()
+	return appointment{reply, now, now - began, reply.Booked()}, ok
+}
+
+func (c *Caller) keep(d servers.Direct, t appointment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.turns == nil {
+		c.turns = map[servers.Direct]appointment{}
+	}
+	c.turns[d] = t
+}
+
+// recall removes the turn that it has at a tracker, if any.
+func (c *Caller) recall(d servers.Direct) (t appointment, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, ok = c.turns[d]
+	delete(c.turns, d)
+	return t, ok
+}
+
+// Reserve implements [transport.Caller].
+func (c *Caller) Reserve(d servers.Direct, told func(time.Duration)) {
+	go func() {
+		t, ok := c.recall(d)
+		if !ok || node.Now() > t.told+quoteFresh {
+			t, ok = c.ask(d)
+		}
+		if !ok {
+			return
+		}
+		if !t.reserved && t.Wait() > 0 {
+			c.book(d, t)
+		}
+		t.reserved = true
+		c.keep(d, t)
+		told(max(t.at()-node.Now(), 0))
+	}()
+}
+
+// Call implements [transport.Caller].
+func (c *Caller) Call(url string, d servers.Direct, ev transport.Events) transport.Pipe {
+	r := &race{ev: ev, socket: func(ev transport.Events) transport.Pipe { return c.Fallback(url, ev) }}
+	t, held := c.recall(d)
+	now := node.Now()
+	held = held && t.reserved && now >= t.at()-turnEarly && now < t.at()+turnLate
+	if c.noUDP.Load() && !held {
+		r.hedge(0)
+	} else {
+		r.hedge(knockHedge)
+	}
+	run := func() {
+		defer r.giveUpDirect()
+		if !held {
+			t, held = c.ask(d)
+		}
+		switch {
+		case !held:
+			c.noUDP.Store(r.socketHasWon())
+		case t.at() > node.Now()+turnEarly:
+			c.keep(d, t)
+			r.refuse()
+		default:
+			c.visit(r, d, t)
+		}
+	}
+	if c.pipes != nil {
+		c.pipes.Go(run)
+	} else {
+		go run()
+	}
+	return r
+}

@@ -1,0 +1,159 @@
+package rtc
+
+import (
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/stun/v4"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/sctp"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/udp"
+)
+
+const (
+	// handshakeBytes is paid before a handshake begins. A visit may be sent usualVisit before it has to share with the rest.
+	handshakeBytes = 800
+	usualVisit     = 3000
+	// A browser checks its path many times a second at first, and needs one answer. Another follows after checkAgain, in case that was lost.
+	// Once the channel is open, an answer every consentEvery keeps it so: Chromium gives up after 15 s without, and Firefox after 30.
+	checkAgain   = 450 * time.Millisecond
+	consentEvery = 8 * time.Second
+	// A visitor's last packets are known for its own until afterwards has passed. Nothing else at the port need search for their keys.
+	afterwards = 2 * time.Second
+)
+
+// guest is the tracker's end of a visit. It is ICE-lite, and DTLS's client: that way it sends no cookie and the shorter flights, and says when the sums are done.
+type guest struct {
+	channel
+	reception *Reception
+	desk      *desk
+	path      udp.Path
+	source    mesh.Source
+	username  string
+	came      mesh.Time
+
+	state    sync.Mutex
+	flights  *flights // until the handshake is over
+	reached  bool     // it has begun its part, so a check has been answered
+	answered mesh.Time
+	sent     int
+}
+
+func newGuest(r *Reception, d *desk, path udp.Path, username string, now mesh.Time) *guest {
+	g := &guest{reception: r, desk: d, path: path, source: fair.SourceOf(path.Far.Addr()), username: username, came: now}
+	g.flights, g.write = newFlights(g.send), g.send
+	return g
+}
+
+// check answers one, if it is time to.
+func (g *guest) check(request *stun.Message) {
+	g.state.Lock()
+	now, pause := node.Now(), checkAgain
+	if g.reached {
+		pause = consentEvery
+	}
+	due := now >= g.answered+pause
+	if due {
+		g.answered = now
+	}
+	g.state.Unlock()
+	if !due {
+		return
+	}
+	if answer := answerCheck(request, g.path.Far, trackerPassword); answer != nil {
+		g.send(answer)
+	}
+}
+
+// take is given every other packet from the visitor's address.
+func (g *guest) take(packet []byte) {
+	if isProtected(packet) {
+		g.post(packet)
+		return
+	}
+	g.state.Lock()
+	f := g.flights
+	g.reached = true
+	g.state.Unlock()
+	if f != nil {
+		f.post(packet)
+	}
+}
+
+func (g *guest) send(packet []byte) {
+	cost := len(packet) + headers(g.path.Far.Addr().Is4())
+	g.state.Lock()
+	before := g.sent
+	g.sent += cost
+	g.state.Unlock()
+	if before+cost <= usualVisit || g.reception.affords(g.source, cost) {
+		g.reception.write(packet, g.path, min(max(handshakeBytes-before, 0), cost))
+	}
+}
+
+// shakeHands gives the visit to its tracker, unless the handshake fails.
+func (g *guest) shakeHands() {
+	k, err := g.secure()
+	g.reception.settle(g)
+	if err != nil {
+		g.leave()
+		return
+	}
+	events := g.desk.board.Accept(&g.channel, g.path.Far.Addr())
+	g.deliver = func(msg []byte) {
+		if len(msg) > transport.MaxSocketMessage {
+			g.Close()
+		} else {
+			g.desk.inbox.put(delivery{events: &events, msg: msg})
+		}
+	}
+	g.ended = func() {
+		g.desk.inbox.put(delivery{events: &events})
+		g.leave()
+	}
+	g.start(k, sctp.NewHost(visitPacket, rand.Uint64()))
+}
+
+func (g *guest) secure() (*keys, error) {
+	defer g.dropFlights()
+	secure, err := dtls.ClientWithOptions(g.flights, net.UDPAddrFromAddrPort(g.path.Far), g.desk.options...)
+	if err != nil {
+		return nil, err
+	}
+	return g.flights.shake(secure)
+}
+
+func (g *guest) dropFlights() {
+	g.state.Lock()
+	defer g.state.Unlock()
+	g.flights = nil
+}
+
+// leave answers no more checks, and soon forgets the visit.
+func (g *guest) leave() {
+	g.state.Lock()
+	defer g.state.Unlock()
+	g.answered = node.Now() + afterwards
+	time.AfterFunc(afterwards, func() { g.reception.forget(g) })
+}
+
+// evict ends a visit, however far it has got. It does nothing to nil.
+func (g *guest) evict() {
+	if g == nil {
+		return
+	}
+	g.state.Lock()
+	f := g.flights
+	g.state.Unlock()
+	if f != nil {
+		f.Close()
+	}
+	g.Close()
+}

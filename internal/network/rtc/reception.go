@@ -1,0 +1,276 @@
+package rtc
+
+// A viewer can visit a tracker by a data channel straight to its UDP port, for a third of what a WebSocket costs.
+// docs/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
+
+import (
+	"crypto/sha256"
+	"hash/maphash"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/pion/dtls/v3"
+	"github.com/pion/stun/v4"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/knock"
+	"layermesh/internal/network/node"
+	"layermesh/internal/network/transport"
+	"layermesh/internal/network/udp"
+)
+
+const (
+	// mostPending bounds the visits that have yet to finish their handshakes. The tracker's pool bounds the rest.
+	mostPending = 6144
+	// mostDesks bounds the certificates of one tracker. It has one for each name by which the origin calls it.
+	mostDesks = 16
+	// Beyond what a visit usually takes, all visitors together may be sent talkShare of the upload, saved up for talkBurst.
+	talkShare = 0.5
+	talkBurst = time.Second
+)
+
+// Door admits visits, and keeps the account of their upload. It is an [httpd.Gate].
+type Door interface {
+	Knock(ip netip.Addr) (wait time.Duration, booked, ok bool)
+	Reserve(ip netip.Addr, quoted mesh.Time)
+	Come(ip netip.Addr) bool
+	Begin(came mesh.Time, bytes int)
+	Sent(bytes, paid int)
+	Upload() float64
+}
+
+// Reception takes the knocks and visits at one UDP port, for any number of trackers.
+type Reception struct {
+	socket  *udp.Socket
+	door    Door
+	stamper *knock.Stamper
+	waiting chan *guest // for upload and CPU
+	closed  chan struct{}
+
+	// These belong to the socket's reader.
+	knocks, calls census
+	seen          recent
+
+	mu      sync.Mutex
+	desks   map[deskName]*desk
+	guests  map[netip.AddrPort]*guest
+	pending fair.Table[*guest]
+	talk    fair.Bucket
+}
+
+// desk is one tracker, under one certificate.
+type desk struct {
+	options []dtls.ClientOption
+	board   *transport.SignalServer
+	inbox   *inbox
+}
+
+func newReception(socket *udp.Socket, door Door) *Reception {
+	seed := maphash.MakeSeed()
+	r := &Reception{
+		socket: socket, door: door, stamper: knock.NewStamper(), waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
+		knocks: census{seed: seed}, calls: census{seed: seed}, seen: recent{seed: seed},
+		desks: map[deskName]*desk{}, guests: map[netip.AddrPort]*guest{},
+	}
+	go r.usher()
+	return r
+}
+
+// Receive opens a port that has no other use.
+func Receive(address string, door Door) (*Reception, error) {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	r := newReception(socket, door)
+	go func() {
+		defer close(r.closed)
+		for err == nil {
+			_, err = socket.Read(func(packet []byte, from udp.Path) { r.take(packet, from) })
+		}
+	}()
+	return r, nil
+}
+
+// Addr returns the UDP address that it is listening on.
+func (r *Reception) Addr() netip.AddrPort { return r.socket.Addr() }
+
+// Close frees a port that [Receive] has opened.
+func (r *Reception) Close() error { return r.socket.Close() }
+
+// Host leads the visits for a secret's certificate to a tracker, until that is dismissed.
+func (r *Reception) Host(secret []byte, board *transport.SignalServer) {
+	certificate := trackerCertificate(secret)
+	d := &desk{board: board, inbox: newInbox()}
+	for _, option := range visitOptions(certificate) {
+		d.options = append(d.options, option)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := 0
+	for _, other := range r.desks {
+		if other.board == board {
+			own, d.inbox = own+1, other.inbox
+		}
+	}
+	if own < mostDesks {
+		r.desks[deskOf(sha256.Sum256(certificate.Certificate[0]))] = d
+	}
+}
+
+// Dismiss undoes Host. Closing the tracker ends the visits that it has.
+func (r *Reception) Dismiss(board *transport.SignalServer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, d := range r.desks {
+		if d.board == board {
+			delete(r.desks, name)
+		}
+	}
+}
+
+// take reports whether a packet was a knock, or part of a visit.
+func (r *Reception) take(packet []byte, from udp.Path) bool {
+	if stunType(packet) != stun.BindingRequest {
+		g := r.guestAt(from.Far)
+		if g != nil {
+			g.take(packet)
+		}
+		return g != nil
+	}
+	request := &stun.Message{Raw: packet}
+	if request.Decode() != nil {
+		return false
+	}
+	if knock.Is(request) {
+		r.answer(request, from)
+		return true
+	}
+	username, _ := request.Get(stun.AttrUsername)
+	c, ok := parseCard(username)
+	if ok {
+		r.check(request, c, username, from)
+	}
+	return ok
+}
+
+func (r *Reception) guestAt(far netip.AddrPort) *guest {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.guests[far]
+}
+
+// deskFor returns nil if no tracker here has that certificate. It also reports whether there is any tracker at all.
+func (r *Reception) deskFor(name deskName) (d *desk, open bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.desks[name], len(r.desks) > 0
+}
+
+// answer gives a knock its pass. With no tracker to call, only a socket's turn is worth telling.
+func (r *Reception) answer(request *stun.Message, from udp.Path) {
+	now, ip := node.Now(), from.Far.Addr()
+	if !r.knocks.mayAnswer(now, fair.SourceOf(ip)) {
+		return
+	}
+	wait, booked, ok := r.door.Knock(ip)
+	if _, open := r.deskFor(deskName{}); ok && (open || booked) {
+		r.write(knock.Answer(request, ip, r.stamper.Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
+	}
+}
+
+// check takes an ICE check. A browser repeats one many times a second, and only the first is news.
+func (r *Reception) check(request *stun.Message, c card, username []byte, from udp.Path) {
+	if g := r.guestAt(from.Far); g != nil && g.username == string(username) {
+		g.check(request)
+		return
+	}
+	now, ip := node.Now(), from.Far.Addr()
+	source := fair.SourceOf(ip)
+	turn, genuine := r.verify(now, source, c)
+	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source) > mostBySource {
+		return
+	}
+	r.seen.add(source, username)
+	d, _ := r.deskFor(c.desk)
+	switch {
+	case c.reserves:
+		r.door.Reserve(ip, turn)
+	case d != nil && r.door.Come(ip):
+		r.admit(newGuest(r, d, from, string(username), now), request)
+	}
+}
+
+// verify reports whether a card's pass is good for what it asks. For a reservation, it returns the turn.
+func (r *Reception) verify(now mesh.Time, from mesh.Source, c card) (turn mesh.Time, ok bool) {
+	if c.reserves {
+		return r.stamper.Turn(now, from, c.pass)
+	}
+	return now, r.stamper.Admits(now, from, c.pass)
+}
+
+// admit answers a guest's first check, and has it wait for its handshake.
+func (r *Reception) admit(g *guest, request *stun.Message) {
+	r.mu.Lock()
+	replaced := r.guests[g.path.Far]
+	var victim *guest
+	if r.pending.Len() >= mostPending {
+		victim, _ = r.pending.Victim(g.came)
+		r.pending.Remove(victim)
+	}
+	r.guests[g.path.Far] = g
+	r.pending.Add(g.came, g.source, g)
+	r.mu.Unlock()
+	replaced.evict()
+	victim.evict()
+	if offerTo(r.waiting, g) {
+		g.check(request)
+	} else {
+		r.settle(g)
+		r.forget(g)
+	}
+}
+
+// usher begins the handshakes, in order.
+func (r *Reception) usher() {
+	for {
+		select {
+		case g := <-r.waiting:
+			r.door.Begin(g.came, handshakeBytes)
+			go g.shakeHands()
+		case <-r.closed:
+			return
+		}
+	}
+}
+
+// settle takes in that a guest's handshake is over.
+func (r *Reception) settle(g *guest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.pending.Remove(g)
+}
+
+func (r *Reception) forget(g *guest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.guests[g.path.Far] == g {
+		delete(r.guests, g.path.Far)
+	}
+}
+
+// affords reports whether a source may be sent so many more bytes than its visits usually take.
+func (r *Reception) affords(source mesh.Source, bytes int) bool {
+	rate := talkShare * r.door.Upload()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.talk.Spend(node.Now(), source, float64(bytes), rate, rate*talkBurst.Seconds())
+}
+
+// write sends a packet, of whose cost some has been paid.
+func (r *Reception) write(packet []byte, to udp.Path, paid int) {
+	r.door.Sent(len(packet)+headers(to.Far.Addr().Is4()), paid)
+	r.socket.Write(packet, to)
+}

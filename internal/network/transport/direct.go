@@ -1,0 +1,81 @@
+package transport
+
+// A viewer calls a tracker by a data channel straight to its UDP port, if the link or the list says how. That carries what a socket would.
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/servers"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/network/streamlink"
+)
+
+// directTimeout stands for lineTimeout on such a channel. Nothing else shows that its tracker has died, as a reset does on a socket.
+const directTimeout = 1500 * time.Millisecond
+
+// Caller is a [Stack] that can open one.
+type Caller interface {
+	// Call is [Stack.Socket] for a tracker that takes data channels. It falls back on the socket. If the door has no room, the pipe closes.
+	Call(url string, d servers.Direct, ev Events) Pipe
+	// Reserve is [Knocker.Knock] for such a tracker.
+	Reserve(d servers.Direct, told func(wait time.Duration))
+}
+
+// Called is a [Pipe] that came of a call.
+type Called interface {
+	// IsDirect reports whether it is a data channel, once it has brought a message.
+	IsDirect() bool
+}
+
+// TrackerSecret returns that from which a tracker's certificate for a stream is made. All members have one, and each lone tracker its own.
+// So the broadcaster knows every certificate before its tracker has started, and no lone tracker can pass for another.
+func TrackerSecret(broadcaster ed25519.PrivateKey, id stream.Identity, srv servers.Server) []byte {
+	mac := hmac.New(sha256.New, broadcaster.Seed())
+	mac.Write(be.AppendUint64([]byte("layermesh tracker\x00"), id.Tag()))
+	if srv.Role != servers.Member {
+		mac.Write([]byte(streamlink.ServerName(srv.Address)))
+	}
+	return mac.Sum(nil)
+}
+
+// caller returns the line's way to a data channel, if it has one. The origin's lines are always sockets.
+func (l *line) caller() (c Caller, d servers.Direct, ok bool) {
+	c, ok = l.e.stack.(Caller)
+	if srv := l.e.site.serverAt(l.addr); srv != nil {
+		d = srv.Direct
+	}
+	return c, d, ok && d != "" && l.e.id.addr != mesh.Origin
+}
+
+// dial opens the line's pipe.
+func (l *line) dial(ev Events) Pipe {
+	if c, d, ok := l.caller(); ok {
+		return c.Call(l.url, d, ev)
+	}
+	return l.e.stack.Socket(l.url, ev)
+}
+
+// timeout returns how long the tracker has to respond.
+func (l *line) timeout() time.Duration {
+	if p, ok := l.pipe.(Called); ok && l.ready && p.IsDirect() {
+		return directTimeout
+	}
+	return lineTimeout
+}
+
+// entrust has the origin give a lone tracker its secret.
+func (l *line) entrust() {
+	secret := TrackerSecret(l.e.id.key, l.e.site.link.Stream, servers.Server{Role: servers.Tracker, Address: l.url})
+	send(l.pipe, append([]byte{msgSecret}, secret...))
+}
+
+// entrusted takes it.
+func (sb *SignalServer) entrusted(v *visitor, secret []byte) {
+	if v.addr == mesh.Origin && len(secret) == sha256.Size && sb.Entrusted != nil {
+		sb.Entrusted(secret)
+	}
+}

@@ -1,0 +1,245 @@
+// The page's way to a tracker: a data channel straight to its UDP port, or else a WebSocket. It is the same as network/rtc/caller.go.
+// No local description is edited, which browsers are ceasing to allow. The tracker's answer is written here, from what the link says of it.
+
+import { fromBase64 } from "./link.js";
+import { CLOSED, Connection, CONTROL, DESCRIBED, hasHint, OPENED, Socket } from "./pipes.js";
+import { clearTimeout, now, setTimeout, sleep } from "./timers.js";
+
+// A door's answer is an address of one of these forms. With its port, that is a pass: see network/knock.
+const PASS = / (?:(24[0-7]\.[\d.]+)|100::(f[0-7]\w\w):(\w+)) (\d+) typ srflx/, QUOTE_BIT = 4, FIRST_PORT = 1024, TURN_UNIT = 50;
+// Times are in ms. An answer has KNOCKING to come, and each of a tracker's ports has HEAD_START over the next.
+const KNOCKING = 2000, HEAD_START = 150;
+// A socket is tried as well if a knock has had no answer in HEDGE, or a check in that and two of the knock's round trips. The channel then has OPENING.
+const HEDGE = 300, OPENING = 2500;
+// A quote is reserved only within FRESH, by checks that go on for BOOKING. A pass is shown from EARLY before its turn until LATE after.
+const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000;
+
+/**
+ * @typedef {{ ip: string, port: number }} Port
+ * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number }} Turn
+ */
+
+const time = () => 1000 * now();
+
+/** @param {Iterable<number>} bytes */
+const hex = (bytes) => [...bytes].map((b) => b.toString(16).padStart(2, "0"));
+
+/** @param {string} direct as a link has it */
+function readDirect(direct) {
+  const bytes = fromBase64(direct), ports = [];
+  for (let at = 32; at < bytes.length; at += 3 + bytes[at]) {
+    const end = at + 1 + bytes[at], ip = bytes.subarray(at + 1, end);
+    ports.push({ ip: ip.length === 4 ? ip.join(".") : hex(ip).join("").replace(/.{4}\B/g, "$&:"), port: 256 * bytes[end] + bytes[end + 1], order: ip.length + Math.random() });
+  }
+  return { fingerprint: hex(bytes.subarray(0, 32)), ports: ports.sort((a, b) => a.order - b.order) };
+}
+
+// Channel is a connection to a tracker. That is no neighbour, and says nothing of the page's route.
+class Channel extends Connection {
+  hear() {}
+
+  /**
+   * show gives the tracker's answer, whose user name is all that the first packet can say.
+   * @param {"call" | "book"} verb
+   * @param {string} direct
+   * @param {Turn} turn
+   * @param {(state: RTCIceConnectionState) => void} changed
+   */
+  show(verb, direct, { door, pass }, changed) {
+    const { fingerprint } = readDirect(direct);
+    this.attempt(() => this.pc?.addEventListener("iceconnectionstatechange", () => this.pc && changed(this.pc.iceConnectionState)));
+    this.accept([
+      "v=0", "o=- 1 1 IN IP4 0.0.0.0", "s=-", "t=0 0", "a=group:BUNDLE 0", "m=application 9 UDP/DTLS/SCTP webrtc-datachannel", "c=IN IP4 0.0.0.0",
+      "a=mid:0", "a=sctp-port:5000", "a=setup:active", `a=ice-ufrag:${verb}${pass}${fingerprint.slice(0, 8).join("")}`, `a=ice-pwd:${"layermesh".repeat(3)}`,
+      `a=fingerprint:sha-256 ${fingerprint.join(":").toUpperCase()}`, `a=candidate:1 1 udp 1 ${door.ip} ${door.port} typ host`, "",
+    ].join("\r\n"));
+  }
+
+  // drop closes it with no time for last words, or for more checks.
+  drop() {
+    this.close();
+    this.release();
+  }
+}
+
+/**
+ * knock asks a door as if it were a STUN server. It resolves to nothing if there is no answer.
+ * @param {Port} door whose ip may be a name
+ * @returns {Promise<Turn | undefined>}
+ */
+function knock(door) {
+  return new Promise((resolve) => {
+    let began = 0;
+    const asking = new Channel([{ urls: `stun:${door.ip.includes(":") ? `[${door.ip}]` : door.ip}:${door.port}` }], "", (kind, sdp) => {
+      if (kind === CLOSED) resolve(undefined);
+      const [, ipv4, high, low, port] = (kind === DESCRIBED && `${sdp}`.match(PASS)) || [];
+      began ||= time();
+      if (!port) return;
+      const address = ipv4 ? hex(ipv4.split(".").map(Number)).join("") : high + low.padStart(4, "0"), told = time();
+      const pass = address + Number(port).toString(16).padStart(4, "0"), reserved = !(Number(pass[1]) & QUOTE_BIT);
+      resolve({ door, pass, reserved, told, at: told + (Number(port) - FIRST_PORT) * TURN_UNIT, trip: told - began });
+      asking.drop();
+    });
+    setTimeout(() => asking.drop(), KNOCKING);
+  });
+}
+
+// Whether the last knock went unanswered, and the socket did not.
+let noUDP = false;
+
+/**
+ * ask knocks at a tracker's ports in turn. Those of IPv4 come first, since its packets are shorter.
+ * @param {string} direct
+ */
+async function ask(direct) {
+  let answered = false;
+  const turn = await Promise.any(readDirect(direct).ports.map(async (door, i) => {
+    if (i > 0) await sleep(i * HEAD_START);
+    return (answered ? undefined : await knock(door)) ?? Promise.reject();
+  })).catch(() => undefined);
+  answered = true;
+  noUDP &&= !turn;
+  return turn;
+}
+
+/** @type {Map<string, Turn>} The one that it has at each tracker. */
+const turns = new Map();
+
+/** @param {string} direct */
+function recall(direct) {
+  const turn = turns.get(direct);
+  turns.delete(direct);
+  return turn;
+}
+
+/**
+ * reserve books a turn at a door that has had no room. It resolves to the wait in ms, or to -1.
+ * @param {string} url of the tracker's socket
+ * @param {string} direct or nothing
+ */
+export async function reserve(url, direct) {
+  if (!direct) {
+    const { hostname, port, protocol } = new URL(url);
+    const turn = await knock({ ip: hostname.replace(/[[\]]/g, ""), port: Number(port) || (protocol === "wss:" ? 443 : 80) });
+    return turn?.reserved ? turn.at - turn.told : -1;
+  }
+  const quoted = recall(direct), turn = quoted && time() < quoted.told + FRESH ? quoted : await ask(direct);
+  if (!turn) return -1;
+  if (!turn.reserved && turn.at > turn.told) {
+    const booking = new Channel([], "", () => {});
+    booking.show("book", direct, turn, () => setTimeout(() => booking.drop(), BOOKING));
+    setTimeout(() => booking.drop(), KNOCKING);
+  }
+  turns.set(direct, { ...turn, reserved: true });
+  return Math.max(turn.at - time(), 0);
+}
+
+// Visit becomes whichever of the two is the first to bring a message.
+export class Visit {
+  /** @type {PipeListener | null} */
+  listener;
+  #url;
+  /** @type {Channel | undefined} From the knock's answer, until it has closed. */
+  #channel;
+  /** @type {Socket | undefined} */
+  #socket;
+  /** @type {Channel | Socket | undefined} */
+  #winner;
+  #timer = 0;
+
+  /**
+   * @param {string} url
+   * @param {string} direct or nothing
+   * @param {PipeListener} listener
+   */
+  constructor(url, direct, listener) {
+    this.listener = listener;
+    this.#url = url;
+    // A page that came from the tracker has had a socket open since before this script was here.
+    if (!direct || hasHint(url)) this.#trySocket();
+    else this.#call(direct).catch(() => this.#trySocket());
+  }
+
+  get isDirect() {
+    return this.#winner instanceof Channel;
+  }
+
+  /** @param {string} direct */
+  async #call(direct) {
+    const last = recall(direct), held = last?.reserved && time() >= last.at - EARLY && time() < last.at + LATE ? last : undefined;
+    const asking = held ?? ask(direct), channel = this.#enter((listener) => new Channel([], "", listener));
+    // A busy page may take long to make its first connection, and the knock has not left until then.
+    if (noUDP && !held) this.#trySocket();
+    else channel.steps.then(() => this.#channel || this.#hedge(HEDGE));
+    const turn = await asking, waits = turn && turn.at > time() + EARLY;
+    if (turn && !waits && this.listener && !this.#winner && channel.listener) {
+      this.#channel = channel;
+      this.#hedge(HEDGE + 2 * turn.trip);
+      channel.show("call", direct, turn, (state) => state === "connected" && this.#hedge(OPENING));
+      return;
+    }
+    channel.drop();
+    if (!turn) noUDP = Boolean(this.#winner);
+    if (waits) turns.set(direct, turn);
+    if (waits && !this.#winner) this.close();
+    else this.#trySocket();
+  }
+
+  /** @param {number} ms after which the socket is tried */
+  #hedge(ms) {
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => this.#trySocket(), ms);
+  }
+
+  #trySocket() {
+    if (this.listener && !this.#winner) this.#socket ??= this.#enter((listener) => new Socket(this.#url, listener));
+  }
+
+  /**
+   * @template {Channel | Socket} P
+   * @param {(listener: PipeListener) => P} open
+   */
+  #enter(open) {
+    const pipe = open((...event) => {
+      if (event[0] === CLOSED) this.#lose(pipe);
+      if (event[0] !== CONTROL) return;
+      if (!this.#winner) this.#win(pipe);
+      if (this.#winner === pipe) this.listener?.(...event);
+    });
+    return pipe;
+  }
+
+  /** @param {Channel | Socket} pipe */
+  #win(pipe) {
+    this.#winner = pipe;
+    (pipe === this.#socket ? this.#channel : this.#socket)?.close();
+    this.listener?.(OPENED);
+  }
+
+  // A knock that is still unanswered is not waited for.
+  /** @param {Channel | Socket} pipe */
+  #lose(pipe) {
+    if (pipe === this.#channel) this.#trySocket();
+    const hopeless = this.#socket && !this.#socket.listener && !this.#channel?.listener;
+    if (this.#winner ? pipe === this.#winner : hopeless) this.close();
+  }
+
+  /** @param {Parameters<Socket["send"]>} message */
+  send(...message) {
+    this.#winner?.send(...message);
+  }
+
+  /** @param {number} lane */
+  buffered(lane) {
+    return this.#winner?.buffered(lane) ?? 0;
+  }
+
+  close() {
+    const listener = this.listener;
+    if (!listener) return;
+    this.listener = null;
+    this.#channel?.close();
+    this.#socket?.close();
+    setTimeout(() => listener(CLOSED));
+  }
+}
