@@ -4,6 +4,8 @@
 than layered VP9 did for the same bits, and it is the format that screens decode in hardware. `layermesh encode` runs one ffmpeg to decode,
 and one for each track. x264 holds back 0.6 s of pictures. The encoder chooses the ladder, and its first segment fixes it at the origin.
 
+**Superseded in part** by [a-picture-worth-its-bits](a-picture-worth-its-bits.md): the default ladder, the presets and the key frames have changed.
+
 All figures are real, from ffmpeg 5.1 on a shared AMD EPYC with no GPU. The machine was often overloaded, and its host took up to half
 of its time, so each timed figure says which kind of run it was.
 

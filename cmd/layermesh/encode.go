@@ -70,15 +70,20 @@ type encodeCmd struct {
 	// sizes beforehand. No gain was measured. See journal/renditions.md and journal/bugs/file-2.md.
 	Preview string `placeholder:"DIR" help:"Broadcast nothing, and write 1.mp4, 2.mp4 and so on: what a viewer with that many layers is shown."`
 
-	LayersKbps []int  `placeholder:"N" help:"Each layer's own rate, base first (default: the broadcast's if it has begun, or else 400,1200,2400)."`
-	Size       string `default:"1280x720" help:"The size of the top layer's picture."`
-	FPS        int    `placeholder:"N" help:"The most frames a second (default: the feed's, up to 60)."`
-	SoundKbps  int    `default:"48" help:"How much of the base layer's rate goes on sound. From 80 it is in stereo."`
-	Codec      string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
-	Preset     string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: the best that this machine has time for, moment by moment)."`
-	FFmpeg     string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
+	LayersKbps []int `xor:"ladder" placeholder:"N" help:"Fix each layer's own rate, base first (default: the rates follow the audience, unless the broadcast's are fixed)."`
+	// Follow returns to a ladder that follows the audience, which is 60% better for a usual one. It is off because a standby must make the same
+	// layers as an encoder that has --layers-kbps. Turn it on once, when none has. See journal/bugs/feed-219.md.
+	Follow bool `xor:"ladder" help:"Follow the audience, although the last match had fixed rates."`
 
-	meter feed.Meter
+	Size      string `default:"1280x720" help:"The size of the largest picture."`
+	FPS       int    `placeholder:"N" help:"The most frames a second (default: the feed's, up to 60)."`
+	SoundKbps int    `default:"48" help:"How much of the base layer's rate goes on sound. From 80 it is in stereo."`
+	Codec     string `placeholder:"NAME" help:"One of ffmpeg's H.264 encoders, such as h264_nvenc (default: libx264, or else any that works)."`
+	Preset    string `placeholder:"NAME" help:"That encoder's preset. A slower one improves the picture, and takes more CPU (default for libx264: the best that this machine has time for, moment by moment)."`
+	FFmpeg    string `default:"ffmpeg" name:"ffmpeg" help:"The ffmpeg program."`
+
+	meter    feed.Meter
+	segments *ingest.Feed // unless this is a preview
 }
 
 func (c *encodeCmd) Run(ctx context.Context) error {
@@ -88,10 +93,19 @@ func (c *encodeCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
+func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) error {
 	if c.Passthrough || len(c.Renditions) > 0 {
 		return c.passThrough(ctx, log)
 	}
+	for {
+		if err := c.transcode(ctx, log); err != errOtherLadder {
+			return err
+		}
+		log.Warn(errOtherLadder.Error() + "; starting again with those")
+	}
+}
+
+func (c *encodeCmd) transcode(ctx context.Context, log *slog.Logger) (err error) {
 	cfg := encode.Config{FFmpeg: ffmpeg.Program(c.FFmpeg), Codec: c.Codec, Preset: c.Preset, Segment: previewSegment, Ladder: c.LayersKbps, SoundKbps: c.SoundKbps}
 	if _, err := fmt.Sscanf(c.Size+"\n", "%dx%d\n", &cfg.Size.Width, &cfg.Size.Height); err != nil {
 		return fmt.Errorf("--size %q is not a size; write one like 1280x720", c.Size)
@@ -106,21 +120,14 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 	if err != nil {
 		return err
 	}
-	var client *ingest.Client
-	if c.Preview == "" {
-		if client, err = c.consult(ctx, &cfg, log); err != nil {
-			return err
-		} else if len(cfg.Ladder) == 0 {
-			cfg.Ladder = client.LastLadder
-		}
-	}
-	if len(cfg.Ladder) == 0 {
-		cfg.Ladder = encode.DefaultLadder()
+	client, err := c.chooseLadder(ctx, &cfg, log)
+	if err != nil {
+		return err
 	}
 	if err := cfg.Validate(); err != nil {
 		return err
 	}
-	if !slices.IsSorted(cfg.Ladder) {
+	if !encode.Rises(cfg.Ladder) {
 		log.Warn("a layer has a lower rate than one below it, and so may look worse: each is a whole picture", "layers_kbps", cfg.Ladder)
 	}
 	if cfg.Codec, err = encode.FindCodec(ctx, cfg); err != nil {
@@ -130,9 +137,10 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) (err error) {
 		h := c.meter.Health()
 		return ingest.Health{Dropped: h.Dropped.Time + h.Slow, Repeated: h.Repeated.Time, Stalled: h.Stalled, Silent: h.Silent.Time}
 	}
-	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func(encode.Segment) error) error {
+	err = c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func(encode.Segment) error) error {
 		return c.encode(ctx, source, cfg, log, emit)
 	})
+	return c.explain(ctx, client, err)
 }
 
 // deliver gives the segments that a function makes to the origin, or to the preview.
@@ -147,7 +155,7 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	}
 	client.Ladder, client.Length = cfg.Ladder, cfg.Segment
 	segments := ingest.NewFeed(client, log)
-	segments.Report = report
+	segments.Report, c.segments = report, segments
 	if segments.Live = true; c.Receipts != "" {
 		defer segments.Remember(c.Receipts)()
 	}
@@ -219,7 +227,10 @@ func secretFrom(file, variable string) (string, error) {
 
 // encode emits the input's segments.
 func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.Config, log *slog.Logger, emit func(encode.Segment) error) error {
-	source.Segment, cfg.Live = cfg.Segment, c.Preview == ""
+	source.Segment = cfg.Segment
+	if c.segments != nil {
+		cfg.Live, cfg.Waiting = true, c.segments.Unwanted
+	}
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		for reel := (&encode.Reel{Frames: frames}); ; {
 			// A preview must lose nothing, but a broadcast must go on.

@@ -62,7 +62,7 @@ func wantTwoSeconds(t *testing.T, file []byte) {
 
 func TestAFileReachesTheOriginInTheLadderThatEitherHas(t *testing.T) {
 	for name, l := range map[string]struct{ origin, flag, want []int }{
-		"neither":     {want: []int{400, 1200, 2400}},
+		"neither":     {want: []int{400, 1, 1, 2400}},
 		"the encoder": {flag: []int{200, 300}, want: []int{200, 300}},
 		"the origin":  {origin: []int{400, 500, 700, 1000, 1400}, want: []int{400, 500, 700, 1000, 1400}},
 	} {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -43,10 +44,11 @@ type Feed struct {
 	// Live, if set before Run, says that it is better to drop segments than to stay behind.
 	Live bool
 
-	client *Client
-	log    *slog.Logger
-	name   string
-	added  chan struct{}
+	client   *Client
+	log      *slog.Logger
+	name     string
+	added    chan struct{}
+	unwanted atomic.Bool
 
 	// These are Run's own.
 	holdings
@@ -90,6 +92,9 @@ func (f *Feed) AddSegment(s Segment) {
 
 // Close says that nothing more will be added.
 func (f *Feed) Close() { f.update(func() { f.closed = true }) }
+
+// Unwanted reports whether the origin is turning segments down, since it is off air or has another encoder.
+func (f *Feed) Unwanted() bool { return f.unwanted.Load() }
 
 // Backlog returns how many segments are not yet acknowledged.
 func (f *Feed) Backlog() int {
@@ -201,6 +206,7 @@ func (f *Feed) put(ctx context.Context, s Segment) (Ack, error) {
 // accept takes a segment's acknowledgement.
 func (f *Feed) accept(s Segment, ack Ack) {
 	f.owed, f.taken = s.Index+1, time.Now()
+	f.unwanted.Store(false)
 	f.acknowledged(s, ack.Receipt)
 	f.memory.post(f.holdings)
 	if f.Acked != nil {
@@ -237,6 +243,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		news.report(s, ack, err, skipped, f.Backlog())
 		if is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) || is(err, ledger.ErrBeforeStart) {
 			f.owed = s.Index + 1
+			f.unwanted.Store(true)
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
 		// To keep all of it would leave the broadcast that much further behind live.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/video/media"
 )
 
@@ -112,16 +113,26 @@ func (c Config) presetOf(r rendition) string {
 }
 
 // x264Options gives only settings that gain by XPSNR as well as by PSNR.
-func (c Config) x264Options(r rendition) string {
+func (c Config) x264Options(r rendition, patterned bool) string {
 	threads := min(math.Ceil(r.cores()/threadCores), mostThreads)
-	params := fmt.Sprintf("scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f:psy=0:qcomp=0.5:aq-strength=0.8", max(0, heldBack*r.cadence.FPS()-threads+1))
+	params := fmt.Sprintf("scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f:psy=0:aq-strength=0.8", max(0, heldBack*r.cadence.FPS()-threads+1))
 	if c.Preset == "" {
 		params += r.effort.params
+	}
+	if patterned {
+		params += patternParams
 	}
 	return fmt.Sprintf("-profile:v high -threads %.0f -x264-params %s", threads, params)
 }
 
-func (c Config) videoArguments(r rendition) []string {
+// rateOptions returns those for the rate and the key frames of a worker that begins at a place in a group.
+func rateOptions(r rendition, g stream.Group) string {
+	whole, first := shownFrom(r.cadence.Frames, stream.Group{Length: g.Length}), shownFrom(r.cadence.Frames, g)
+	rate := 1000 * r.kbps * int(g.Length) * r.cadence.Frames / whole // it takes the fillers for more time
+	return fmt.Sprintf("-b:v %[1]d -maxrate %[1]d -bufsize %dk -g %[3]d -force_key_frames expr:not(n)+not(mod(n+%d,%[3]d))", rate, r.kbps, whole, whole-first)
+}
+
+func (c Config) videoArguments(r rendition, g stream.Group, patterned bool) []string {
 	scaler := "lanczos"
 	if r.effort.mostLines > 0 {
 		scaler = "bilinear"
@@ -131,7 +142,7 @@ func (c Config) videoArguments(r rendition) []string {
 	device, own := "", ""
 	switch c.Codec {
 	case x264:
-		own = c.x264Options(r)
+		own = c.x264Options(r, patterned)
 	case "h264_nvenc":
 		own = "-profile:v high -no-scenecut 1 -forced-idr 1"
 	case "h264_qsv":
@@ -140,10 +151,9 @@ func (c Config) videoArguments(r rendition) []string {
 		device, filter = "-init_hw_device vaapi=gpu -filter_hw_device gpu", filter+",format=nv12,hwupload"
 	}
 	args := strings.Fields(fmt.Sprintf("%s -probesize 32 -f rawvideo -pix_fmt yuv420p -video_size %dx%d -framerate %d/%d -i pipe:0 "+
-		"-filter_threads 1 -vf %s -fps_mode passthrough -c:v %s %s -b:v %[9]dk -maxrate %[9]dk -bufsize %[9]dk "+
-		"-g %[10]d -force_key_frames expr:not(mod(n,%[10]d)) -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv %s+frag_keyframe",
+		"-filter_threads 1 -vf %s -fps_mode passthrough -c:v %s %s %s -colorspace bt709 -color_primaries bt709 -color_trc bt709 -color_range tv %s+frag_every_frame",
 		device, c.Size.Width, c.Size.Height, int64(r.cadence.Frames)*1e6, r.cadence.Length.Microseconds(),
-		filter, c.Codec, own, r.kbps, r.cadence.Frames, fragments))
+		filter, c.Codec, own, rateOptions(r, g), fragments))
 	if preset := c.presetOf(r); preset != "" {
 		args = append(args, "-preset", preset)
 	}

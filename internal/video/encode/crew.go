@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/video/media"
 )
 
@@ -19,7 +20,8 @@ type crew struct {
 	start   func(args []string) *worker
 
 	governor governor
-	lanes    []*lane       // for each layer
+	group    stream.Group  // of the next segment
+	lanes    []*lane       // by layer; nil for one that has no rendition of its own
 	span     time.Duration // dealt since the load was measured
 	load     float64
 }
@@ -29,7 +31,10 @@ func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]str
 	cores -= feedCores * cadence.FPS() * float64(c.Size.Width*c.Size.Height) / usualPixels
 	w := &crew{
 		Config: c, cadence: cadence, log: log, start: start,
-		governor: governor{cores: cores, patience: firstPatience}, lanes: make([]*lane, len(c.Ladder)),
+		governor: governor{cores: cores, patience: firstPatience}, group: stream.Group{Length: 1}, lanes: make([]*lane, len(c.Ladder)),
+	}
+	if w.patterned() {
+		w.group.Length = stream.GroupLength(c.Segment)
 	}
 	if c.Live {
 		w.governor.begin(w.costs())
@@ -37,18 +42,67 @@ func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]str
 	return w
 }
 
+// patterned reports whether the renditions above the base can be held to the pattern that groups need.
+func (c *crew) patterned() bool {
+	return c.Codec == x264 && !c.Ungrouped && c.cadence.Frames >= leastFrames && len(c.Ladder) > 1
+}
+
 // next returns the plan of the next segment.
 func (c *crew) next() plan {
-	p := plan{ladder: c.Ladder}
-	for j, r := range c.renditions(c.cadence, c.level()) {
-		if c.lanes[j] == nil || c.lanes[j].rendition != r {
-			c.replace(j, r)
+	if c.Advice != nil && c.group.Place == 0 {
+		c.follow()
+	}
+	p := plan{ladder: c.Ladder, group: c.group}
+	for _, r := range c.renditions(c.cadence, c.level()) {
+		p.parts = append(p.parts, c.assign(r))
+	}
+	for j, kbps := range renditionRates(c.Ladder) {
+		if kbps == 0 {
+			c.retire(j)
 		}
-		p.parts = append(p.parts, part{lane: c.lanes[j]})
 	}
 	p.load = c.load
 	c.span += c.cadence.Length
+	c.group = c.group.Next()
 	return p
+}
+
+// follow takes the origin's advice. The top is split only if that leaves it as many frames as the base has.
+func (c *crew) follow() {
+	was, _ := RatesOf(c.Ladder)
+	rates, known := c.Advice()
+	rates.Base = was.Base // which holds for a whole match
+	next := c.Config
+	next.Ladder = Following(rates)
+	if !known || next.Validate() != nil {
+		rates = was
+	}
+	if rates != was {
+		c.log.Info("following the audience", "middle_kbps", rates.Middle, "top_kbps", rates.Top)
+	}
+	c.Ladder = Following(rates)
+	if c.patterned() && halvesBase(c.cadence) {
+		c.Ladder = splitTop(c.Ladder, usualSpare)
+	}
+}
+
+// assign returns a rendition's part in the next segment. It starts a worker if there is none with those settings.
+func (c *crew) assign(r rendition) part {
+	old, g := c.lanes[r.layer], c.group
+	if old != nil && g.Place > 0 { // HLS has one size for a whole group
+		r.size = old.size
+	}
+	patterned := r.layer > 0 && c.patterned()
+	r.grouped = patterned && g.Length > 1 && (c.Waiting == nil || !c.Waiting())
+	if !r.grouped {
+		g = stream.Group{Length: 1}
+	}
+	fresh := old == nil || old.rendition != r
+	if fresh {
+		c.replace(r, c.videoArguments(r, g, patterned))
+	}
+	key := fresh || g.Place == 0
+	return part{lane: c.lanes[r.layer], key: key, order: order(r.cadence.Frames, g, key)}
 }
 
 // level measures the load if it is time to, and returns which of the efforts to make.
@@ -88,11 +142,11 @@ func (c *crew) busiest() (busy time.Duration) {
 	return busy
 }
 
-// replace has a layer made by a new worker.
-func (c *crew) replace(j int, r rendition) {
-	c.retire(j)
-	c.lanes[j] = &lane{rendition: r, worker: c.start(c.videoArguments(r))}
-	c.log.Info("encoding", "layer", j+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()),
+// replace has a rendition made by a new worker.
+func (c *crew) replace(r rendition, args []string) {
+	c.retire(r.layer)
+	c.lanes[r.layer] = &lane{rendition: r, worker: c.start(args)}
+	c.log.Info("encoding", "layer", r.layer+1, "size", fmt.Sprintf("%dx%d", r.size.Width, r.size.Height), "fps", fmt.Sprintf("%.4g", r.cadence.FPS()),
 		"video_kbps", r.kbps, "codec", c.Codec, "preset", c.presetOf(r))
 }
 

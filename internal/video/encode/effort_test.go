@@ -119,19 +119,22 @@ func wantCounted(t *testing.T, file []byte, count int, fps float64) {
 	}
 }
 
+// slowPreset returns an ffmpeg whose best preset runs at a third of the speed of live. It notes if it is given another.
+func slowPreset(t *testing.T, program ffmpeg.Program) ffmpeg.Program {
+	wrapper := filepath.Join(t.TempDir(), "ffmpeg")
+	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *'-preset slow'*) set -- -readrate 0.33 \"$@\";; *-preset*) : >\"$0.eased\";; esac\nexec '%s' \"$@\"\n", program)
+	mediatest.Script(t, wrapper, script)
+	return ffmpeg.Program(wrapper)
+}
+
 func TestAnFFmpegThatIsTooSlowGivesWayToAQuickerAndNoFrameIsLost(t *testing.T) {
 	t.Parallel()
 	c := config(2000)
 	c.Size, c.Cores, c.Live, c.Clock = hd, 32, true, nil
-	wrapper := filepath.Join(t.TempDir(), "ffmpeg")
-	script := fmt.Sprintf("#!/bin/sh\ncase \"$*\" in *'-preset slow'*) set -- -readrate 0.5 \"$@\";; *-preset*) : >\"$0.eased\";; esac\nexec '%s' \"$@\"\n", c.FFmpeg)
-	if err := os.WriteFile(wrapper, []byte(script), 0o700); err != nil {
-		t.Fatal(err)
-	}
-	c.FFmpeg = ffmpeg.Program(wrapper)
+	c.FFmpeg = slowPreset(t, c.FFmpeg)
 	b := encodeFrames(t, c, 25, counted(125, hd))
-	if _, err := os.Stat(wrapper + ".eased"); err != nil {
-		t.Error("it kept to a preset that runs at half the speed of live")
+	if _, err := os.Stat(string(c.FFmpeg) + ".eased"); err != nil {
+		t.Error("it kept to a preset that is slower than live")
 	}
 	wantCounted(t, b.seen(t, 1), 125, 25)
 }

@@ -25,13 +25,15 @@ type Segment struct {
 
 // encoder deals frames to its workers, and gathers what they make into segments.
 type encoder struct {
-	reel    *Reel
-	cadence media.Cadence
-	log     *slog.Logger
-	crew    *crew // only for dealing
-	sound   *worker
-	dealt   chan dealt
-	dog     watchdog
+	reel      *Reel
+	cadence   media.Cadence
+	log       *slog.Logger
+	ungrouped bool
+	crew      *crew       // only for dealing
+	spare     *spareMeter // only for gathering; nil if the ladder is fixed
+	sound     *worker
+	dealt     chan dealt
+	dog       watchdog
 }
 
 // dealt is a segment whose frames have all gone to the workers.
@@ -55,7 +57,10 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
 	r.given = 0
-	e := &encoder{reel: r, cadence: cadence, log: log, dealt: make(chan dealt, inProgress)}
+	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, dealt: make(chan dealt, inProgress)}
+	if c.Advice != nil {
+		e.spare = &spareMeter{share: usualSpare}
+	}
 	start := func(args []string) *worker { return startWorker(ctx, group, &e.dog, c.FFmpeg, args) }
 	e.sound, e.crew = start(c.soundArguments()), newCrew(c, cadence, log, start)
 	group.Go(func() error { return e.deal(ctx) })
@@ -184,7 +189,14 @@ func (e *encoder) segment(ctx context.Context, n int64, d dealt) (Segment, error
 		return Segment{}, err
 	}
 	layers[0] = timed.Append(layers[0], d.events, e.log)
-	return Segment{Layers: layers, Ladder: d.ladder, Moment: d.moment}, nil
+	if len(layers) > 1 && !e.ungrouped {
+		layers[0] = media.MarkGroup(layers[0], d.group)
+	}
+	s := Segment{Layers: layers, Ladder: d.ladder, Moment: d.moment}
+	if e.spare != nil {
+		s.Ladder = e.spare.correct(s, d.group)
+	}
+	return s, nil
 }
 
 // packets returns the sound that begins within the n'th segment.

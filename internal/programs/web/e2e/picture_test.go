@@ -28,11 +28,11 @@ func (b tab) before(script string) {
 // onlyManaged makes Chromium look like an iPhone, which has one kind of Media Source.
 const onlyManaged = `window.ManagedMediaSource = MediaSource; delete window.MediaSource`
 
-// alternate has the page show only the base of every second segment, and keeps
+// alternate has the page show only the base of the second segment of each group, and keeps
 // each caption that is on the screen, with the height of the picture behind it.
 const alternate = `{
 	const { play } = layermeshHost;
-	layermeshHost.play = (s) => play(s.layers && s.seq % 2 ? { ...s, top: s.base } : s);
+	layermeshHost.play = (s) => play(s.continues ? { ...s, top: s.base, continues: false } : s);
 	window.read = {};
 	setInterval(() => {
 		for (const track of video.textTracks) for (const cue of track.mode === "showing" ? track.activeCues : []) (read[video.videoHeight] ??= {})[cue.text] = true;

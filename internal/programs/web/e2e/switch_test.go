@@ -76,7 +76,7 @@ type card struct {
 
 func newCard(b *testing.B, fps int) card {
 	var segments [][][]byte
-	c := encode.Config{FFmpeg: "ffmpeg", Codec: "libx264", Segment: time.Second, Ladder: encode.DefaultLadder(), Size: media.Size{Width: 1280, Height: 720}, SoundKbps: 48}
+	c := encode.Config{FFmpeg: "ffmpeg", Codec: "libx264", Segment: time.Second, Ladder: full, Ungrouped: true, Size: media.Size{Width: 1280, Height: 720}, SoundKbps: 48}
 	frames := make(chan media.Frame)
 	go func() {
 		defer close(frames)

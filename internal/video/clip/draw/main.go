@@ -34,7 +34,7 @@ func main() {
 		}
 	}()
 	cfg := encode.Config{
-		FFmpeg: "ffmpeg", Codec: "libx264", Preset: "veryslow",
+		FFmpeg: "ffmpeg", Codec: "libx264", Preset: "veryslow", Ungrouped: true,
 		Segment: time.Second, Ladder: clip.Ladder(), Size: media.Size{Width: width, Height: height}, SoundKbps: 32,
 	}
 	var file []byte
