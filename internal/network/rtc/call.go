@@ -137,6 +137,7 @@ func (v *call) listen(answered func()) {
 
 func (v *call) secure(fingerprint [sha256.Size]byte) (*keys, error) {
 	options := []dtls.ServerOption{
+		dtls.WithKeyLogWriter(v.flights),
 		dtls.WithClientAuth(dtls.RequireAnyClientCert),
 		dtls.WithInsecureSkipVerifyHello(true), // this end chose the address
 		dtls.WithVerifyPeerCertificate(func(chain [][]byte, _ [][]*x509.Certificate) error {
@@ -153,7 +154,7 @@ func (v *call) secure(fingerprint [sha256.Size]byte) (*keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.flights.shake(secure)
+	return v.flights.shake(secure, false)
 }
 
 func (v *call) Close() {

@@ -3,12 +3,14 @@ package rtc
 import (
 	"bytes"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
+	"github.com/pion/dtls/v3/pkg/protocol/handshake"
 )
 
 const (
@@ -19,6 +21,8 @@ const (
 	mostVisitFlights = 8 << 10
 	// mostRepeats bounds how often its last flight is sent again.
 	mostRepeats = 4
+	// pion may write mostWrites packets, each with one protected record at most. The channel numbers its own from there.
+	mostWrites = 16
 )
 
 // visitOptions offers as little as every browser will take, since each visit is sent the list.
@@ -40,19 +44,20 @@ type flights struct {
 	in     chan []byte
 	closed chan struct{}
 
-	mu      sync.Mutex
-	taken   int    // bytes
-	last    []byte // packet to be written
-	repeats int
-	over    bool
+	mu              sync.Mutex
+	taken           int    // bytes
+	last            []byte // packet to be written
+	writes, repeats int
+	agreed          agreement
+	over            bool
 }
 
 func newFlights(write func([]byte)) *flights {
 	return &flights{write: write, in: make(chan []byte, mostMail), closed: make(chan struct{})}
 }
 
-// shake runs the handshake of a connection that was made on f, and returns its keys.
-func (f *flights) shake(secure *dtls.Conn) (*keys, error) {
+// shake runs the handshake of a connection that was made on f, with f for its key log, and returns its keys.
+func (f *flights) shake(secure *dtls.Conn, isClient bool) (*keys, error) {
 	defer secure.Close()
 	defer time.AfterFunc(visitHandshake, func() { f.Close() }).Stop()
 	err := secure.Handshake()
@@ -60,11 +65,33 @@ func (f *flights) shake(secure *dtls.Conn) (*keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	agreed, err := agreementOf(secure)
-	if err != nil {
-		return nil, err
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	a := f.agreed
+	a.CipherSuiteID, a.IsClient, a.SequenceNumber = uint16(chaCha), isClient, mostWrites
+	if !isClient {
+		a.LocalRandom, a.RemoteRandom = a.RemoteRandom, a.LocalRandom
 	}
-	return newKeys(agreed)
+	return newKeys(a)
+}
+
+// Write takes the line of pion's key log. To have pion export its state, as a [conn] does, was a tenth of a visit's work.
+func (f *flights) Write(line []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var clientRandom []byte
+	_, err := fmt.Sscanf(string(line), "CLIENT_RANDOM %x %x", &clientRandom, &f.agreed.MasterSecret)
+	copy(f.agreed.LocalRandom[:], clientRandom)
+	return len(line), err
+}
+
+// overhear takes what the log lacks from a ServerHello, either way. A forged one could only spoil the keys. It needs mu.
+func (f *flights) overhear(packet []byte) {
+	if len(packet) <= recordHeader || packet[0] != handshakeRecord || packet[recordHeader] != byte(handshake.TypeServerHello) || be.Uint16(packet[3:]) != 0 {
+		return
+	}
+	const randomAt = recordHeader + handshake.HeaderLength + 2 // after the version
+	copy(f.agreed.RemoteRandom[:], packet[min(randomAt, len(packet)):])
 }
 
 // post takes a packet of the handshake.
@@ -73,6 +100,7 @@ func (f *flights) post(packet []byte) {
 	defer f.mu.Unlock()
 	f.taken += len(packet) + headersIPv4
 	if !f.over && f.taken <= mostVisitFlights {
+		f.overhear(packet)
 		offerTo(f.in, bytes.Clone(packet))
 	}
 }
@@ -99,7 +127,9 @@ func (f *flights) ReadFrom(b []byte) (int, net.Addr, error) {
 func (f *flights) WriteTo(b []byte, _ net.Addr) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.over {
+	f.writes++
+	if !f.over && f.writes <= mostWrites {
+		f.overhear(b)
 		f.last = bytes.Clone(b)
 		f.write(b)
 	}

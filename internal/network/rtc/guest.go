@@ -123,11 +123,12 @@ func (g *guest) shakeHands() {
 
 func (g *guest) secure() (*keys, error) {
 	defer g.dropFlights()
-	secure, err := dtls.ClientWithOptions(g.flights, net.UDPAddrFromAddrPort(g.path.Far), g.desk.options...)
+	options := append([]dtls.ClientOption{dtls.WithKeyLogWriter(g.flights)}, g.desk.options...)
+	secure, err := dtls.ClientWithOptions(g.flights, net.UDPAddrFromAddrPort(g.path.Far), options...)
 	if err != nil {
 		return nil, err
 	}
-	return g.flights.shake(secure)
+	return g.flights.shake(secure, true)
 }
 
 func (g *guest) dropFlights() {

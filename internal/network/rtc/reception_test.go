@@ -70,7 +70,7 @@ func (g *countedGate) Begin(came mesh.Time, bytes int) {
 
 // lobby is a tracker with both ways in.
 type lobby struct {
-	t         *testing.T
+	t         testing.TB
 	gate      *countedGate
 	reception *Reception
 	port      netip.AddrPort
@@ -80,7 +80,7 @@ type lobby struct {
 	machine   parrot
 }
 
-func newLobby(t *testing.T, address string, upload float64) *lobby {
+func newLobby(t testing.TB, address string, upload float64) *lobby {
 	log := slog.New(slog.DiscardHandler)
 	l := &lobby{t: t, loop: node.NewLoop()}
 	l.gate = &countedGate{Gate: httpd.NewGate(certain(host.Listen(address)), httpd.Limits{Upload: upload, Patience: door.UsualPatience}, log)}
@@ -249,14 +249,21 @@ func TestAViewerSoonFindsThatItsTrackerHasDied(t *testing.T) {
 	})
 }
 
+// callerAt returns the i'th of a crowd, each of whom has an address of its own, and no socket that ever opens.
+func callerAt(i int) *Caller {
+	return &Caller{
+		Local:    netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)}), 0).String(),
+		Fallback: func(string, transport.Events) transport.Pipe { return newSocket() },
+	}
+}
+
 // rush has so many knock at once, each from its own address, and then do what they are told. It returns how long after its turn each was in, and the longest wait.
 func (l *lobby) rush(size int) (late []time.Duration, longest time.Duration) {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for i := range size {
 		time.Sleep(time.Millisecond)
-		c := &Caller{Local: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, byte(i >> 8), byte(i)}), 0).String()}
-		c.Fallback = func(string, transport.Events) transport.Pipe { return newSocket() } // which never opens
+		c := callerAt(i)
 		call := func() bool {
 			in := make(chan bool, 2)
 			pipe := c.Call("", l.direct(), transport.Events{Opened: func() { in <- true }, Message: func(transport.Lane, []byte) {}, Closed: func() { in <- false }})
