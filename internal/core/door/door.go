@@ -34,6 +34,8 @@ const (
 	tellBytes = 3200
 	tellShare = 0.25
 	tellBurst = time.Second
+	// Those who come for the page have explainShare. That tells ten times as many as the whole upload could give the player to.
+	explainShare = 0.05
 
 	// An answer may be lost, so it is given up to mostRepeats more times. No more, or a forger could aim them at whoever waits.
 	mostRepeats = 3
@@ -67,10 +69,11 @@ type Door struct {
 	sources  map[mesh.Source]*source
 	calls    queue // within callMemory
 
-	busy    mesh.Time // until when the visits that have begun will take
-	delayed mesh.Time // until when the queue's last delay has yet to tell
-	telling mesh.Time // until when the share for telling is spoken for
-	counts  Counts
+	busy       mesh.Time // until when the visits that have begun will take
+	delayed    mesh.Time // until when the queue's last delay has yet to tell
+	telling    mesh.Time // until when the share for telling is spoken for
+	explaining mesh.Time // and the one for explaining
+	counts     Counts
 }
 
 // source is what is remembered of one, for as long as it has calls or turns.
@@ -93,7 +96,7 @@ type Counts struct {
 
 // New returns a door with nobody waiting.
 func New(now mesh.Time, cfg Config) *Door {
-	return &Door{patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, delayed: now, telling: now - tellBurst}
+	return &Door{patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, delayed: now, telling: now - tellBurst, explaining: now - tellBurst}
 }
 
 // Call judges one from a source that has proved its address.
@@ -160,6 +163,22 @@ func (d *Door) refuse(now mesh.Time, s *source) Verdict {
 	d.telling = max(d.telling, now-tellBurst) + d.pace.span(tellBytes/tellShare)
 	d.counts.Told++
 	return Tell
+}
+
+// MayExplain reports whether [Door.Explain] would.
+func (d *Door) MayExplain(now mesh.Time, from mesh.Source) bool {
+	s := d.sources[from]
+	return d.explaining <= now && s != nil && s.calls <= household
+}
+
+// Explain turns a refusal into a [Tell], for a caller that cannot ask, unless that would take too much of the upload.
+func (d *Door) Explain(now mesh.Time, from mesh.Source) bool {
+	if !d.MayExplain(now, from) {
+		return false
+	}
+	d.explaining = max(d.explaining, now-tellBurst) + d.pace.span(tellBytes/explainShare)
+	d.counts.Told++
+	return true
 }
 
 // Ask returns how long a source is to wait before it calls again. If it is not ok, it must not be answered.

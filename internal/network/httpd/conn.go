@@ -60,6 +60,7 @@ type conn struct {
 	raw      syscall.RawConn
 	gate     *Gate
 	proxied  bool
+	first    []byte        // what the gate has read already, which belongs to the reader
 	done     chan struct{} // closed once it is no longer open
 	written  atomic.Int64  // a guess at what has been sent, for a kernel that does not say
 	payload  atomic.Int64  // what the kernel has accepted
@@ -105,6 +106,11 @@ func newConn(g *Gate, accepted net.Conn) *conn {
 }
 
 func (c *conn) Read(b []byte) (int, error) {
+	if len(c.first) > 0 {
+		n := copy(b, c.first)
+		c.first = c.first[n:]
+		return n, nil
+	}
 	n, err := c.read(b[:min(len(b), quantum)])
 	if n == 0 || c.readAhead.Add(-int32(max(n, leastTurn))) >= 0 {
 		return n, err

@@ -72,3 +72,11 @@ func Postponed(r *http.Request) func() time.Duration {
 		return wait
 	}
 }
+
+// Untold is [Postponed] for a request that is not for a visit, and so costs the door nothing if it comes by a proxy.
+func Untold(r *http.Request) func() time.Duration {
+	if c := connOf(r); c == nil || c.proxied {
+		return nil
+	}
+	return Postponed(r)
+}

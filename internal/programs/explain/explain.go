@@ -77,8 +77,8 @@ func needTicket(advice string) Message {
 	return Message{Label: "No ticket", Heading: "You need a ticket to watch", Advice: advice, Obstacle: "no_ticket", proved: true}
 }
 
-// inLine words a wait so that the words change no more than every five seconds.
-func inLine(wait time.Duration) Message {
+// InLine words a wait so that the words change no more than every five seconds.
+func InLine(wait time.Duration) Message {
 	const step = 5 * time.Second
 	if wait <= 0 {
 		return Message{Label: "Joining", Heading: "It is your turn", Advice: Joining.Advice, proved: true}
@@ -175,7 +175,7 @@ type Teller struct {
 func (t *Teller) Tell(now mesh.Time, f Facts) Message {
 	m := f.message()
 	if f.Reason == status.InLine && m.Obstacle == "" {
-		m = inLine(f.Wait)
+		m = InLine(f.Wait)
 	}
 	if t.shown == (Message{}) {
 		t.shown, t.supported = Joining, now

@@ -3,12 +3,14 @@ package web
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strings"
 	"time"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/programs/explain"
 )
 
 // longestLoad is the slowest that the player may be expected to load. Beyond that,
@@ -19,7 +21,7 @@ const longestLoad = 15 * time.Second
 // It waits a second longer than the header, which could otherwise cancel the reload.
 const busyPage = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width"><title>Live broadcast</title>
 <body style="background:#0b0f17;color:#e9eef7;font:18px system-ui;text-align:center;padding:30vh 1em">
-Many people are arriving at once. This page will try again by itself.
+Many people are arriving at once. %s
 <script>setTimeout(() => location.reload(), (%d + 1) * 1000)</script>`
 
 // inlined returns the page with its style and scripts in it, which saves two or three round trips.
@@ -71,13 +73,19 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if name == s.peer && r.Method == http.MethodGet && !f.isHeldBy(r) {
 		httpd.NoteDownload(r)
 	}
+	var book func() time.Duration
+	if name == index {
+		book = httpd.Untold(r)
+	}
 	switch load := s.forecast(r, len(s.files[s.peer].plain)); {
 	case !ok:
 		http.NotFound(w, r)
 	case r.Method != http.MethodGet && r.Method != http.MethodHead:
 		http.Error(w, "use GET", http.StatusMethodNotAllowed)
+	case book != nil:
+		giveTurn(w, book())
 	case name == index && load > longestLoad, name == s.peer && load > 2*longestLoad: // the second, for those who skip the page
-		askToWait(w)
+		askToWait(w, longestLoad/3+rand.N(longestLoad), "This page will try again by itself.")
 	case contentName.MatchString(name):
 		f.serve(w, r, "max-age=31536000, immutable")
 	default: // a returning viewer asks each time, but downloads it only if it has changed
@@ -85,12 +93,18 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func askToWait(w http.ResponseWriter) {
-	wait := int((longestLoad/3 + rand.N(longestLoad)).Seconds())
-	w.Header().Set("Refresh", fmt.Sprint(wait))
+// giveTurn has the page call again when the door will let it in, on a new connection.
+func giveTurn(w http.ResponseWriter, wait time.Duration) {
+	w.Header().Set("Connection", "close")
+	askToWait(w, wait, explain.InLine(max(wait, time.Second)).Advice)
+}
+
+func askToWait(w http.ResponseWriter, wait time.Duration, advice string) {
+	seconds := int(math.Ceil(wait.Seconds()))
+	w.Header().Set("Refresh", fmt.Sprint(seconds))
 	w.Header().Set("Content-Type", kinds[".html"])
 	w.WriteHeader(http.StatusServiceUnavailable)
-	fmt.Fprintf(w, busyPage, wait)
+	fmt.Fprintf(w, busyPage, advice, seconds)
 }
 
 func (f file) isHeldBy(r *http.Request) bool {

@@ -1,0 +1,79 @@
+package httpd
+
+// A person who opens the page cannot knock, and a reset would leave them with the browser's own error. So a
+// refused call is first given a moment to show that it is for a page. It may then come in, to be told its turn.
+
+import (
+	"bytes"
+	"time"
+
+	"layermesh/internal/core/door"
+	"layermesh/internal/network/fair"
+	"layermesh/internal/network/node"
+)
+
+const (
+	// A call's first bytes follow its handshake at once, or within firstWithin. No more than mostPeeked calls are waited for.
+	firstWithin = 200 * time.Millisecond
+	mostPeeked  = 256
+	// firstLen holds a ClientHello with a post-quantum key, or a browser's request.
+	firstLen = 4096
+)
+
+// isForPage reports whether a call's first bytes may be a browser's request for one. Over TLS it offers HTTP/2, which Chromium and watch do not for a WebSocket.
+func isForPage(first []byte) bool {
+	return bytes.Contains(first, []byte("\x02h2\x08http/1.1")) || bytes.Contains(first, []byte("text/html"))
+}
+
+// isWhole reports whether no more need be read to tell that. A ClientHello may take two packets.
+func isWhole(first []byte) bool {
+	const handshake, header = 22, 5
+	return len(first) >= header && (first[0] != handshake || len(first) >= header+int(first[3])<<8+int(first[4]))
+}
+
+// refuse resets a call, unless it turns out to be for a page. It needs gate.mu.
+func (g *Gate) refuse(c *conn) {
+	if g.peeked == mostPeeked || !g.door.MayExplain(node.Now(), fair.SourceOf(c.client)) {
+		c.abort()
+		return
+	}
+	g.peeked++
+	go g.peek(c)
+}
+
+func (g *Gate) peek(c *conn) {
+	first := c.readFirst()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.peeked--
+	if !isForPage(first) || g.isClosed() || g.backlog.Len() >= g.backlogSize || !g.door.Explain(node.Now(), fair.SourceOf(c.client)) {
+		c.abort()
+		return
+	}
+	c.first, c.verdict = first, door.Tell
+	g.queue(c)
+}
+
+// readFirst returns what has come in time.
+func (c *conn) readFirst() []byte {
+	first := make([]byte, 0, firstLen)
+	_ = c.Conn.SetReadDeadline(time.Now().Add(firstWithin)) // if it has closed, so will the read
+	defer c.Conn.SetReadDeadline(time.Time{})
+	for !isWhole(first) && len(first) < cap(first) {
+		n, err := c.Conn.Read(first[len(first):cap(first)])
+		first = first[:len(first)+n]
+		if err != nil {
+			break
+		}
+	}
+	return first
+}
+
+func (g *Gate) isClosed() bool {
+	select {
+	case <-g.closed:
+		return true
+	default:
+		return false
+	}
+}
