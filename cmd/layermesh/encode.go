@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/textfile"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/video/encode"
 	"layermesh/internal/video/feed"
 	"layermesh/internal/video/feed/source"
@@ -63,6 +64,7 @@ type encodeCmd struct {
 	passthroughFlags
 
 	Origin    []string `default:"${origin}" placeholder:"URL" help:"The origin's admin address, or those of all the members of a group, with commas between (default: ${origin})."`
+	Channel   string   `placeholder:"NAME" help:"Which of the origin's channels to feed (default: the main one)."`
 	TokenFile string   `default:"layermesh-data/ingest.token" help:"The file that holds the origin's ingest token."`
 	Token     string   `env:"LAYERMESH_INGEST_TOKEN" help:"The token itself, in place of the file."`
 	Receipts  string   `default:"${receipts}" placeholder:"DIR" help:"Where to keep the last receipt, and the segments that are not yet due, for an origin that loses its disk. Best on another disk than the origin's (default: in the user's cache)."`
@@ -190,7 +192,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 			return nil, err
 		}
 	}
-	if client, err = ingest.NewClient(strings.Join(c.Origin, ","), token); err != nil {
+	if client, err = c.dial(token); err != nil {
 		return nil, err
 	}
 	format, err := client.AwaitFormat(ctx, log)
@@ -241,4 +243,18 @@ func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.C
 			time.Sleep(restartPause)
 		}
 	})
+}
+
+// dial returns a client of the channel's ingest.
+func (c *encodeCmd) dial(token string) (*ingest.Client, error) {
+	addresses := slices.Clone(c.Origin)
+	if c.Channel != "" {
+		if err := lineup.CheckName(c.Channel); err != nil {
+			return nil, err
+		}
+		for i, address := range addresses {
+			addresses[i] = lineup.Address(strings.TrimSpace(address), c.Channel)
+		}
+	}
+	return ingest.NewClient(strings.Join(addresses, ","), token)
 }

@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/relay"
 )
@@ -22,7 +23,8 @@ import (
 const relayPort = ":8083"
 
 type relayCmd struct {
-	Link       string       `arg:"" help:"The stream's link, in quotes."`
+	Link       string       `arg:"" help:"The stream's link, in quotes. The relay also carries every other channel of that origin which lists it."`
+	More       []string     `arg:"" optional:"" name:"more-links" help:"The links of other channels, if the origin does not list this relay, or cannot reach it."`
 	UploadMbps float64      `default:"100" placeholder:"N" help:"The most that the relay sends, in every way together (default: ${default})."`
 	RewindMB   uint16       `name:"rewind-mb" default:"200" placeholder:"N" help:"The memory for older video, which viewers who rewind then need not get from the origin (default: ${default})."`
 	Port       portFlags    `embed:"" set:"port=:8083"`
@@ -34,33 +36,57 @@ type relayCmd struct {
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
-	link, linkErr := streamlink.Parse(c.Link)
+	links, linkErr := parseLinks(c.Link, c.More)
 	upload, uploadErr := bytesPerSecond("--upload-mbps", &c.UploadMbps)
-	tickets, ticketErr := c.Tickets.source(link)
-	secret, secretErr := c.hlsSecret(link)
-	if err := cmp.Or(linkErr, uploadErr, ticketErr, secretErr); err != nil {
+	if err := cmp.Or(linkErr, uploadErr); err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(serverLog, nil))
+	first, log := links[0], slog.New(slog.NewTextHandler(serverLog, nil))
+	if _, err := c.stream(lineup.NameOf(first), first); err != nil { // before a key is made
+		return err
+	}
 	key, err := relayKey(c.Port.Data, log)
 	if err != nil {
 		return err
 	}
 	machine, _ := os.Hostname() // the name is only for the dashboard to show
-	r, err := relay.Start(relay.Config{Key: key, TrackersFile: filepath.Join(c.Port.Data, "trackers"), Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Link: link, Upload: upload, Memory: int(min(int64(c.RewindMB)*1e6, math.MaxInt)), Tickets: tickets, HLSSecret: secret, Network: rtc.Config{
-		Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: link.ICE, Public: c.PublicIP, Loopback: link.IsLocal(),
-	}}, log)
+	host, err := relay.NewHost(relay.Config{
+		Key: key, Name: strings.TrimSpace(machine + " " + c.Port.address(relayPort)), Upload: upload, Memory: int(min(int64(c.RewindMB)*1e6, math.MaxInt)),
+		Network: rtc.Config{Listen: cmp.Or(c.UDP, c.Port.address(relayPort)), ICE: first.ICE, Public: c.PublicIP, Loopback: first.IsLocal()},
+	}, log)
 	if err != nil {
 		return err
 	}
-	defer r.Close()
-	listener, _, err := c.Port.open(ctx, relayPort, r.Limits(), log)
+	defer host.Close()
+	carrier, err := lineup.Carry("relay", links, func(name string, link streamlink.Link) (lineup.Service, error) {
+		s, err := c.stream(name, link)
+		if err != nil {
+			return nil, err
+		}
+		return host.Carry(s, logOf(log, name)), nil
+	}, log)
+	if err != nil {
+		return err
+	}
+	defer carrier.Close()
+	listener, _, err := c.Port.open(ctx, relayPort, host.Limits(), log)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	log.Info("relaying", "stream", link.Stream.Name, "listen", listener.Addr(), "key", r.Health().Key, "hls", link.HLSPath()+streamlink.MasterPlaylist)
-	return httpd.Serve(ctx, listener, r, log)
+	log.Info("relaying", "stream", first.Stream.Name, "listen", listener.Addr(), "key", host.Key(), "hls", first.HLSPath()+streamlink.MasterPlaylist)
+	return httpd.Serve(ctx, listener, carrier, log)
+}
+
+// stream returns what the flags say of one channel.
+func (c *relayCmd) stream(name string, link streamlink.Link) (relay.Stream, error) {
+	file := "trackers"
+	if name != lineup.Main {
+		file += "-" + name
+	}
+	tickets, ticketErr := c.Tickets.source(link)
+	secret, secretErr := c.hlsSecret(link)
+	return relay.Stream{Link: link, TrackersFile: filepath.Join(c.Port.Data, file), Tickets: tickets, HLSSecret: secret}, cmp.Or(ticketErr, secretErr)
 }
 
 // relayKey returns the key in a relay's data folder, which it makes if there is none. It returns nil

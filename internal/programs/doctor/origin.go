@@ -96,7 +96,7 @@ func askAdmin(ctx context.Context, cfg settings.Config, path string) (text []byt
 	if err != nil {
 		return nil, 0
 	}
-	u := url.URL{Scheme: "http", Path: path}
+	u := url.URL{Scheme: "http", Path: cfg.AdminPath() + path}
 	if (cfg.Host != "" || cfg.TLSCert != "") && !at.IP.IsLoopback() {
 		u.Scheme = "https"
 	}
@@ -106,7 +106,7 @@ func askAdmin(ctx context.Context, cfg settings.Config, path string) (text []byt
 	if !at.IP.IsLoopback() && !slices.Contains(ownAddresses(), at.AddrPort().Addr().Unmap()) {
 		return nil, 0 // the token stays on this machine
 	}
-	u.Host, u.User = at.String(), url.UserPassword("doctor", folder.ReadAdminToken(cfg.Data))
+	u.Host, u.User = at.String(), url.UserPassword("doctor", folder.ReadAdminToken(cfg.Home()))
 	// The certificate is for the public name, and has a check of its own.
 	client := &http.Client{Timeout: localPatience, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	reply, text, err := get(ctx, client, u.String())

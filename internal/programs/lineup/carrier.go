@@ -124,14 +124,6 @@ func (c *Carrier) named(name string) *carried {
 	return c.find(func(ch *carried) bool { return ch.name == name })
 }
 
-// Services returns those that are running.
-func (c *Carrier) Services() (all []Service) {
-	for _, ch := range c.all() {
-		all = append(all, ch.Service)
-	}
-	return all
-}
-
 // accept takes up a channel, or notes that it goes on. An invitation that is played again changes nothing.
 func (c *Carrier) accept(link streamlink.Link, signed time.Time) error {
 	c.changing.Lock()

@@ -34,6 +34,7 @@ type demand struct {
 	children int     // who have places
 	hls      float64 // bytes a second, for televisions and caches
 	replays  float64 // likewise, but they give way to all that is live
+	ceded    float64 // the part of the relay that its other streams have
 }
 
 // plan is a division of the upload.
@@ -48,7 +49,7 @@ type plan struct {
 // divide gives every child its base, then HLS what it takes, then the children as many more
 // layers as all of them can have. Replays and then the mesh have the rest.
 func divide(upload float64, cores int, d demand) plan {
-	port, places := mostShare*upload, min(cores*placesPerCore, mostPlaces)
+	port, places := mostShare*upload, int((1-d.ceded)*float64(min(cores*placesPerCore, mostPlaces)))
 	// The mesh has the cores that the port leaves.
 	meshBeside := func(taken float64) float64 {
 		return min(upload-taken, port, meshPerCore*min(float64(cores)-taken/uploadPerCore, meshCores))

@@ -31,7 +31,8 @@ func (t *televisions) served() (counts [stream.MaxLayers + 1]int64) {
 	return counts
 }
 
-func (r *Relay) figures() []metrics.Figure {
+// Figures returns its metrics.
+func (r *Relay) Figures() []metrics.Figure {
 	h, segments := r.Health(), int64(0)
 	for _, n := range h.HLSSegments {
 		segments += n
@@ -47,7 +48,7 @@ func (r *Relay) figures() []metrics.Figure {
 		metrics.Of("places_held", "Viewers that it is serving so.", h.Children),
 		metrics.Of("places_awaited", "Viewers that are waiting for a place.", h.Queued),
 		metrics.Of("place_layers", "Layers that each of those it serves may have.", h.ChildLayers),
-		metrics.Of("upload_limit_bytes_per_second", "The most that it may send.", r.upload),
+		metrics.Of("upload_limit_bytes_per_second", "The most that it may send.", r.given.Load()),
 		metrics.Of("sent_bytes_total", "All that it has sent.", h.SentBytes),
 		metrics.Of("mesh_bytes_total", "Video sent to neighbours in the mesh.", h.MeshBytes),
 		metrics.Of("https_bytes_total", "Objects sent over HTTPS, live or older.", h.SocketBytes),

@@ -1,6 +1,7 @@
 // Package relay is a viewer on a server. It fetches from the mesh like any other, and gives
 // its upload to the mesh, to viewers who cannot use WebRTC, and to players of HLS.
 //
+//	host.go     what its streams have in common
 //	source.go   what it has to give, learned from its own peer
 //	quality.go  how many layers that fetches
 //	budget.go   how its upload is divided; ration.go holds HLS and caches to their part
@@ -22,6 +23,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -38,6 +40,8 @@ import (
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
+	"layermesh/internal/programs/budget"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/metrics"
 	"layermesh/internal/video/hls"
 )
@@ -54,7 +58,6 @@ const (
 
 // Config says what to relay, and how.
 type Config struct {
-	Link    streamlink.Link
 	Network rtc.Config
 	Upload  float64 // in bytes a second, for everything
 	Memory  int     // the bytes of older video that it keeps for viewers who rewind
@@ -63,70 +66,85 @@ type Config struct {
 	Key  ed25519.PrivateKey
 	Name string
 
+	// The rest is as in [Stream].
+	Link         streamlink.Link
+	TrackersFile string
+	Tickets      ticket.Source
+	HLSSecret    []byte
+}
+
+// Stream is one that a relay is to carry.
+type Stream struct {
+	Link streamlink.Link
 	// TrackersFile, if set, is where it remembers the broadcast's latest trackers.
 	TrackersFile string
-
 	// If the link has an issuer, the relay needs Tickets of its own, and signs the sessions of HLS players with HLSSecret.
 	Tickets   ticket.Source
 	HLSSecret []byte
 }
 
-// Relay is a relay's web service: its objects, its HLS, /healthz and /metrics.
+// Relay is a relay's web service for one stream: its objects, its HLS, /healthz and /metrics.
 type Relay struct {
 	http.Handler
-	tag, id, name string
-	key           ed25519.PrivateKey
-	upload        float64
-	log           *slog.Logger
-	stack         *rtc.Stack
-	viewer        *viewer.Viewer
-	began         time.Time
-	hls           *hls.Server
-	hlsGate       *hlsGate // with tickets
-	ration        ration
-	televisions   televisions
-	plays         chan peer.Play
-	stop          context.CancelFunc
-	running       sync.WaitGroup
-	places        *places
-	memory        *memory
-	visitors      visitors
-	source        *source // which belongs to the viewer's loop
+	*Host
+	alone       bool // the host is closed with it
+	named       bool // it is not the main channel
+	tag, id     string
+	share       *budget.Share
+	given       atomic.Int64 // what that comes to, in bytes a second
+	log         *slog.Logger
+	stack       *rtc.Share
+	viewer      *viewer.Viewer
+	began       time.Time
+	hls         *hls.Server
+	hlsGate     *hlsGate // with tickets
+	ration      ration
+	televisions televisions
+	plays       chan peer.Play
+	stop        context.CancelFunc
+	running     sync.WaitGroup
+	places      *places
+	memory      *memory
+	visitors    visitors
+	source      *source // which belongs to the viewer's loop
 }
 
-// Start joins the mesh. Serve the relay behind a gate with its [Relay.Limits].
+// Start runs a relay for only the stream of [Config.Link]. Serve it behind a gate with its [Host.Limits].
 func Start(cfg Config, log *slog.Logger) (*Relay, error) {
-	cfg.Network.Capacity = min(cfg.Upload, meshPerCore*float64(min(runtime.GOMAXPROCS(0), meshCores)))
-	stack, err := rtc.Listen(cfg.Network)
+	h, err := NewHost(cfg, log)
 	if err != nil {
 		return nil, err
 	}
-	if most := float64(runtime.GOMAXPROCS(0)) * uploadPerCore; cfg.Upload > most {
-		log.Warn("too few cores for this upload; using less", "mbps", most/mesh.Mbps)
-		cfg.Upload = most
-	}
-	if cfg.Key == nil {
-		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
-	}
+	r := h.Carry(Stream{cfg.Link, cfg.TrackersFile, cfg.Tickets, cfg.HLSSecret}, log)
+	r.alone = true
+	return r, nil
+}
+
+// Carry joins one stream's mesh.
+func (h *Host) Carry(cfg Stream, log *slog.Logger) *Relay {
+	share := h.budget.Join(1)
+	upload, stack := max(share.Claim(0), leastUpload), h.stack.Share()
 	link, mux := recalled(cfg.Link, cfg.TrackersFile), http.NewServeMux()
 	names := namesOf(link, cfg.HLSSecret)
 	r := &Relay{
-		Handler: mux, tag: link.TagText(), id: rand.Text(), name: cfg.Name, key: cfg.Key, upload: cfg.Upload, log: log, stack: stack,
-		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(cfg.Upload, runtime.GOMAXPROCS(0)),
+		Handler: mux, tag: link.TagText(), id: rand.Text(), Host: h, share: share, named: lineup.NameOf(link) != lineup.Main, log: log, stack: stack,
+		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(upload, runtime.GOMAXPROCS(0)),
 	}
 	r.source = &source{
 		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.visitors.came = map[string]time.Time{}
-	r.memory = &memory{id: link.Stream, limit: cfg.Memory, allow: r.ration.allowReplay}
+	r.memory = &memory{id: link.Stream, limit: h.memory, allow: r.ration.allowReplay}
 	r.hls.Allow, r.hls.Refund = r.televisions.counting(r.hls.Names, r.ration.allow), r.ration.refund
 	own := peer.Config{
-		RelayKey: cfg.Key, Upload: cfg.Upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,
+		RelayKey: h.key, Upload: upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,
 	}
-	q := quality{source: r.source, upload: cfg.Upload}
+	r.given.Store(int64(upload))
+	q := quality{source: r.source}
 	own.Rules.Layers = func(s peer.Stats) int {
 		held, _, _ := r.places.count()
+		q.upload = float64(r.given.Load())
 		return q.layers(node.Now(), s, held)
 	}
 	r.viewer = viewer.JoinAsRelay(stack, link, own, player{r})
@@ -148,7 +166,7 @@ func Start(cfg Config, log *slog.Logger) (*Relay, error) {
 	r.running.Go(func() { r.report(ctx, cfg.TrackersFile) })
 	r.running.Go(func() { catchUp(ctx, r.hls, r.memory) })
 	r.running.Go(func() { r.packageHLS(ctx) })
-	return r, nil
+	return r
 }
 
 // routes returns all that the relay serves, by path.
@@ -158,7 +176,7 @@ func (r *Relay) routes(link streamlink.Link) map[string]http.Handler {
 		r.source.objects.PastFolder(): r.source.objects.ServePast(r.memory),
 		link.HLSPath():                r.hls,
 		"/healthz":                    http.HandlerFunc(r.health),
-		"/metrics":                    metrics.Handler("relay", r.figures),
+		"/metrics":                    metrics.Handler("relay", r.Figures),
 	}
 }
 
@@ -196,27 +214,23 @@ func logged(source ticket.Source, log *slog.Logger) ticket.Source {
 	}
 }
 
-// Limits returns those of the relay's port, which shares one upload with the mesh.
-func (r *Relay) Limits() httpd.Limits {
-	counted := r.stack.Sent()
-	return httpd.Limits{Upload: r.upload, Elsewhere: func() int {
-		before := counted
-		counted = r.stack.Sent()
-		return int(counted - before)
-	}}
-}
-
 // Close leaves the mesh.
 func (r *Relay) Close() {
 	r.stop()
 	r.running.Wait()
 	r.viewer.Leave()
 	r.stack.Close()
+	r.share.Leave()
+	if r.alone {
+		r.Host.Close()
+	}
 }
 
 // replan keeps the plan up with the demand.
 func (r *Relay) replan(ctx context.Context) {
-	given, changed := r.upload, mesh.Time(0)
+	given, changed := float64(r.given.Load()), mesh.Time(0)
+	var toMesh float64
+	sent := r.stack.Sent()
 	var d demand
 	var told transport.Diagnosis
 	for ticks := time.Tick(reviewEvery); ; {
@@ -238,13 +252,20 @@ func (r *Relay) replan(ctx context.Context) {
 		live, replays := r.ration.drawn()
 		d.hls += (live - d.hls*reviewEvery.Seconds()) / rationMemory.Seconds()
 		d.replays += (replays - d.replays*reviewEvery.Seconds()) / rationMemory.Seconds()
-		now := node.Now()
+		before := sent
+		sent = r.stack.Sent()
+		toMesh += (float64(sent-before) - toMesh*reviewEvery.Seconds()) / rationMemory.Seconds()
+		share, now := r.claim(d, toMesh), node.Now()
+		r.given.Store(int64(share))
+		r.places.setUpload(share)
+		r.memory.setLimit(int(float64(r.Host.memory) * (r.share.Part() / r.upload)))
+		d.ceded = 1 - share/r.upload
 		p := r.places.review(now, d, baseLen)
 		if len(d.format.Ladder) > 0 {
 			r.ration.refill(p.hls, headroom*d.format.Rate(1), reviewEvery)
 			r.ration.leave(p.replays, reviewEvery)
 		}
-		if math.Abs(p.mesh-given) > planSlack*p.mesh && now >= changed+planEvery {
+		if math.Abs(p.mesh-given) > planSlack*p.mesh && now >= changed+planEvery || given > share {
 			given, changed = p.mesh, now
 			r.viewer.SetUpload(given)
 		}

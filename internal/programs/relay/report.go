@@ -3,7 +3,6 @@ package relay
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,7 +47,7 @@ func (r *Relay) Health() Health {
 	var p plan
 	h.Children, h.Queued, p = r.places.count()
 	h.Addr, h.Places, h.ChildLayers, h.SocketBytes = r.viewer.Addr(), p.places, p.layers, r.source.objects.Sent()
-	h.Tag, h.Key, h.Server, h.Name = r.tag, dashboard.KeyText(r.key.Public().(ed25519.PublicKey)), r.id, r.name
+	h.Tag, h.Key, h.Server, h.Name = r.tag, r.Key(), r.id, r.name
 	h.UptimeMS, h.HLSBytes = time.Since(r.began).Milliseconds(), r.hls.Sent()
 	h.MeshBytes, h.HLSSegments = s.ServedBytes, r.televisions.served()
 	h.SentBytes = r.stack.Sent() + h.SocketBytes + h.HLSBytes
@@ -61,6 +60,9 @@ func (r *Relay) health(w http.ResponseWriter, req *http.Request) {
 	}
 	h := r.Health()
 	h.Addr, h.Name, h.Tag = 0, "", dashboard.Veil(h.Tag) // anyone can read this
+	if r.named || r.hasOthers() {                        // channels have one key, so a name is all that an unlisted one's link has to itself
+		h.Stream = ""
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	if !h.OK {

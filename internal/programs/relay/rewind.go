@@ -235,3 +235,10 @@ func get(address string) (status int, body []byte) {
 	}
 	return reply.StatusCode, body
 }
+
+// setLimit changes how many bytes it may hold, from the next that it takes.
+func (m *memory) setLimit(bytes int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.limit = bytes
+}

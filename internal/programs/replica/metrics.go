@@ -5,7 +5,8 @@ import (
 	"layermesh/internal/programs/metrics"
 )
 
-func (r *Replica) figures() (all []metrics.Figure) {
+// Figures returns its metrics.
+func (r *Replica) Figures() (all []metrics.Figure) {
 	r.loop.Do(func(now mesh.Time) {
 		all = []metrics.Figure{
 			metrics.Flag("ok", "1 if an origin that is serving is connected.", now-r.heard < originSilence),

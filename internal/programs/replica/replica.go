@@ -92,7 +92,7 @@ func Start(c Config, log *slog.Logger) *Replica {
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
 	mux.Handle("/", web.Handler())
 	mux.HandleFunc("GET /healthz", r.health)
-	mux.Handle("GET /metrics", metrics.Handler("tracker", r.figures))
+	mux.Handle("GET /metrics", metrics.Handler("tracker", r.Figures))
 	mux.HandleFunc("GET "+readings.Folder()+objects.NowName, readings.ServeNow)
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())

@@ -277,7 +277,7 @@ func (c Config) Resolved() Config {
 
 // ACME says where the certificate comes from, if Host is set.
 func (c Config) ACME() httpd.ACME {
-	return httpd.ACME{Host: c.Host, Directory: c.ACMEDirectory, Email: c.ACMEEmail, Data: c.Data}
+	return httpd.ACME{Host: c.Host, Directory: c.ACMEDirectory, Email: c.ACMEEmail, Data: c.Home()}
 }
 
 // Upload returns the most that may be sent, in bytes a second.
