@@ -4,9 +4,6 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	"layermesh/internal/core/mesh"
-	"layermesh/internal/network/node"
 )
 
 const (
@@ -27,7 +24,7 @@ type Port struct {
 	mu      sync.Mutex
 	lenders []*Lender
 	limit   float64
-	faded   mesh.Time
+	faded   time.Time
 }
 
 // Lender is one channel's part in a port. It is safe for concurrent use.
@@ -87,8 +84,8 @@ func (l *Lender) Offer(spare float64) (cost float64) {
 }
 
 func (p *Port) fade() {
-	now := node.Now()
-	left := math.Exp(-max(now-p.faded, 0).Seconds() / portMemory.Seconds())
+	now := time.Now()
+	left := math.Exp(-now.Sub(p.faded).Seconds() / portMemory.Seconds())
 	p.faded = now
 	for _, l := range p.lenders {
 		l.visits, l.spent = left*l.visits, left*l.spent
