@@ -11,13 +11,14 @@ import (
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/replica"
 )
 
 const trackerPort = ":8082"
 
 type trackerCmd struct {
-	Link       string    `arg:"" help:"The stream's link, in quotes."`
+	Link       string    `arg:"" help:"The stream's link, in quotes. The tracker also serves every other channel of that origin which lists it."`
 	UploadMbps float64   `default:"60" placeholder:"N" help:"This computer's upload (default: ${default})."`
 	Port       portFlags `embed:"" set:"port=:8082"`
 }
@@ -29,14 +30,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log := slog.New(slog.NewTextHandler(serverLog, nil))
-	self := locator{port: &c.Port, plain: trackerPort, log: log}
-	err := self.start(ctx, link, servers.Tracker, func() ([]string, error) {
-		own, err := c.Port.own(link.Trackers, trackerPort)
-		if err != nil && len(link.Trackers) > 1 && !link.Lone { // the first is the origin's own
-			return c.Port.own(link.Trackers[1:], trackerPort)
-		}
-		return own, err
-	})
+	first, err := c.locate(ctx, link, log)
 	if err != nil {
 		return err
 	}
@@ -55,8 +49,33 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	}
 	defer reception.Close()
 
-	r := replica.Start(replica.Config{Link: link, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded, Reception: reception}, log)
-	defer r.Close()
+	carrier, err := lineup.Carry("tracker", []streamlink.Link{link}, func(name string, own streamlink.Link) (_ lineup.Service, err error) {
+		self, log := first, logOf(log, name)
+		if own.Stream.Tag() != link.Stream.Tag() {
+			self, err = c.locate(ctx, own, log)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return replica.Start(replica.Config{Link: own, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded, Reception: reception}, log), nil
+	}, log)
+	if err != nil {
+		return err
+	}
+	defer carrier.Close()
 	log.Info("waiting for the origin", "stream", link.Stream.Name, "listen", listener.Addr())
-	return httpd.Serve(ctx, listener, r, log)
+	return httpd.Serve(ctx, listener, carrier, log)
+}
+
+// locate finds which of a channel's trackers this is.
+func (c *trackerCmd) locate(ctx context.Context, link streamlink.Link, log *slog.Logger) (*locator, error) {
+	self := &locator{port: &c.Port, plain: trackerPort, log: log}
+	err := self.start(ctx, link, servers.Tracker, func() ([]string, error) {
+		own, err := c.Port.own(link.Trackers, trackerPort)
+		if err != nil && len(link.Trackers) > 1 && !link.Lone { // the first is the origin's own
+			return c.Port.own(link.Trackers[1:], trackerPort)
+		}
+		return own, err
+	})
+	return self, err
 }

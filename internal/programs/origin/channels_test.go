@@ -377,6 +377,7 @@ func TestAGroupATrackerAndARelayCarryEveryChannel(t *testing.T) {
 func testAGroupATrackerAndARelayCarryEveryChannel(t *testing.T) {
 	g, base, tracker, relayAt := &team{T: t}, withChannels(t, "main", "second", "third"), ports.Loopback(), ports.Loopback()
 	base.Trackers, base.Relays = []string{"http://" + tracker}, []string{"http://" + relayAt}
+	base.SegmentMs = 1000
 	g.begin(base, 3, nil)
 	// The others are begun beside the running group.
 	for _, name := range []string{"second", "third"} {

@@ -28,13 +28,14 @@ const originSilence = 5 * time.Second
 // Replica is a tracker's web service: its sockets, the player page, /healthz and /metrics.
 type Replica struct {
 	http.Handler
-	loop    *node.Loop
-	site    *transport.Site
-	board   *transport.SignalServer
-	machine *lone.Tracker
-	heard   mesh.Time // when it last learned the time
-	stop    context.CancelFunc
-	seeking sync.WaitGroup
+	loop      *node.Loop
+	site      *transport.Site
+	board     *transport.SignalServer
+	machine   *lone.Tracker
+	heard     mesh.Time // when it last learned the time
+	stop      context.CancelFunc
+	seeking   sync.WaitGroup
+	reception *rtc.Reception // or nil
 }
 
 // New starts a tracker for the link's stream, on a host with the given upload
@@ -60,7 +61,7 @@ type Config struct {
 func Start(c Config, log *slog.Logger) *Replica {
 	link, upload := c.Link, c.Upload
 	mux := http.NewServeMux()
-	r := &Replica{Handler: mux, loop: node.NewLoop()}
+	r := &Replica{Handler: mux, loop: node.NewLoop(), reception: c.Reception}
 	readings := objectserver.New(objectserver.Config{Names: objects.Names{Tag: link.Stream.Tag()}, Clock: r.readClock})
 	r.loop.Do(func(now mesh.Time) {
 		r.site = transport.NewSite(r.loop, link)
@@ -126,4 +127,7 @@ func (r *Replica) Close() {
 	r.seeking.Wait()
 	r.loop.Do(func(mesh.Time) { r.board.Close() })
 	r.loop.Stop()
+	if r.reception != nil {
+		r.reception.Dismiss(r.board)
+	}
 }
