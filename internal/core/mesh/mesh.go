@@ -129,7 +129,7 @@ type Network interface {
 	Dial(to, via Addr)
 	// Send queues a frame. Frames to or from a tracker need no connection;
 	// any other is dropped without one. Frames may overtake each other, and
-	// bulk frames (see wire.Bulk) should give way to the rest.
+	// bulk frames (see wire.Bulk) should give way to the rest, and may be given up after [BulkLifetime].
 	Send(to Addr, f Frame)
 	// Hangup abandons a Dial, or closes a connection once the frames that are
 	// not bulk have left. The caller is not told Closed.
@@ -155,3 +155,7 @@ func (s State) String() string {
 	}
 	return [...]string{"joining", "queued", "base_only", "playing", "off_air"}[s]
 }
+
+// BulkLifetime is how long a transport should try to deliver a bulk frame. Its block has been asked of another parent by then.
+// To go on would only hold up what follows it, and fill an uplink that has fallen.
+const BulkLifetime = 1500 * time.Millisecond

@@ -378,11 +378,19 @@ func (p *Pacer) Review(now mesh.Time) {
 		p.lower(now, p.rate*deepestCut)
 		p.through = now
 	case !sending && silence >= longSilence && now-p.cut >= cutMemory:
-		p.setRate(max(p.rate, min(2*p.rate, cmp.Or(p.limit, idleRate))))
+		p.setRate(max(p.rate, min(2*p.rate, p.untriedRate())))
 	case !sending || silence < lostReceipts:
 		return
 	}
 	p.heard = now
+}
+
+// untriedRate returns the most to assume of a link that nobody asks for anything. A stated limit is no evidence that it has recovered.
+func (p *Pacer) untriedRate() float64 {
+	if p.limit > 0 {
+		return firstGuess
+	}
+	return idleRate
 }
 
 // Carries says that the link has been carrying so much that is not paced. Unless that has been

@@ -344,3 +344,18 @@ func TestALinkThatIsBusyOnlyInBurstsIsFoundOut(t *testing.T) {
 		t.Errorf("after 20 s the estimate is %.0f of %.0f", p.Rate(), rate)
 	}
 }
+
+func TestAStatedLimitIsNoEvidenceThatAChokedUplinkHasRecovered(t *testing.T) {
+	p, now := pacer.New(start, 20*mesh.Mbps), start
+	for range 3 {
+		now += 2 * time.Second
+		p.Choked(now)
+	}
+	for range 120 {
+		now += 500 * ms
+		p.Review(now)
+	}
+	if guess := pacer.New(start, 0).Rate(); p.Rate() != guess {
+		t.Errorf("with nothing sent, it came back to %.0f, where a newcomer assumes %.0f", p.Rate(), guess)
+	}
+}

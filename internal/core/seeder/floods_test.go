@@ -102,6 +102,24 @@ func TestABlockLostOnItsWayMayBeAskedForAgain(t *testing.T) {
 	}
 }
 
+func TestABlockOfTheBaseMayBeLostTwiceButIsNotSentAFourthTime(t *testing.T) {
+	s := newFixture(t, 4)
+	s.join(ann, 100_000)
+	for range 5 {
+		s.run(300 * time.Millisecond)
+		s.Say(ann, script.Ask(s.show.First, 0, 1))
+	}
+	sent := 0
+	for _, m := range script.Heard[*wire.Piece](s.Scene, ann) {
+		if m.Ref == (wire.Ref{Seq: s.show.First, Piece: 1}) && m.Offset == 0 {
+			sent++
+		}
+	}
+	if sent != 3 {
+		t.Errorf("it was sent %d times", sent)
+	}
+}
+
 func TestARequestMayRideWithAnotherFrame(t *testing.T) {
 	s := newFixture(t, 4)
 	s.join(ann, 100_000)

@@ -225,11 +225,10 @@ func (l *line) hear(now mesh.Time) verdict {
 }
 
 // followLine parts with the children that a line which has been cut cannot keep. After a flood that is nearly all,
-// since only hanging up ends the resends. So those who have lied to get this far lose their places by it.
+// since hanging up ends the resends at once. So those who have lied to get this far lose their places by it.
 func (s *Seeder) followLine(now mesh.Time) {
 	s.line.tried = s.use >= slackUse
 	cut, flooded := s.line.review(now, s.nextTick, len(s.seeds) == 0 || len(s.server.Children()) == 0)
-	s.endRepairs(now)
 	if !cut {
 		return
 	}
@@ -237,17 +236,6 @@ func (s *Seeder) followLine(now mesh.Time) {
 		n := len(s.server.Children())
 		if sent, _ := heldUp(now, c); sent != 0 && (n > s.line.affordable() || flooded && n > leastHeld) {
 			s.dismiss(now, c.Addr)
-		}
-	}
-}
-
-// endRepairs hangs up on the children whose slices are stuck, while the line is cut. Repairs back off for seconds,
-// and then bring only stale blocks, so a new connection is quicker.
-func (s *Seeder) endRepairs(now mesh.Time) {
-	for _, c := range slices.Backward(s.server.Children()) {
-		if t := c.Testimony; s.line.upload < s.cfg.Upload && t.Sent != 0 && t.Awaited != 0 && now-t.Awaited > receiptWait {
-			s.server.Forget(c.Addr)
-			s.up.Hangup(c.Addr) // with no Dismiss, so that it comes straight back
 		}
 	}
 }

@@ -16,6 +16,7 @@ type partial struct {
 	Packet
 	missing int       // bytes that were dropped, headers included
 	again   mesh.Time // when they next arrive
+	expiry  mesh.Time // when its sender gives it up
 	drops   uint8     // in a row
 }
 
@@ -47,7 +48,7 @@ func (in *intake) arrive(p *Packet) bool {
 	if l.paused || !blocked && in.loss == 0 && in.fit(cost) == cost {
 		return l.down.admit(l.now, p, cost, l.paused)
 	}
-	in.partials = append(in.partials, partial{Packet: *p, missing: cost})
+	in.partials = append(in.partials, partial{Packet: *p, missing: cost, expiry: p.expiresAt(l.now)})
 	last := len(in.partials) - 1
 	if in.offer(&in.partials[last]); !blocked && in.partials[last].missing == 0 {
 		in.partials = slices.Delete(in.partials, last, last+1)
@@ -113,6 +114,9 @@ func (in *intake) wake(now mesh.Time) {
 	kept := in.partials[:0]
 	for i := range in.partials {
 		p := &in.partials[i]
+		if p.expiry <= now {
+			continue
+		}
 		if p.missing > 0 && p.again <= now {
 			in.offer(p)
 		}
@@ -130,7 +134,7 @@ func (in *intake) nextWake() mesh.Time {
 	next := mesh.Never
 	for i := range in.partials {
 		if p := &in.partials[i]; p.missing > 0 {
-			next = min(next, p.again)
+			next = min(next, p.again, p.expiry)
 		}
 	}
 	return next

@@ -80,6 +80,14 @@ func (a *association) dropFrames() {
 // lane is 0 for blocks and 1 for the rest, which are ordered apart.
 func (o *outgoing) lane() int { return int(min(o.use^Blocks, 1)) }
 
+// expiresAt returns when a message that sets out now is given up.
+func (p *Packet) expiresAt(now mesh.Time) mesh.Time {
+	if p.bulk() {
+		return now + mesh.BulkLifetime
+	}
+	return mesh.Never
+}
+
 type delayedAck struct {
 	at mesh.Time
 	of *association
@@ -116,6 +124,7 @@ func (s *sctp) post(a *association, o *outgoing) {
 	s.advance(now)
 	s.Frames++
 	s.stamp(&o.Packet)
+	o.expiry = o.expiresAt(now)
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
 			s.Dropped++
@@ -128,6 +137,7 @@ func (s *sctp) post(a *association, o *outgoing) {
 		s.depart(now, o)
 	} else {
 		a.backlog, s.waiting = append(a.backlog, *o), append(s.waiting, a)
+		a.wake = min(a.wake, o.expiry)
 	}
 }
 
@@ -153,6 +163,7 @@ func signalling(from, to mesh.Addr, kind Signal, named mesh.Addr) outgoing {
 // postAt holds a message back until o.At, unless the association already has one waiting.
 func (s *sctp) postAt(a *association, o *outgoing) {
 	if s.advance(s.link.now); len(a.backlog) == 0 {
+		o.expiry = mesh.Never
 		a.backlog, a.wake, s.waiting = append(a.backlog, *o), o.At, append(s.waiting, a)
 	}
 }
@@ -160,19 +171,26 @@ func (s *sctp) postAt(a *association, o *outgoing) {
 // pump sends what it can of a backlog, and hands on the messages that are whole.
 func (s *sctp) pump(now mesh.Time, a *association) {
 	var held [2]bool // by lane
+	skips := 0       // packets that tell the far end of blocks given up
 	a.wake = mesh.Never
 	kept := a.backlog[:0]
 	for i := range a.backlog {
 		o := &a.backlog[i]
 		lane := &held[o.lane()]
+		if now >= o.expiry {
+			skips = 1
+			continue
+		}
 		if s.transmit(now, a, o) && !*lane {
 			s.depart(now, o)
 		} else {
 			*lane, kept = true, append(kept, *o)
+			a.wake = min(a.wake, o.expiry)
 		}
 	}
 	clear(a.backlog[len(kept):])
 	a.backlog = kept
+	s.overhead(now, Resends, skips, ackBytes)
 }
 
 // transmit sends a message's packets as far as the window allows, and reports whether

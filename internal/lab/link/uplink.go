@@ -30,6 +30,7 @@ type outgoing struct {
 	Packet
 	left, lost int32 // bytes yet to send, and bytes to send again
 	use        Use
+	expiry     mesh.Time // when the WebRTC wire gives it up
 }
 
 type queue struct {

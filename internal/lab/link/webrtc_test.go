@@ -187,7 +187,7 @@ func TestLossCostsTimeAndBytesButNeverOrder(t *testing.T) {
 		spent, repaired := w.tab(ann), int64(0)
 		for i := range 200 {
 			began := w.now
-			w.send(slice(1000+i%100), slice(20))
+			w.send(control(1000+i%100), control(20))
 			for w.diary = nil; len(w.diary) < 2 && w.now < began+time.Minute; {
 				w.run(5 * ms)
 			}
@@ -536,5 +536,24 @@ func TestAnOfferFailsAsSoonAsItsSocketIsFoundDead(t *testing.T) {
 	w.dial(ann, mesh.Origin, tracker)
 	if w.run(100 * time.Millisecond); w.count("ann closed") != 1 {
 		t.Errorf("it was told %q", w.diary)
+	}
+}
+
+func TestAFallenUplinkSoonStopsResendingBlocks(t *testing.T) {
+	w := linked(Config{Upload: rtcSlow})
+	w.do(bob, func(l *Link) {
+		l.SetRates(w.now, rtcSlow/20, fast)
+		for range 40 {
+			l.Send(cat, block(4000))
+		}
+	})
+	resent := func() (bytes int64) {
+		w.do(bob, func(l *Link) { bytes = l.Usage(w.now).Bytes[Resends] })
+		return bytes
+	}
+	w.run(mesh.BulkLifetime + buffer)
+	before := resent()
+	if w.run(10 * time.Second); resent() != before {
+		t.Errorf("it sent %d bytes again after their lifetime", resent()-before)
 	}
 }

@@ -133,16 +133,16 @@ func TestAnHonestConnectionOutlastsABusyReader(t *testing.T) {
 	}
 }
 
-// A second of video is on its way when the path is cut.
+// As much as a second of video is on its way when the path is cut. Blocks would be given up, and need no repair.
 func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
-	const aSecond = 64 // slices
+	const aSecond = 48 // messages as long as slices, of which the control lane takes few more
 	w := newWorld(t)
 	p, ann, bob := newPath(t, w, 0)
 	ann.meet(bob, w.tracker.addr)
 	for _, loss := range []int64{0, 0, 100} {
 		p.loss.Store(loss)
 		for range aSecond {
-			ann.send(bob.addr, block(4400))
+			ann.send(bob.addr, wire.Split(append([]byte{byte(wire.KindAdvert)}, make([]byte, 4400)...)))
 		}
 		time.Sleep(time.Duration(loss) * 70 * time.Millisecond)
 		p.loss.Store(0)
@@ -150,7 +150,7 @@ func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
 		for range aSecond {
 			bob.want("frame", ann.addr)
 		}
-		if took := time.Since(mended); took > 5*time.Second { // unearned, it would take 11
+		if took := time.Since(mended); took > 5*time.Second { // unearned, it would take 8
 			t.Errorf("it took %v", took)
 		}
 	}

@@ -103,6 +103,7 @@ func (l *link) start(k *keys) {
 // associate begins SCTP afresh. It needs mu.
 func (l *link) associate() {
 	l.sctp = sctp.New(safeRecord-l.keys.overhead(), longestRecord-l.keys.overhead(), rand.Uint64())
+	l.sctp.Lifetime = mesh.BulkLifetime
 	l.queued, l.audited = 0, 0
 }
 

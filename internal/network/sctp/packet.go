@@ -94,12 +94,13 @@ func parseGreeting(b []byte) (g greeting, ok bool) {
 	return g, g.tag != 0
 }
 
-// chunk offers every stream, as RFC 8831 advises, and resets, by which a browser says that it has closed a channel.
+// chunk offers every stream, as RFC 8831 advises, skips, and resets, by which a browser says that it has closed a channel.
 func (g greeting) chunk(kind byte, cookie []byte) []byte {
 	b := be.AppendUint32(be.AppendUint32(be.AppendUint32(be.AppendUint32(nil, g.tag), g.window), 0xffff_ffff), g.tsn)
 	if cookie != nil {
 		b = appendField(b, stateCookie, cookie)
 	}
-	unpadded := len(b) + chunkHeader + 1 // a chunk's length leaves out its last padding
-	return appendField(nil, uint16(kind)<<8, appendField(b, extensions, []byte{chunkReset})[:unpadded])
+	offered := []byte{chunkReset, chunkSkip}
+	unpadded := len(b) + chunkHeader + len(offered) // a chunk's length leaves out its last padding
+	return appendField(nil, uint16(kind)<<8, appendField(b, extensions, offered)[:unpadded])
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,6 +79,49 @@ func TestPionEchoesEveryMessageOverALossyPath(t *testing.T) {
 				}
 				owed[m.Stream] = owed[m.Stream][1:]
 			}
+		}
+	})
+}
+
+func TestPionAndThisEndEachSkipWhatTheOtherGivesUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		near, far := dpipe.Pipe()
+		defer near.Close()
+		go func() {
+			s := openPion(t, far)[perishable]
+			s.SetReliabilityParams(false, pion.ReliabilityTypeRexmit, 1)
+			echo(s)
+		}()
+		a, began := New(safeMTU, testMTU, 1), time.Now()
+		a.Lifetime = time.Second
+		// exchange sends a message, loses whichever way's data for a while, and returns the echoes.
+		exchange := func(mark byte, loseOut, loseBack bool) (echoes []byte) {
+			a.Send(perishable, nil, bytes.Repeat([]byte{mark}, slice))
+			for from, buffer := time.Now(), make([]byte, 2*testMTU); time.Since(from) < time.Minute; {
+				lossy := time.Since(from) < 10*time.Second
+				for _, packet := range drain(t, a, time.Since(began)) {
+					if !lossy || !loseOut {
+						near.Write(packet)
+					}
+				}
+				near.SetReadDeadline(time.Now().Add(ackHold))
+				n, _ := near.Read(buffer)
+				if lossy && loseBack && n > slice/8 {
+					continue
+				}
+				messages, err := a.Receive(time.Since(began), buffer[:n], nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for _, m := range messages {
+					echoes = append(echoes, m.Data[0])
+				}
+			}
+			return echoes
+		}
+		got := slices.Concat(exchange(1, false, false), exchange(2, true, false), exchange(3, false, false), exchange(4, false, true), exchange(5, false, false))
+		if !bytes.Equal(got, []byte{1, 3, 5}) {
+			t.Errorf("the echoes were %v", got)
 		}
 	})
 }

@@ -31,6 +31,7 @@ const (
 // receiver puts messages together, and says what has arrived.
 type receiver struct {
 	begun   bool
+	skipped bool            // the far end has given some message up
 	through uint32          // the TSN up to which all have come
 	next    [Streams]uint16 // the number of each stream's next message
 	partial part            // the message that through is in the middle of, if it has data
@@ -76,6 +77,9 @@ func (r *receiver) take(now mesh.Time, flags byte, value []byte) error {
 
 // join adds the next part to a message, and hands that over if it is whole. Text is dropped.
 func (r *receiver) join(m *part, p part) error {
+	if r.bygone(p) {
+		return nil
+	}
 	first := m.data == nil
 	if first != (p.flags&firstPart != 0) || !first && p.stream != m.stream || p.number != r.next[p.stream] || len(m.data)+len(p.data) > MaxMessage {
 		return ErrMisuse

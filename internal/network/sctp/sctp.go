@@ -1,4 +1,4 @@
-// Package sctp is as much of SCTP (RFC 9260) as two reliable, ordered data channels need.
+// Package sctp is as much of SCTP (RFC 9260) as two ordered data channels need, of which the second may give up old messages.
 //
 // An [Association] has no socket, goroutine or clock. Its owner hands it the packets that arrive and asks it for those
 // that should leave, so that one loop can serve thousands. It must run over DTLS, since it trusts each packet to come
@@ -32,7 +32,7 @@ const (
 	mostTimeout  = 3 * time.Second
 )
 
-// ErrMisuse says that the far end has used SCTP for more than two reliable, ordered streams.
+// ErrMisuse says that the far end has used SCTP for more than two ordered streams.
 var ErrMisuse = errors.New("the far end misuses SCTP")
 
 // ErrRestarted says that the far end has forgotten the association, and is beginning another. A new one can take the same packet.
@@ -48,6 +48,8 @@ type Message struct {
 // It never gives up on a silent far end: see [Association.Ping].
 type Association struct {
 	Resent bool // the packet that Poll last gave repeats data
+	// Lifetime, if not 0, is how long a message on the last stream may take before it is given up.
+	Lifetime time.Duration
 
 	own, far greeting
 
@@ -84,7 +86,7 @@ func (a *Association) Established() bool { return a.established }
 
 // Send queues a message, which is head followed by body. It keeps both until they are acknowledged.
 func (a *Association) Send(stream int, head, body []byte) {
-	if m := (payload{head, body}); m.len() > 0 && m.len() <= MaxMessage {
+	if m := (payload{head: head, body: body}); m.len() > 0 && m.len() <= MaxMessage {
 		a.out.queue(stream, m)
 	}
 }
@@ -136,6 +138,7 @@ func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
 		switch kind, flags := byte(head>>8), byte(head); {
 		case isChore(kind):
 			chores++
+			data = data || kind == chunkSkip
 			if chores <= mostChores {
 				err = a.control(now, kind, value)
 			}
@@ -156,7 +159,7 @@ func (a *Association) take(now mesh.Time, chunks []byte) (err error) {
 }
 
 func isChore(kind byte) bool {
-	return kind == chunkInit || kind == chunkCookie || kind == chunkHeartbeat || kind == chunkAck
+	return kind == chunkInit || kind == chunkCookie || kind == chunkHeartbeat || kind == chunkAck || kind == chunkSkip
 }
 
 // control takes a chunk that has no data.
@@ -180,7 +183,9 @@ func (a *Association) control(now mesh.Time, kind byte, value []byte) error {
 		if len(value) >= 2 && be.Uint16(value) == closeStreams {
 			return io.EOF
 		}
-	case chunkInterleaved, chunkSkip, chunkSkipInterleaved:
+	case chunkSkip:
+		return a.in.skip(now, value)
+	case chunkInterleaved, chunkSkipInterleaved:
 		return ErrMisuse
 	}
 	return nil
@@ -232,12 +237,16 @@ func (a *Association) reply(tag uint32, chunk []byte) {
 // and at NextWake. A packet is fresh if it has data that has never left before, and it then has no other.
 func (a *Association) Poll(now mesh.Time, buffer []byte) (packet []byte, fresh bool) {
 	packet, a.Resent = appendHeader(buffer[:0], a.far.tag), false
+	if a.Lifetime > 0 {
+		a.out.date(now + a.Lifetime)
+	}
 	switch {
 	case len(a.replies) > 0:
 		packet = append(appendHeader(buffer[:0], a.replies[0].tag), a.replies[0].chunk...)
 		a.replies = a.replies[1:]
 	case a.established:
 		a.out.expire(now)
+		packet = a.out.appendSkip(now, packet)
 		need := a.out.need()
 		if a.in.ackAt <= now || a.in.ackAt != mesh.Never && need > 0 && len(packet)+ackLen+need <= a.out.size.proven {
 			packet = a.in.appendAck(packet)

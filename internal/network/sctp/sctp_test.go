@@ -199,8 +199,9 @@ func TestTheRestOfSCTPIsRefused(t *testing.T) {
 		"a message with no beginning":    {ErrMisuse, [][]byte{data(a, 0, 1, 0, lastPart, 1)}},
 		"a message within another":       {ErrMisuse, [][]byte{data(a, 0, 1, 0, firstPart, 1), data(a, 1, 0, 0, whole, 1)}},
 		"a message that is too long":     {ErrMisuse, tooLong},
-		"an abandoned message":           {ErrMisuse, [][]byte{appendField(nil, chunkSkip<<8, make([]byte, 4))}},
 		"a restart":                      {ErrRestarted, [][]byte{greeting{tag: 99}.chunk(chunkInit, nil)}},
+		"a skip of no message":           {ErrMisuse, [][]byte{appendField(nil, chunkSkip<<8, make([]byte, 4))}},
+		"a skip on the first stream":     {ErrMisuse, [][]byte{skip(a, 0, 0, 0)}},
 		"acknowledging what never left":  {ErrMisuse, [][]byte{ack(a, 1)}},
 		"the same, behind a gap":         {ErrMisuse, [][]byte{ack(a, 0, 2, 2)}},
 	} {
@@ -283,6 +284,7 @@ func FuzzPath(f *testing.F) {
 	f.Add([]byte{0, 200, 3, 9, 66, 255}, []byte{0, 1, 0, 0, 255, 3, 0, 0, 0, 7, 2, 0, 90})
 	f.Fuzz(func(t *testing.T, sends, fates []byte) {
 		w := newWorld(t)
+		w.ends[0].Lifetime = time.Duration(len(sends)%2) * time.Second
 		w.fate = func(from int, packet []byte) []time.Duration {
 			if len(fates) == 0 || w.packets[from] > 500 {
 				return safely(from, packet)
@@ -304,7 +306,7 @@ func FuzzReceive(f *testing.F) {
 	a := connected(f).ends[0]
 	var all []byte
 	for _, c := range [][]byte{
-		data(a, 2, 1, 0, lastPart, 5), data(a, 1, 1, 0, firstPart, 5), data(a, 0, 0, 0, whole, 1), ack(a, 1, 2, 3, 5, 5), ack(a, 7),
+		data(a, 2, 1, 0, lastPart, 5), data(a, 1, 1, 0, firstPart, 5), data(a, 0, 0, 0, whole, 1), ack(a, 1, 2, 3, 5, 5), ack(a, 7), skip(a, 2, perishable, 0),
 		a.far.chunk(chunkInit, nil), a.far.chunk(chunkInitAck, []byte{1}), a.far.chunk(chunkCookie, nil), appendField(nil, chunkHeartbeat<<8, nil),
 	} {
 		packet := append([]byte{byte(len(c)), 9}, c...)
@@ -318,6 +320,7 @@ func FuzzReceive(f *testing.F) {
 			w = connected(t)
 		}
 		a := w.ends[0]
+		a.Lifetime = mesh.BulkLifetime
 		a.Send(1, []byte{1}, make([]byte, 40_000))
 		for len(input) >= 2 {
 			drain(t, a, w.now)

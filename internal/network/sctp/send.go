@@ -21,14 +21,17 @@ const (
 )
 
 // payload is head followed by body.
-type payload struct{ head, body []byte }
+type payload struct {
+	head, body []byte
+	expiry     mesh.Time // when its message is given up, or 0
+}
 
 func (p payload) len() int { return len(p.head) + len(p.body) }
 
 // cut removes the first n bytes, and returns them.
 func (p *payload) cut(n int) payload {
 	h := min(n, len(p.head))
-	front := payload{p.head[:h], p.body[:n-h]}
+	front := payload{p.head[:h], p.body[:n-h], p.expiry}
 	p.head, p.body = p.head[h:], p.body[n-h:]
 	return front
 }
@@ -39,6 +42,8 @@ const (
 	travelling fate = iota
 	missing         // and yet to be sent again
 	arrived         // behind a gap, so that the far end may still drop it
+	abandoned       // and never to be sent again
+	fates
 )
 
 // departure is a chunk that has left.
@@ -52,6 +57,9 @@ type departure struct {
 	resent        bool
 }
 
+// settled reports whether there is no need to send it again.
+func (d *departure) settled() bool { return d.fate == arrived || d.fate == abandoned }
+
 type outStream struct {
 	waiting  ring[payload]
 	begun    bool   // part of the first has left
@@ -63,8 +71,8 @@ type outStream struct {
 type sender struct {
 	streams [Streams]outStream
 	flight  ring[departure]
-	first   uint32 // the TSN of the first in flight
-	bytes   [3]int // in flight, by fate
+	first   uint32     // the TSN of the first in flight
+	bytes   [fates]int // in flight, by fate
 
 	path      path
 	size      size
@@ -77,10 +85,14 @@ type sender struct {
 	newest    uint64        // the last packet that is known to have arrived,
 	newestRTT time.Duration // and how long that took to learn
 	lossAt    mesh.Time     // when one that it overtook is given up
+
+	perishAt mesh.Time // no message expires sooner
+	skipping bool      // the far end has been told, since the last timeout, to skip
+	skipped  uint32    // all before this TSN
 }
 
 func newSender(tsn uint32, z size) sender {
-	return sender{first: tsn, size: z, path: path{window: leastWindow}, lossAt: mesh.Never}
+	return sender{first: tsn, size: z, path: path{window: leastWindow}, lossAt: mesh.Never, perishAt: mesh.Never}
 }
 
 func (s *sender) queue(stream int, m payload) {
@@ -228,7 +240,7 @@ type news struct {
 }
 
 func (s *sender) arrive(d *departure, n *news) {
-	if d.fate == arrived {
+	if d.settled() {
 		return
 	}
 	s.setFate(d, arrived)
@@ -256,7 +268,7 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 	for range through {
 		d := s.flight.at(0)
 		s.arrive(d, &n)
-		s.bytes[arrived] -= d.len()
+		s.bytes[d.fate] -= d.len()
 		s.streams[d.stream].buffered -= d.len()
 		s.flight.pop()
 	}
@@ -267,6 +279,9 @@ func (s *sender) acknowledge(now mesh.Time, ack []byte) error {
 		return err
 	}
 
+	if s.flight.len == 0 && n.bytes == 0 && through > 0 { // all was skipped, so the path is clear
+		s.timeouts = 0
+	}
 	if n.bytes > 0 {
 		s.timeouts = min(s.timeouts, deadTimeouts-1) // the longer timeout stays until a round trip has been timed
 		s.path.delivered(n.bytes, n.newest, inFlight)
@@ -322,34 +337,39 @@ func (s *sender) deadline() mesh.Time {
 		return mesh.Never
 	}
 	lone := s.flight.at(0).packet == s.packets && !s.flight.at(0).resent
-	return min(s.lossAt, s.sent+backOff(s.path.timeout(lone), s.timeouts))
+	return min(s.lossAt, s.perishAt, s.sent+backOff(s.path.timeout(lone), s.timeouts))
 }
 
 // expire acts on a deadline that has passed.
 func (s *sender) expire(now mesh.Time) {
+	s.perish(now)
 	if s.lossAt <= now {
 		s.findLosses(now)
 	}
 	if s.deadline() > now {
 		return
 	}
-	s.sent, s.probing = now, true
+	s.sent, s.probing, s.skipping = now, true, false
 	if s.timeouts++; s.timeouts == deadTimeouts {
 		s.path.lost(s.packets, s.packets)
 		s.path.window = leastWindow
 	}
 	if s.flight.at(0).fate == arrived { // the far end has dropped what it said that it had
 		for i := range s.flight.len {
-			s.setFate(s.flight.at(i), missing)
+			if d := s.flight.at(i); d.fate != abandoned {
+				s.setFate(d, missing)
+			}
 		}
 	}
 	// The newest shows which others are lost. But the far end may have no room for it, or none to list it, so in the end the oldest takes turns with it.
-	i := s.flight.len - 1
+	i, step := s.flight.len-1, -1
 	if s.timeouts > deadTimeouts && s.timeouts%2 == 0 {
-		i = 0
+		i, step = 0, 1
 	}
-	for s.flight.at(i).fate == arrived {
-		i--
+	for ; i >= 0 && i < s.flight.len; i += step {
+		if d := s.flight.at(i); !d.settled() {
+			s.setFate(d, missing)
+			return
+		}
 	}
-	s.setFate(s.flight.at(i), missing)
 }

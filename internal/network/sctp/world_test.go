@@ -111,6 +111,9 @@ func (w *world) step(limit mesh.Time) bool {
 		}
 		for _, m := range messages {
 			owed := &w.owed[p.to][m.Stream]
+			for w.mayPerish(p.to, m.Stream) && len(*owed) > 1 && !bytes.Equal((*owed)[0], m.Data) {
+				*owed = (*owed)[1:]
+			}
 			if len(*owed) == 0 || !bytes.Equal((*owed)[0], m.Data) {
 				w.t.Fatalf("a wrong message of %d bytes came on stream %d", len(m.Data), m.Stream)
 			}
@@ -118,6 +121,11 @@ func (w *world) step(limit mesh.Time) bool {
 		}
 	}
 	return true
+}
+
+// mayPerish reports whether an end's messages on a stream may be given up.
+func (w *world) mayPerish(to, stream int) bool {
+	return stream == perishable && w.ends[1-to].Lifetime > 0
 }
 
 func (w *world) pass(d time.Duration) {
@@ -141,7 +149,9 @@ func (w *world) await(to, stream int) time.Duration {
 // settle waits for every message, and checks that both ends then fall quiet and hold nothing.
 func (w *world) settle() {
 	for i := range 2 * Streams {
-		w.await(i/Streams, i%Streams)
+		if !w.mayPerish(i/Streams, i%Streams) {
+			w.await(i/Streams, i%Streams)
+		}
 	}
 	w.pass(time.Hour)
 	for _, a := range w.ends {
@@ -169,4 +179,9 @@ func ack(a *Association, through uint32, runs ...uint16) []byte {
 		b = be.AppendUint16(b, n)
 	}
 	return appendField(nil, chunkAck<<8, b)
+}
+
+// skip returns a chunk that tells an end to skip to a TSN and a number, which are as for [data].
+func skip(a *Association, ahead uint32, stream, number uint16) []byte {
+	return appendField(nil, chunkSkip<<8, data(a, ahead, stream, number, 0, 0)[chunkHeader:][:skipLen-chunkHeader])
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
 )
@@ -20,7 +21,7 @@ import (
 // echoPage sends back every message, until a short one tells it to close the channel. It offers, unless it is given an offer.
 const echoPage = `<script type="module">
 	const pc = new RTCPeerConnection(), swap = async (body) => (await fetch("/", { method: "POST", body })).text();
-	window.lanes = [0, 1].map((id) => Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
+	window.lanes = [0, 1].map((id) => Object.assign(pc.createDataChannel("", { negotiated: true, id, ...(id && { maxPacketLifeTime: 1500 }) }), {
 		binaryType: "arraybuffer", onmessage: ({ data }) => data.byteLength === 2 ? lanes[id].close() : lanes[id].send(data),
 	}));
 	const offer = await swap(""), gathered = new Promise((done) => (pc.onicecandidate = (e) => e.candidate || done()));
@@ -37,6 +38,7 @@ type echoer struct {
 	events         transport.Events
 	opened, closed chan bool
 	echoes         [2]chan []byte
+	lastBulk       []byte // to come back
 }
 
 func newEchoer() *echoer {
@@ -79,15 +81,62 @@ func meetEchoPage(t *testing.T, stack *rtc.Stack, nativeOffers bool) *echoer {
 func (e *echoer) echo(t *testing.T) {
 	t.Helper()
 	var sent [][]byte
-	for i := range 100 {
+	for i := range 50 {
 		sent = append(sent, make([]byte, []int{1, 30, 1156, 4624, transport.MaxMessage}[i%5]))
 		rand.Read(sent[i])
-		e.Send(transport.Lane(i%2), sent[i])
+		e.Send(transport.Control, sent[i])
+	}
+	for _, msg := range sent {
+		e.echoBulk(t, msg)
 	}
 	for i, msg := range sent {
-		if !bytes.Equal(receive(t, fmt.Sprint("echo ", i), e.echoes[i%2]), msg) {
+		if !bytes.Equal(receive(t, fmt.Sprint("echo ", i), e.echoes[transport.Control]), msg) {
 			t.Fatalf("message %d came back changed", i)
 		}
+	}
+}
+
+// echoBulk sends a message on the bulk lane, and again if it is given up, until it comes back. Only copies of the last may come first.
+func (e *echoer) echoBulk(t *testing.T, msg []byte) {
+	t.Helper()
+	e.Send(transport.Bulk, msg)
+	for giveUp := time.After(patience); ; {
+		select {
+		case got := <-e.echoes[transport.Bulk]:
+			if bytes.Equal(got, msg) {
+				e.lastBulk = msg
+				return
+			} else if !bytes.Equal(got, e.lastBulk) {
+				t.Fatalf("%d bytes came that were not awaited", len(got))
+			}
+		case <-time.After(3 * mesh.BulkLifetime):
+			e.Send(transport.Bulk, msg)
+		case <-giveUp:
+			t.Fatalf("a message of %d bytes never came back", len(msg))
+		}
+	}
+}
+
+// Firefox takes a skip, but ignores a lifetime: see docs/known-issues.md.
+func TestABrowserAndTheNativeStackEachGiveUpAnOldBlockAndGoOn(t *testing.T) {
+	t.Parallel()
+	ways := []string{"sport", "dport"}
+	if *firefox != "" {
+		ways = ways[:1]
+	}
+	for _, way := range ways {
+		t.Run(way, func(t *testing.T) {
+			stack := must(rtc.Listen(rtc.Config{Listen: serverIP + ":0"}))
+			defer stack.Close()
+			c := meetEchoPage(t, stack, true)
+			defer c.Close()
+			c.echoBulk(t, []byte{1})
+			// Only its short last packet gets through, ever.
+			runScript(t, `nft 'add table ip long%[1]d; add chain ip long%[1]d in { type filter hook input priority 0; }
+				add rule ip long%[1]d in udp %[2]s %[1]d udp length > 1000 drop'`, stack.Addr().Port(), way)
+			c.Send(transport.Bulk, make([]byte, 4700))
+			c.echoBulk(t, []byte{3, 3, 3})
+		})
 	}
 }
 

@@ -10,6 +10,8 @@ export const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 
 // How long a closing connection waits for its last words to leave, in ms.
 const DRAIN = 500;
+// How long a block is tried for, in ms: Go's mesh.BulkLifetime.
+const BULK_LIFETIME = 1500;
 
 /** @type {Promise<RTCCertificate> | undefined} */
 let certificate;
@@ -148,7 +150,7 @@ export class Connection extends Pipe {
       pc.onconnectionstatechange = () => pc.connectionState === "failed" && this.close();
       pc.onicecandidate = (e) => this.emit(DESCRIBED, pc.localDescription?.sdp ?? "", !e.candidate);
       this.lanes = [CONTROL, BULK].map((id) =>
-        Object.assign(pc.createDataChannel("", { negotiated: true, id }), {
+        Object.assign(pc.createDataChannel("", { negotiated: true, id, ...(id === BULK && { maxPacketLifeTime: BULK_LIFETIME }) }), {
           binaryType: "arraybuffer",
           onopen: () => this.open(),
           onmessage: (/** @type {MessageEvent} */ e) => (this.open(), this.hear(), this.receive(id, e.data)),
