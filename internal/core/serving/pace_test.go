@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
@@ -38,5 +39,25 @@ func TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp(t *testing.T) {
 	}
 	if toAnn, _ := sent(); toAnn != 2*block {
 		t.Errorf("ann was sent %d bytes, of %d", toAnn, 2*block)
+	}
+}
+
+func TestLoneAdvertsTakeLittleOfEitherEndsPace(t *testing.T) {
+	adverts := func(own, childs float64) int {
+		s := newFixture(t, 1e6, ann)
+		s.SetPace(own)
+		s.Say(ann, &wire.Request{Aim: 1, Upload: 1e5, Pace: childs})
+		s.Wipe()
+		for range 32 {
+			s.seq++
+			s.Now += 125 * time.Millisecond
+			s.stock(s.seq)
+			s.Advertise(s.Now)
+		}
+		return len(script.Heard[*wire.Advert](s.Scene, ann))
+	}
+	const pace = 15_000
+	if free, own, childs := adverts(0, 0), adverts(pace, 0), adverts(0, pace); 2*own > free+6 || 2*childs > free {
+		t.Errorf("%d adverts were sent with no pace, %d with the parent's, and %d with the child's", free, own, childs)
 	}
 }

@@ -75,14 +75,6 @@ func (q *queue) frame(now mesh.Time, bytes int, excess, explained time.Duration)
 	return q.endSpell(now), true
 }
 
-// stalled ends a spell that has lasted long enough, however few frames it had, and returns the rate that came through.
-func (q *queue) stalled(now mesh.Time) (through float64, ok bool) {
-	if q.votes < 2 || now-q.since < epoch {
-		return 0, false
-	}
-	return q.endSpell(now), true
-}
-
 func (q *queue) endSpell(now mesh.Time) (through float64) {
 	through = float64(q.bytes) / (now - q.since).Seconds()
 	q.since, q.bytes, q.votes = now, 0, 0

@@ -80,3 +80,21 @@ func TestANarrowDownloadPassesOverABaseThatWouldTakeAllOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowDownloadStakesOnlyAFewBlocksOnOneParent(t *testing.T) {
+	v := newViewer(t)
+	v.add(ann, plenty, 6)
+	v.add(bob, plenty, 1)
+	v.Downlink = downlink.New(v.Now, 1.5*v.Window.Format().Rate(1))
+	v.Downlink.Open(v.Window.Format())
+	v.Downlink.Answered(time.Second, 0) // so that its window is no limit
+	v.offer(ann, base)
+	asked := 0
+	for range 10 {
+		v.wait(50 * ms)
+		asked += v.round()[ann].Len()
+	}
+	if asked != 2 {
+		t.Errorf("it has %d requests open with one parent", asked)
+	}
+}
