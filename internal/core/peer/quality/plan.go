@@ -74,8 +74,14 @@ func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, lot float64) *Plan
 	return &Plan{window: w, clock: c, joined: now, selector: New(lot)}
 }
 
-// Layers returns how many the viewer aims for, unless it is queued.
-func (p *Plan) Layers() int { return p.selector.Layers() }
+// Layers returns how many the viewer aims for, unless it is queued. The highest is never one that the ladder omits.
+func (p *Plan) Layers() int {
+	f, layers := p.window.Format(), p.selector.Layers()
+	for layers > 1 && layers <= len(f.Ladder) && f.Omits(layers-1) {
+		layers--
+	}
+	return layers
+}
 
 // Follow chooses the layers by the tide. It should be called about twice a second.
 func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {

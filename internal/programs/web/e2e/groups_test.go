@@ -26,9 +26,10 @@ func changing(t *testing.T) []mediatest.Grouped {
 
 // playGroups feeds the origin those in a loop.
 func (o *origin) playGroups(feed []mediatest.Grouped) {
+	o.ladder = []int{250, 150, 300, 60}
 	o.feed(func(n int) ingest.Segment {
 		if g := feed[n%len(feed)]; len(g.Layers[1]) > 0 {
-			return ingest.Segment{Layers: g.Layers, Ladder: []int{250, 150, 300, 60}}
+			return ingest.Segment{Layers: g.Layers, Ladder: o.ladder}
 		}
 		return ingest.Segment{Layers: feed[n%len(feed)].Layers, Ladder: []int{250, 1, 200, 50}}
 	})

@@ -36,7 +36,8 @@ func TestRelayPlaysGroupsInOrdinaryPlayersThatChangeVariant(t *testing.T) {
 		encoded = slices.Concat(encoded, slices.Concat(g.Shows...))
 	}
 	for _, variant := range []string{"2.m3u8", "4.m3u8"} {
-		for _, picture := range mediatest.DigestsAt(t, strings.Replace(o.link.HLS(), "live.m3u8", variant, 1), "-live_start_index", "0", "-t", "14") {
+		address := strings.Replace(o.link.HLS(), "live.m3u8", variant, 1)
+		for _, picture := range mediatest.Digests(t, mediatest.FFmpeg(t, nil, "-live_start_index", "0", "-i", address, "-c", "copy", "-t", "14", "-f", "mpegts", "-")) {
 			if !slices.Contains(encoded, picture) {
 				t.Fatal("ffmpeg found a picture in", variant, "that was never encoded")
 			}

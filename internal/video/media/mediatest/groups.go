@@ -119,10 +119,10 @@ func Digests(t testing.TB, file []byte) []string {
 	return digests(t, file, "-i", "-")
 }
 
-// DigestsAt is [Digests] for a path or an address. The options are for ffmpeg's input.
-func DigestsAt(t testing.TB, address string, options ...string) []string {
+// DigestsAt is [Digests] for a file on disk.
+func DigestsAt(t testing.TB, path string) []string {
 	t.Helper()
-	return digests(t, nil, append(options, "-i", address)...)
+	return digests(t, nil, "-i", path)
 }
 
 func digests(t testing.TB, stdin []byte, input ...string) (all []string) {
