@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -81,4 +82,13 @@ func TestNobodyFetchesTheRestOfAGroupThatAStandbyBeginsIn(t *testing.T) {
 	}
 	v.runUntil(seg.Due + time.Second)
 	v.wantLately("313")
+}
+
+func TestAViewerWithRoomOnlyForAnOmittedLayerIsToldThatItHasTheBase(t *testing.T) {
+	v := newViewer(t, ann, bob)
+	v.show.Format.Ladder = []int{100, 1, 200}
+	v.join(10).SetMostKbps(150)
+	v.run(20 * time.Second)
+	v.wantLately("111")
+	v.wantState(mesh.BaseOnly)
 }
