@@ -128,6 +128,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [renditions](renditions.md) | Each layer is a whole H.264 rendition. |
 | [a-picture-worth-its-bits](a-picture-worth-its-bits.md) | The encoder chooses its own effort, replaces an ffmpeg to change a rate, and ends each segment on an anchor. |
+| [key-frames](key-frames.md) | Segments share key frames above the base. The manifest says what each layer needs, and HLS lists a group as one segment. |
 | [go-owns-the-bytes](go-owns-the-bytes.md) | The encoder takes the feed apart itself, and ffmpeg only decodes. |
 | [passthrough](passthrough.md) | An existing ladder is cut at key frames and matched by timestamps, with no encoding. |
 | [what-the-bytes-mean](what-the-bytes-mean.md) | No reader goes by where a packet was cut, or by which copy of a playlist came last. |
