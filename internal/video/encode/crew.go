@@ -31,7 +31,7 @@ func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]str
 	cores -= feedCores * cadence.FPS() * float64(c.Size.Width*c.Size.Height) / usualPixels
 	w := &crew{
 		Config: c, cadence: cadence, log: log, start: start,
-		governor: governor{cores: cores, patience: firstPatience}, group: stream.Group{Length: 1}, lanes: make([]*lane, len(c.Ladder)),
+		governor: governor{cores: cores}, group: stream.Group{Length: 1}, lanes: make([]*lane, len(c.Ladder)),
 	}
 	if w.patterned() {
 		w.group.Length = stream.GroupLength(c.Segment)

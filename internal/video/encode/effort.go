@@ -43,7 +43,7 @@ const (
 	easedLoad = 0.7
 	// leastSpan is the least video by which the load is judged.
 	leastSpan = time.Second
-	// A better effort is tried again after firstPatience. Each try that fails doubles the wait, up to mostPatience.
+	// A better effort is tried after firstPatience. Each time that one fails, the wait for it doubles, up to mostPatience.
 	firstPatience, mostPatience = 30 * time.Second, 16 * time.Minute
 )
 
@@ -56,12 +56,13 @@ func (r rendition) cores() float64 {
 // governor chooses the best effort that the machine has time for. It begins with what the number of
 // cores suggests, and never goes beyond that. It learns from the workers that they are slower, or shared.
 type governor struct {
-	cores    float64       // for the workers
-	eased    int           // by how many efforts it is below what those suggest
-	strain   time.Duration // how much longer than tooBusy allows the workers have lately been busy
-	calm     time.Duration // since the last change
-	patience time.Duration
-	trying   bool // the last change was for the better
+	cores  float64       // for the workers
+	eased  int           // by how many efforts it is below what those suggest
+	strain time.Duration // how much longer than tooBusy allows the workers have lately been busy
+	calm   time.Duration // since the last change
+	// It waits for patience before it tries again where it last failed, which is so many efforts below too.
+	failed   int
+	patience time.Duration // 0 if that no longer holds
 }
 
 // planned returns the best of the efforts that fits the cores, given what each would cost.
@@ -98,26 +99,27 @@ func (g *governor) judge(load float64, span time.Duration, costs []float64) {
 // rest counts time that was to spare, and tries the next better effort once there has been enough.
 func (g *governor) rest(span time.Duration) {
 	g.calm += span
-	if g.calm < g.patience {
+	if g.calm < firstPatience {
 		return
 	}
-	g.calm, g.trying = 0, g.eased > 0
-	if g.trying {
-		g.eased--
-	} else {
-		g.patience = firstPatience
+	if g.eased <= g.failed {
+		g.patience = 0
+	}
+	if g.eased > 0 && (g.eased-1 != g.failed || g.calm >= g.patience) {
+		g.eased, g.calm = g.eased-1, 0
 	}
 }
 
 // ease goes at once to an effort that would have left time to spare.
 func (g *governor) ease(load float64, costs []float64) {
+	if g.eased != g.failed {
+		g.patience = 0
+	}
+	g.failed, g.patience = g.eased, min(2*max(g.patience, firstPatience), mostPatience)
+	g.strain, g.calm = 0, 0
 	level := g.choose(costs)
 	affordable := costs[level] * easedLoad / load
 	for ; level < len(costs)-1 && costs[level] > affordable; level++ {
 		g.eased++
 	}
-	if g.trying {
-		g.patience = min(2*g.patience, mostPatience)
-	}
-	g.strain, g.calm, g.trying = 0, 0, false
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -77,9 +78,9 @@ func TestTheEffortFallsAtOnceAndComesBackWithoutHunting(t *testing.T) {
 		if worst >= 2 || changes > 16 || g.choose(costs) == best {
 			t.Errorf("with %v of the CPU that it needs, it fell %.1f s behind, and changed %d times in an hour", left, worst, changes)
 		}
-		machine(g, costs, 2*costs[best], 3600)
+		machine(g, costs, 2*costs[best], 1200)
 		if got := g.choose(costs); got != best {
-			t.Errorf("an hour after it had its CPU back, it makes effort %d, not %d", got, best)
+			t.Errorf("twenty minutes after it had its CPU back, it makes effort %d, not %d", got, best)
 		}
 	}
 }
@@ -137,6 +138,34 @@ func TestAnFFmpegThatIsTooSlowGivesWayToAQuickerAndNoFrameIsLost(t *testing.T) {
 		t.Error("it kept to a preset that is slower than live")
 	}
 	wantCounted(t, b.seen(t, 1), 125, 25)
+}
+
+// pausing is the input of an ffmpeg whose machine stops for three seconds, once.
+type pausing struct {
+	writes int
+}
+
+func (p *pausing) Write(data []byte) (int, error) {
+	if p.writes++; p.writes == 10 {
+		time.Sleep(3 * time.Second)
+	}
+	return len(data), nil
+}
+
+func (*pausing) Close() error { return nil }
+
+func TestOnePauseIsNotTakenForASlowMachine(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := &worker{dog: new(watchdog), in: make(chan []byte, 50)}
+		for range 50 {
+			w.in <- nil
+		}
+		close(w.in)
+		w.write(new(pausing))
+		if load := time.Duration(w.busy.Load()).Seconds(); load == 0 || load > easedLoad {
+			t.Errorf("a second's pictures had a load of %.2f", load)
+		}
+	})
 }
 
 func encodeFrames(t *testing.T, c Config, fps float64, frames <-chan media.Frame) (b broadcast) {
