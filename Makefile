@@ -87,12 +87,13 @@ bench-browser: build browser-tools ## Measure a browser's first picture, its CPU
 bench-consent: build browser-tools ## Have the kernel count what a tab sends without consent (Linux, as root; 7 minutes)
 	go test -tags browser -run '^$$' -bench Upload -benchtime 1x ./internal/programs/web/e2e
 
-bench-video: build video-tools browser-tools ## Measure the encoder's speed, the delay, and switching in three browsers (Linux; 30 minutes)
+bench-video: build video-tools browser-tools ## Measure the encoder's speed, the delay, a following ladder, and switching in three browsers (Linux; 40 minutes)
 	@{ command -v Xvfb && command -v parec && command -v firefox-esr && command -v WebKitWebDriver; } >/dev/null || $(call install,xvfb pulseaudio pulseaudio-utils \
 		firefox-esr webkit2gtk-driver dbus-x11 gstreamer1.0-gl gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad)
 	taskset -c 0-3 go test -run '^$$' -bench Live -benchtime 3x ./internal/video/encode
 	go test -tags browser -run '^$$' -bench CameraToScreen -benchtime 20x ./internal/programs/web/e2e
 	go test -tags browser -run '^$$' -bench Headphones -benchtime 1x ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench Following -benchtime 1x -timeout 0 ./internal/programs/web/e2e
 	go test -tags browser -run '^$$' -bench Switching -benchtime 1x -timeout 0 ./internal/programs/web/e2e
 
 soak: build video-tools browser-tools ## Check that nothing grows in 105 minutes, and draw it in runs/soak (Linux; 4 cores)
