@@ -6,9 +6,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 )
 
 const (
@@ -16,14 +18,15 @@ const (
 	longestLink = 64 << 10
 )
 
-// findLink reads a link or, given only an origin's address, asks the origin for it.
+// findLink reads a link or, given only an origin's or a channel's address, asks the origin for it.
 func findLink(ctx context.Context, text string) (streamlink.Link, error) {
 	link, badLink := streamlink.Parse(text)
 	address, err := streamlink.ParseAddress(streamlink.TrimAddress(text))
 	server, _ := url.Parse(address)
-	if badLink == nil || err != nil || server.Path != "" {
+	if badLink == nil || err != nil || !isBare(server) {
 		return link, badLink
 	}
+	server = server.JoinPath("/")
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.JoinPath(streamlink.LinkPath).String(), nil) // the address has been checked
 	reply, err := (&http.Client{Timeout: linkWithin}).Do(request)
 	if err != nil {
@@ -39,4 +42,9 @@ func findLink(ctx context.Context, text string) (streamlink.Link, error) {
 		return link, badLink
 	}
 	return streamlink.Parse(whole.String())
+}
+
+func isBare(server *url.URL) bool {
+	name, named := strings.CutPrefix(strings.TrimSuffix(server.Path, "/"), lineup.Path(""))
+	return server.Path == "" || named && lineup.CheckName(name) == nil
 }

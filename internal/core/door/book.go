@@ -54,6 +54,7 @@ type lane struct {
 type book struct {
 	light, heavy lane
 	late         lane    // turns that were put off
+	favoured     lane    // and those that were brought forward
 	missed       float64 // the part of recent turns that nobody kept
 }
 
@@ -94,7 +95,9 @@ func (b *book) delay(now mesh.Time, by time.Duration) {
 	b.light.next += by
 }
 
-func (b *book) len() int { return len(b.light.turns) + len(b.heavy.turns) + len(b.late.turns) }
+func (b *book) len() int {
+	return len(b.light.turns) + len(b.heavy.turns) + len(b.late.turns) + len(b.favoured.turns)
+}
 
 // give books a turn, after which the lane is taken for a while.
 func (l *lane) give(at mesh.Time, step time.Duration, key mesh.Source, s *source) mesh.Time {
@@ -116,7 +119,7 @@ func (b *book) keep(now mesh.Time, s *source) bool {
 // past removes the turns that it is too late to keep, and yields each, kept or not.
 func (b *book) past(now mesh.Time) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
-		for _, q := range [...]*queue{&b.light.turns, &b.heavy.turns, &b.late.turns} {
+		for _, q := range [...]*queue{&b.light.turns, &b.heavy.turns, &b.late.turns, &b.favoured.turns} {
 			for q.due(now-latest) && yield(q.pop()) {
 			}
 		}

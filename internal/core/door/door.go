@@ -66,6 +66,7 @@ type Door struct {
 	pace     pace
 	book     book
 	quotes   quotes
+	clocks   []clock
 	sources  map[mesh.Source]*source
 	calls    queue // within callMemory
 
@@ -85,6 +86,7 @@ type source struct {
 	late    int       // turns that it holds in place of others
 	repeats int       // answers that it may yet be given again
 	refused mesh.Time // when the first of a run of those that it has not asked for was
+	sooner  mesh.Time // until when it is told its first turn and not its last, since that was brought forward
 	turns   []mesh.Time
 }
 
@@ -195,6 +197,9 @@ func (d *Door) Ask(now mesh.Time, from mesh.Source) (wait time.Duration, ok bool
 		return d.turnFor(now, from, s) - now, true
 	case s.repeats > 0 && len(s.turns) > 0:
 		s.repeats--
+		if now < s.sooner {
+			return max(s.turns[0]-now, 0), true
+		}
 		return max(s.turns[len(s.turns)-1]-now, 0), true
 	}
 	return 0, false

@@ -49,6 +49,9 @@ type street struct {
 	slow    time.Duration // of CPU for a visit, if that is what is short
 	late    time.Duration // the most by which a caller came in after its first turn
 	misled  int           // callers who were refused at their turn
+
+	streamOf func(mesh.Source) uint64 // if the door has several
+	admitted func(caller)
 }
 
 func newStreet(cfg Config) *street {

@@ -25,6 +25,9 @@ func (st *street) runDirect() {
 			st.Began(c.at, c.at-c.came, Direct)
 			st.Spent(directBytes - quoteBytes)
 			st.entered[int(c.at/s)]++
+			if st.admitted != nil {
+				st.admitted(c)
+			}
 			st.late = max(st.late, c.at-c.told)
 			continue
 		case !knocked[c.source]:
@@ -35,7 +38,13 @@ func (st *street) runDirect() {
 			knocked[c.source], reserved[c.source] = true, wait <= earliest
 			c.told, c.at = c.at+wait, c.at+roundTrip
 		case !reserved[c.source]:
-			st.Reserve(c.at, c.source, c.told)
+			if st.streamOf != nil && st.Favour(c.at, c.source, c.told, st.streamOf(c.source)) {
+				wait, _ := st.Ask(c.at+roundTrip, c.source)
+				st.Spent(2 * quoteBytes)
+				c.told = c.at + roundTrip + wait
+			} else {
+				st.Reserve(c.at, c.source, c.told)
+			}
 			reserved[c.source], c.at = true, c.told+roundTrip
 		case st.Come(c.at, c.source):
 			c.inside, c.came, c.at = true, c.at, st.free

@@ -44,6 +44,13 @@ func (g *Gate) Reserve(ip netip.Addr, quoted time.Duration) {
 	g.door.Reserve(node.Now(), fair.SourceOf(ip), quoted)
 }
 
+// Favour is [door.Door.Favour], likewise.
+func (g *Gate) Favour(ip netip.Addr, quoted time.Duration, stream uint64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.door.Favour(node.Now(), fair.SourceOf(ip), quoted, stream)
+}
+
 // Come is [door.Door.Come].
 func (g *Gate) Come(ip netip.Addr) bool {
 	g.mu.Lock()

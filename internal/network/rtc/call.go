@@ -16,6 +16,7 @@ import (
 	"github.com/pion/dtls/v3"
 	"github.com/pion/stun/v4"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/host"
 	"layermesh/internal/network/sctp"
@@ -24,7 +25,7 @@ import (
 	"layermesh/internal/network/udp"
 )
 
-// A check is sent up to checkTries times, checkEvery apart. A reservation has no answer, and is sent bookTries times at once.
+// A check is sent up to checkTries times, checkEvery apart. A reservation seldom has an answer, and is sent bookTries times at once.
 const (
 	checkTries, checkEvery = 6, 250 * time.Millisecond
 	bookTries              = 2
@@ -58,10 +59,11 @@ func (c *Caller) writer(conn host.UDPConn, to netip.AddrPort) func([]byte) {
 }
 
 // book reserves a turn that was quoted. If that is lost, the viewer will very likely be let in all the same.
-func (c *Caller) book(d servers.Direct, t appointment) {
+// It reports whether the door has answered, as it does if it has an earlier turn for this stream.
+func (c *Caller) book(d servers.Direct, t appointment) (favoured bool) {
 	conn, err := host.ListenUDP(c.Local)
 	if err != nil {
-		return
+		return false
 	}
 	defer conn.Close()
 	fingerprint, _ := streamlink.OpenDirect(d)
@@ -69,6 +71,12 @@ func (c *Caller) book(d servers.Direct, t appointment) {
 	for range bookTries {
 		write(check)
 	}
+	if t.Wait() < door.LeastGain {
+		return false
+	}
+	defer time.AfterFunc(knockHedge+2*t.trip, func() { conn.Close() }).Stop()
+	_, from, err := conn.ReadFromUDPAddrPort(make([]byte, udp.MaxPacket))
+	return err == nil && udp.Unmapped(from) == t.Door
 }
 
 // visit enters a data channel in a race, and returns when that has closed.

@@ -95,13 +95,22 @@ func (c *Caller) Reserve(d servers.Direct, told func(time.Duration)) {
 		if !ok {
 			return
 		}
-		if !t.reserved && t.Wait() > 0 {
-			c.book(d, t)
+		favoured := !t.reserved && t.Wait() > 0 && c.book(d, t)
+		if favoured {
+			t = c.sooner(d, t)
 		}
 		t.reserved = true
 		c.keep(d, t)
 		told(max(t.at()-node.Now(), 0))
 	}()
+}
+
+// sooner asks for the earlier turn that a door has booked.
+func (c *Caller) sooner(d servers.Direct, t appointment) appointment {
+	if again, ok := c.ask(d); ok && again.at() < t.at() {
+		return again
+	}
+	return t
 }
 
 // Call implements [transport.Caller].

@@ -35,6 +35,7 @@ const (
 type Door interface {
 	Knock(ip netip.Addr) (wait time.Duration, booked, ok bool)
 	Reserve(ip netip.Addr, quoted mesh.Time)
+	Favour(ip netip.Addr, quoted mesh.Time, stream uint64) bool
 	Come(ip netip.Addr) bool
 	Begin(came mesh.Time, bytes int)
 	Sent(bytes, paid int)
@@ -55,6 +56,7 @@ type Reception struct {
 
 	mu      sync.Mutex
 	desks   map[deskName]*desk
+	hosted  uint64 // how many desks there have been
 	guests  map[netip.AddrPort]*guest
 	pending fair.Table[*guest]
 	talk    fair.Bucket
@@ -65,6 +67,7 @@ type desk struct {
 	options []dtls.ClientOption
 	board   *transport.SignalServer
 	inbox   *inbox
+	stream  uint64 // tells its tracker from the port's others
 }
 
 func newReception(socket *udp.Socket, door Door) *Reception {
@@ -109,10 +112,12 @@ func (r *Reception) Host(secret []byte, board *transport.SignalServer) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.hosted++
+	d.stream = r.hosted
 	own := 0
 	for _, other := range r.desks {
 		if other.board == board {
-			own, d.inbox = own+1, other.inbox
+			own, d.inbox, d.stream = own+1, other.inbox, other.stream
 		}
 	}
 	if own < mostDesks {
@@ -196,10 +201,31 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 	r.seen.add(source, username)
 	d, _ := r.deskFor(c.desk)
 	switch {
+	case c.reserves && d != nil && r.hasOthers(d) && r.door.Favour(ip, turn, d.stream):
+		r.acknowledge(request, from)
 	case c.reserves:
 		r.door.Reserve(ip, turn)
 	case d != nil && r.door.Come(ip):
 		r.admit(newGuest(r, d, from, string(username), now), request)
+	}
+}
+
+// hasOthers reports whether the port has any other tracker than a desk's.
+func (r *Reception) hasOthers(d *desk) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range r.desks {
+		if other.stream != d.stream {
+			return true
+		}
+	}
+	return false
+}
+
+// acknowledge answers a reservation, which tells its sender to knock again for an earlier turn.
+func (r *Reception) acknowledge(request *stun.Message, from udp.Path) {
+	if answer := answerCheck(request, from.Far, trackerPassword); answer != nil {
+		r.write(answer, from, 0)
 	}
 }
 

@@ -378,3 +378,28 @@ func FuzzCards(f *testing.F) {
 		}
 	})
 }
+
+func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l := newLobby(t, "127.0.0.1:0", 1e5)
+		for i := range 5000 {
+			l.gate.Reserve(netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), 1}), node.Now())
+		}
+		wait := func(caller *Caller) time.Duration {
+			for i := range 50 { // or it would walk in for one of the crowd who has not come
+				l.gate.Come(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}))
+			}
+			told := make(chan time.Duration)
+			caller.Reserve(l.direct(), func(wait time.Duration) { told <- wait })
+			return <-told
+		}
+		if alone := wait(&Caller{Local: "127.0.0.1:0"}); alone < 30*time.Second {
+			t.Errorf("with one stream, it waits only %v", alone)
+		}
+		l.reception.Host([]byte("another"), new(transport.SignalServer))
+		time.Sleep(time.Second)
+		if beside := wait(&Caller{Local: "127.0.0.1:0"}); beside > time.Second {
+			t.Errorf("beside another, it waits %v", beside)
+		}
+	})
+}

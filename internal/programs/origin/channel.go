@@ -105,6 +105,9 @@ func (c *Channel) openLedger(o Options) (err error) {
 		return err
 	}
 	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
+	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) { // its link would give away the main one's key
+		c.cfg.Unlisted = true
+	}
 	c.roster, err = roster.New(c.cfg, c.broadcast, c.cfg.Address(c.house.url), c.saved)
 	if err != nil {
 		return err

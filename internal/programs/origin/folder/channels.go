@@ -57,21 +57,22 @@ func drawName(cfg settings.Config) string {
 // Unless the settings are from a file, every channel that has a folder may be running.
 func Pick(cfg settings.Config, fromFile bool, name string) (settings.Config, error) {
 	running, stored := cfg.ChannelNames(), Peek(cfg.Data).Channels()
-	known := slices.Concat(running, stored)
-	if Peek(cfg.Data).Has(BroadcastsDir) {
-		known = append(known, lineup.Main)
+	if len(stored) > 0 && Peek(cfg.Data).Has(CurrentFile) {
+		stored = append(stored, lineup.Main)
 	}
-	known = slices.Compact(slices.Sorted(slices.Values(known)))
+	if !fromFile && len(stored) > 0 {
+		running = stored
+	}
+	known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(running, stored))))
 	switch {
-	case name == "" && len(running) == 1 && (fromFile || len(stored) == 0):
+	case name == "" && len(running) == 1:
 		name = running[0]
 	case name == "":
-		return cfg, fmt.Errorf("this origin has several channels; name one with --channel: %s", strings.Join(known, ", "))
+		return cfg, fmt.Errorf("this origin has several channels; name one with --channel: %s", strings.Join(running, ", "))
 	case !slices.Contains(known, name) && (fromFile || len(stored) > 0):
 		return cfg, fmt.Errorf("this origin has no channel %.80q; it has %s", name, strings.Join(known, ", "))
 	}
-	own, err := cfg.Channel(name)
-	return own, err
+	return cfg.Channel(name)
 }
 
 // AwaitsKey reports whether a channel's origin has yet to make its key.

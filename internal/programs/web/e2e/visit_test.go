@@ -48,11 +48,13 @@ type parlour struct {
 	fingerprint [sha256.Size]byte
 	port        netip.AddrPort
 	visitors    func() int
+	reception   *rtc.Reception
 	wait        time.Duration // that every knock is quoted
 
 	mu       sync.Mutex
 	packets  []int
 	reserved int
+	favoured bool
 }
 
 func newParlour(t *testing.T, ip string) *parlour {
@@ -67,7 +69,7 @@ func newParlour(t *testing.T, ip string) *parlour {
 		board.Serve(parrot{board})
 	})
 	reception.Host(secret, board)
-	p.port = reception.Addr()
+	p.port, p.reception = reception.Addr(), reception
 	p.visitors = func() (n int) {
 		loop.Do(func(mesh.Time) { n = board.Visitors() })
 		return n
@@ -78,7 +80,21 @@ func newParlour(t *testing.T, ip string) *parlour {
 	return p
 }
 
-func (p *parlour) Knock(netip.Addr) (wait time.Duration, booked, ok bool) { return p.wait, false, true }
+func (p *parlour) Knock(netip.Addr) (wait time.Duration, booked, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.favoured {
+		return time.Second, true, true
+	}
+	return p.wait, false, true
+}
+
+func (p *parlour) Favour(netip.Addr, mesh.Time, uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.favoured = true
+	return true
+}
 
 func (p *parlour) Reserve(netip.Addr, mesh.Time) {
 	p.mu.Lock()
@@ -175,6 +191,16 @@ func TestVisitReservesItsTurnOnceAndComesThen(t *testing.T) {
 	defer p.mu.Unlock()
 	if !n.Direct || n.Waited <= 0 || n.Waited > 10_000 || p.reserved != 1 {
 		t.Errorf("it made %d reservations", p.reserved)
+	}
+}
+
+func TestVisitTakesAnEarlierTurnForItsOwnStream(t *testing.T) {
+	t.Parallel()
+	p := newParlour(t, serverIP).onlyByUDP()
+	p.wait = 10 * time.Minute
+	p.reception.Host([]byte("another"), new(transport.SignalServer))
+	if n := p.visit(0, 44); !n.Direct || n.Waited > 1000 {
+		t.Error("it did not")
 	}
 }
 

@@ -13,6 +13,8 @@ const KNOCKING = 2000, HEAD_START = 150;
 const HEDGE = 300, OPENING = 2500;
 // A quote is reserved only within FRESH, by checks that go on for BOOKING. A pass is shown from EARLY before its turn until LATE after.
 const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000;
+// No shorter wait than LEAST_GAIN is brought forward: see core/door/streams.go.
+const LEAST_GAIN = 3000;
 
 /**
  * @typedef {{ ip: string, port: number }} Port
@@ -113,6 +115,24 @@ function recall(direct) {
 }
 
 /**
+ * book reserves a turn. It resolves to whether the door has answered, as it does if it has an earlier turn for this stream.
+ * @param {string} direct
+ * @param {Turn} turn
+ */
+function book(direct, turn) {
+  return new Promise((resolve) => {
+    const long = turn.at - turn.told >= LEAST_GAIN, booking = new Channel([], "", () => {});
+    const end = (answered = false) => {
+      booking.drop();
+      resolve(answered);
+    };
+    booking.show("book", direct, turn, (state) => state === "connected" ? end(true) : setTimeout(end, long ? HEDGE + 2 * turn.trip : BOOKING));
+    setTimeout(end, KNOCKING);
+    if (!long) resolve(false);
+  });
+}
+
+/**
  * reserve books a turn at a door that has had no room. It resolves to the wait in ms, or to -1.
  * @param {string} url of the tracker's socket
  * @param {string} direct or nothing
@@ -123,12 +143,12 @@ export async function reserve(url, direct) {
     const turn = await knock({ ip: hostname.replace(/[[\]]/g, ""), port: Number(port) || (protocol === "wss:" ? 443 : 80) });
     return turn?.reserved ? turn.at - turn.told : -1;
   }
-  const quoted = recall(direct), turn = quoted && time() < quoted.told + FRESH ? quoted : await ask(direct);
+  const quoted = recall(direct);
+  let turn = quoted && time() < quoted.told + FRESH ? quoted : await ask(direct);
   if (!turn) return -1;
-  if (!turn.reserved && turn.at > turn.told) {
-    const booking = new Channel([], "", () => {});
-    booking.show("book", direct, turn, () => setTimeout(() => booking.drop(), BOOKING));
-    setTimeout(() => booking.drop(), KNOCKING);
+  if (!turn.reserved && turn.at > turn.told && await book(direct, turn)) {
+    const again = await ask(direct);
+    if (again && again.at < turn.at) turn = again;
   }
   turns.set(direct, { ...turn, reserved: true });
   return Math.max(turn.at - time(), 0);

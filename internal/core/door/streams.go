@@ -1,0 +1,60 @@
+package door
+
+// A knock cannot say which of a port's streams it is for, so it is quoted the end of the one queue. A reservation does say. Each stream
+// has a clock, which shows where its queue would end if it had an equal part of the door to itself. One whose clock is well before its
+// quote is waiting for another stream's crowd, and is given that earlier turn. See journal/channels.md.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// LeastGain is the least by which a turn is brought forward. Two quotes for one place in the queue differ by less.
+const LeastGain = mostHeld + time.Second
+
+// clock is one stream's.
+type clock struct {
+	stream uint64
+	next   mesh.Time
+}
+
+// Favour comes before [Door.Reserve], at a port that has several streams. It reports whether it has booked an
+// earlier turn in place of that, which [Door.Ask] then gives.
+func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream uint64) bool {
+	d.forget(now)
+	own, each := d.clockOf(now, stream), d.pace.each()
+	at := own.next
+	own.next = max(at, min(at+each*time.Duration(max(len(d.clocks), 2)), quoted))
+	known := cmp.Or(d.sources[from], &source{})
+	if at+LeastGain > quoted || d.book.len() >= mostKept || len(known.turns) >= fewTurns || known.calls > household {
+		return false
+	}
+	s := d.note(now, from)
+	s.repeats, s.sooner = mostRepeats, now+mostHeld
+	s.late++ // so it is not put off when the others' queue runs late
+	d.counts.Booked++
+	d.book.favoured.give(at, 0, from, s)
+	d.book.favoured.order()
+	d.book.light.next += each
+	return true
+}
+
+// clockOf returns a stream's, and forgets those that have no queue.
+func (d *Door) clockOf(now mesh.Time, stream uint64) *clock {
+	d.clocks = slices.DeleteFunc(d.clocks, func(c clock) bool { return c.next < now })
+	i := slices.IndexFunc(d.clocks, func(c clock) bool { return c.stream == stream })
+	if i < 0 {
+		i, d.clocks = len(d.clocks), append(d.clocks, clock{stream, now})
+	}
+	return &d.clocks[i]
+}
+
+// order moves the turn that was given last to its place.
+func (l *lane) order() {
+	last := len(l.turns) - 1
+	i, _ := slices.BinarySearchFunc(l.turns[:last], l.turns[last], func(a, b entry) int { return cmp.Compare(a.at, b.at) })
+	l.turns = slices.Insert(l.turns[:last], i, l.turns[last])
+}
