@@ -72,6 +72,9 @@ func Pick(cfg settings.Config, fromFile bool, name string) (settings.Config, err
 	case !slices.Contains(known, name) && (fromFile || len(stored) > 0):
 		return cfg, fmt.Errorf("this origin has no channel %.80q; it has %s", name, strings.Join(known, ", "))
 	}
+	if !fromFile {
+		cfg = cfg.Beside(running)
+	}
 	return cfg.Channel(name)
 }
 

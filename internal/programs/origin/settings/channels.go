@@ -74,6 +74,16 @@ func (c Config) ChannelNames() (names []string) {
 	return names
 }
 
+// Beside returns the settings with a table for each of some channels that has none.
+func (c Config) Beside(names []string) Config {
+	for _, name := range names {
+		if c.table(name) == nil {
+			c.Tables = append(slices.Clip(c.Tables), map[string]any{nameKey: name})
+		}
+	}
+	return c
+}
+
 func (c Config) table(name string) map[string]any {
 	if i := slices.IndexFunc(c.Tables, func(t map[string]any) bool { return t[nameKey] == name }); i >= 0 {
 		return c.Tables[i]

@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/chore"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/seat"
@@ -130,7 +131,7 @@ func (t *Tender) Update(ctx context.Context, st ledger.Status) error {
 			return nil // this member has yet to list itself
 		}
 		// The link is given out even if the disk is full.
-		err = cmp.Or(t.folder.Note(folder.PullFile, strings.TrimRight(t.roster.URL(), "/")+shelf.CDNPath(t.broadcast.Key)), t.folder.Note(folder.LinkFile, link.String()), t.roster.Carry(t.folder))
+		err = cmp.Or(t.folder.Note(folder.PullFile, strings.TrimRight(lineup.Address(t.roster.URL(), lineup.Main), "/")+shelf.CDNPath(t.broadcast.Key)), t.folder.Note(folder.LinkFile, link.String()), t.roster.Carry(t.folder))
 		if t.link.Swap(&link) == nil {
 			close(t.hasLink)
 		}

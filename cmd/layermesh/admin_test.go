@@ -1,0 +1,44 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestACommandSaysWhenItNeedsAChannel(t *testing.T) {
+	dir := t.TempDir()
+	data, file := filepath.Join(dir, "data"), filepath.Join(dir, "origin.toml")
+	pick := func(f originFlags, want string) {
+		t.Helper()
+		f.Data = &data
+		cfg, err := f.settings()
+		if got := fmt.Sprint(cfg.ChannelName(), " at ", cfg.AdminPath(), ": ", err); !strings.Contains(got, want) {
+			t.Errorf("%+v gives %q, want %q", f, got, want)
+		}
+	}
+	write := func(path, text string) {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pick(originFlags{}, "main at : <nil>")
+	write(file, "[[channel]]\nname = 'south'")
+	write(filepath.Join(data, "channels", "south", "current"), "south._abcdefgh")
+	pick(originFlags{Config: file}, "south at /channels/south: <nil>")
+	pick(originFlags{}, "south at /channels/south: <nil>")
+
+	write(filepath.Join(data, "current"), "final")
+	pick(originFlags{Config: file}, "name one with --channel: main, south")
+	pick(originFlags{}, "name one with --channel: south, main")
+	pick(originFlags{Config: file, Channel: "main"}, "main at /channels/main: <nil>")
+	pick(originFlags{Channel: "main"}, "main at /channels/main: <nil>")
+	pick(originFlags{Config: file, Channel: "east"}, `no channel "east"; it has main, south`)
+
+	write(file, "")
+	pick(originFlags{Config: file}, "main at : <nil>")
+	pick(originFlags{Config: file, Channel: "south"}, "south at /channels/south: <nil>")
+}

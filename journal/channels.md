@@ -1,0 +1,55 @@
+# Several channels in one origin
+
+A channel is a whole broadcast under `/channels/NAME/` at every server, and in a folder of that name. The channels share ports, a key and an upload, which is divided by weighted max-min fairness on what each could use.
+The core gained `Seeder.SetUpload` and `Door.Favour`. Neither is called at a server with one channel, or by the simulator.
+
+## The problem
+
+Two overlapping matches needed two origins, each with a fixed half of the uplink, and only one could have port 443. The origin was one `Server` of 5,500 lines that every file reached into, so it could hold only one broadcast.
+It is now packages that each own their state. A `Channel` joins them together, and a `slot` starts that again when it fails.
+
+## How a request finds its channel
+
+| option | result |
+| --- | --- |
+| Ports, a key and a settings file for each channel (cf260e37) | Worked, but needed a firewall rule, a tracker, a relay and a CDN rule for each. |
+| The stream's tag in the tracker's path | Not built. The transport, the page's first script, reports, `/healthz` and the doctor would each have had to learn it. |
+| **A longer address for each channel** | Chosen. Addresses could already have a path, so no viewer changed. Objects and HLS already had the tag in theirs, so a CDN needs no new rule. A browser downloads the player once for each channel. |
+
+Members name the channel where TLS has the server's name, so each channel keeps its own lanes, and one's video cannot hold up another's heartbeats. The main channel sends none, as before.
+
+A key derived for each channel would have made two channels' names unable to collide. One key was kept, because a tracker or relay can then check an invitation with the link that it has. Every other channel's broadcast has drawn letters in its name instead.
+
+Trackers and relays are told of channels by a signed POST every 2 s. A bulletin in the mesh was not built: it would have told every viewer of the unlisted channels, and made all depend on the first.
+
+## Two servers, one pair of UDP ports
+
+A relay and an origin have a connection for each channel between the same two ports. The mux tried only an address's oldest and newest connection, and gave every handshake packet to the newest.
+It now tries those two of each stream. The side that offers shakes hands with one certificate at a time, and waits at most 2 s for its turn. A UDP port for each of a relay's streams would have been simpler, but could not be forwarded by one rule.
+
+## The upload
+
+These are from cf260e37: single runs of real processes on a 6 Mbps uplink, with a ladder of 200, 300 and 500 kbps, and viewers who share nothing.
+
+| option | result |
+| --- | --- |
+| Fixed halves | With one live match, four viewers took 2.2 Mbps and two layers, against 4.3 Mbps and three when shared. |
+| One token bucket under both seeders | Not built. A seeder would read the wait as a congested uplink, and drop children. |
+| Shares by what each has lately sent | Not built. Children choose layers that fit the share, so a channel that is short does not look it. |
+| Shares by the number of children, every base first | Let 15 viewers and 3 all play. But anyone can pose as children, and so take half of another channel's part. |
+| **Shares by the number of children, by max-min fairness** | Chosen, with `upload_share` for a match that is known to be bigger. No channel's audience can take from another's part. |
+
+The public port is paid for before TLS says whose connection it is. Charging its bytes evenly would let a rush on one channel push every other down to its reserve of three copies. So each lends by its part of the recent requests and joins, and at least a tenth of what it can spare.
+
+## The door
+
+A browser's knock cannot name a stream, so a port has one queue. In the door's model (`core/door/streams_test.go`), one stream is offered three times the door's rate for 40 s, and another's viewers come from the tenth second:
+
+| the other stream's rate | its longest wait in one queue | with `Favour` | the crowd's longest wait, before and after | the crowd's turns that were put off |
+| --- | --- | --- | --- | --- |
+| 0.02 of the door's | 96 s | 0.4 s | 97 s and 97 s | 0 |
+| 0.3 | 108 s | 2.5 s | 108 s and 119 s | 2,102 |
+
+A reservation does name its stream. If that stream's own clock is 3 s or more before the quote, the door books that earlier turn and answers, and the viewer knocks once more to hear it. The crowd's reservations go unanswered, so it costs them nothing.
+
+A door for each stream was not built. Every waiting viewer would have had to knock twice, which doubles what a queue costs the port. Sockets are refused before they can name a stream, and still share one queue.
