@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,11 +18,13 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"layermesh/internal/network/streamlink"
 )
 
 var (
 	browsers   = flag.String("browsers", "", "those that arrive in a rush besides watch, such as chromium,firefox-esr")
-	guestEvery = flag.Duration("guest-every", 20*time.Second, "how often one of each arrives")
+	guestsEach = flag.Int("guests", 3, "how many of each kind arrive")
 	promised   = flag.Duration("promised", 2*time.Second, "how soon after the time that it was told each must have a picture")
 )
 
@@ -37,8 +40,11 @@ const guestPage = `<!doctype html><script type="module" src="built/layermesh-pla
 	}
 </script><body>`
 
-const firefoxSettings = `user_pref("media.autoplay.default", 0); user_pref("browser.aboutwelcome.enabled", false); user_pref("media.peerconnection.ice.loopback", true);
+const firefoxSettings = `user_pref("media.autoplay.default", 0); user_pref("browser.aboutwelcome.enabled", false);
 user_pref("datareporting.policy.dataSubmissionEnabled", false); user_pref("termsofuse.bypassNotification", true);`
+
+// lanIP is where browsers find the origin.
+const lanIP = "192.0.2.1"
 
 // guests are the real viewers who arrive in a rush. Their page is hosted elsewhere.
 type guests struct {
@@ -63,7 +69,7 @@ func newGuests(t *testing.T, s *siege) *guests {
 	}
 	// Chromium offers no address unless it has a default route, even one to nowhere.
 	shell(t, nil, `ip link add lan type veth peer name nowhere; ip link set lan addrgenmode none; ip link set nowhere addrgenmode none
-		ip addr add 192.0.2.1/24 dev lan; ip link set nowhere up; ip link set lan up; ip route add default dev lan`)
+		ip addr add %s/24 dev lan; ip link set nowhere up; ip link set lan up; ip route add default dev lan`, lanIP)
 	folder, mux := t.TempDir(), http.NewServeMux()
 	shell(t, nil, "%s player %s", program, folder)
 	mux.Handle("/", http.FileServer(http.Dir(folder)))
@@ -117,8 +123,8 @@ func (g *guests) arrive(length time.Duration) {
 	for browser := range g.bidden {
 		kinds = append(kinds, browser)
 	}
-	gap := *guestEvery / time.Duration(len(kinds))
-	for i := 1; time.Duration(i)*gap < length; i++ {
+	gap := length / time.Duration(*guestsEach*len(kinds)+1)
+	for i := 1; i <= *guestsEach*len(kinds); i++ {
 		time.Sleep(gap)
 		kind := kinds[i%len(kinds)]
 		g.all.Go(func() { g.judge(kind, time.Duration(i)*gap) })
@@ -145,7 +151,7 @@ func (g *guests) judge(kind string, at time.Duration) {
 func (g *guests) followWatch(_, _ string) (told, picture time.Duration) {
 	began, v := time.Now(), g.siege.watch(nil, loopback)
 	defer v.kill()
-	for picture == 0 && time.Since(began) < told+patience {
+	for picture == 0 && time.Since(began) < *rush {
 		time.Sleep(100 * time.Millisecond)
 		for _, line := range v.since(began) {
 			after := time.UnixMilli(line.AtMs).Sub(began)
@@ -159,22 +165,37 @@ func (g *guests) followWatch(_, _ string) (told, picture time.Duration) {
 	return told, picture
 }
 
-// followBrowser is the same for a page. That shows its wait in round figures, so its turn is taken from when it says that this has come.
+// turnIn returns the latest that a page's words can mean. It rounds a wait to five seconds.
+func turnIn(words string) (turn time.Duration, said bool) {
+	const rounding = 2500 * time.Millisecond
+	_, when, waits := strings.Cut(words, "Your turn comes ")
+	seconds := 0
+	fmt.Sscanf(when, "in about %d seconds", &seconds) // or else in a moment
+	if waits {
+		return time.Duration(seconds)*time.Second + rounding, !strings.Contains(when, "minutes")
+	}
+	return 0, strings.HasPrefix(words, "It is your turn")
+}
+
+// followBrowser is the same for a page.
 func (g *guests) followBrowser(browser, name string) (told, picture time.Duration) {
 	notes := make(chan guestNote, 1000)
 	g.notes.Store(name, notes)
-	g.bidden[browser] <- name + " " + g.siege.broadcast.link
-	for {
+	link := must(streamlink.Parse(g.siege.broadcast.link))
+	fingerprint, ports := streamlink.OpenDirect(link.Direct[link.Trackers[0]])
+	link.Direct[link.Trackers[0]] = streamlink.NewDirect(fingerprint, netip.AddrPortFrom(netip.MustParseAddr(lanIP), ports[0].Port()))
+	g.bidden[browser] <- name + " " + link.String()
+	for began := time.Now(); ; {
 		select {
 		case n := <-notes:
 			after := time.Duration(n.Ms * float64(time.Millisecond))
 			if n.Played {
 				return told, after
 			}
-			if strings.HasPrefix(n.Said, "It is your turn") {
-				told = cmp.Or(told, after)
+			if turn, said := turnIn(n.Said); said {
+				told = min(cmp.Or(told, after+turn), after+turn)
 			}
-		case <-time.After(3 * patience):
+		case <-time.After(*rush - time.Since(began)):
 			return told, 0
 		}
 	}

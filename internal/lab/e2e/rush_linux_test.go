@@ -25,16 +25,16 @@ var (
 // totalsEvery is how often the crowd says how it is doing.
 const totalsEvery = 5 * time.Second
 
-// holdTo has the kernel carry no more than so many Mbps from a port, with a queue of 100 ms.
+// holdTo has the kernel carry no more than so many Mbps of IP packets from a port, with a queue of 100 ms.
 func holdTo(t *testing.T, address string, mbps int) {
 	_, port, _ := net.SplitHostPort(address)
-	shell(t, nil, `tc qdisc replace dev lo root handle 1: htb default 0; tc class add dev lo parent 1: classid 1:1 htb rate %[2]dmbit burst 15k quantum 1500
-		tc qdisc add dev lo parent 1:1 bfifo limit %[3]d; tc filter add dev lo parent 1: protocol ip u32 match ip src 127.0.0.1 match ip sport %[1]s 0xffff flowid 1:1`,
+	shell(t, nil, `tc qdisc replace dev lo root handle 1: stab overhead -14 htb default 0; tc class add dev lo parent 1: classid 1:1 htb rate %[2]dmbit burst 15k quantum 1500
+		tc qdisc add dev lo parent 1:1 bfifo limit %[3]d; tc filter add dev lo parent 1: protocol ip u32 match ip sport %[1]s 0xffff flowid 1:1`,
 		port, mbps, mbps*12_500)
 	t.Cleanup(func() { shell(t, nil, "tc qdisc del dev lo root") })
 }
 
-// toCrowd returns a count of the bytes that have gone from a server to the crowd, but for those of its understudies' video.
+// toCrowd returns a count of the bytes that have gone from a server to the crowd.
 func toCrowd(t *testing.T, address string) func() (bytes int) {
 	_, port, _ := net.SplitHostPort(address)
 	shell(t, nil, `nft 'add table ip crowd; add chain ip crowd out { type filter hook output priority 0; }
@@ -49,8 +49,8 @@ func toCrowd(t *testing.T, address string) func() (bytes int) {
 
 // progress is how a rush stands.
 type progress struct {
-	came, introduced, met, sockets, bytes int
-	mbits, cpu                            float64
+	came, entered, met, sockets, bytes int
+	mbits, cpu                         float64
 }
 
 func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
@@ -61,6 +61,8 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	}
 	s := prepare(t, ladder)
 	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
+	_, port, _ := net.SplitHostPort(s.public)
+	s.command = append(s.command, "--udp=:"+port) // for Firefox, which will not call loopback
 	holdTo(t, s.public, *lineMbps)
 	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
 	s.start()
@@ -74,11 +76,12 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	if *sockets {
 		link, _, _ = strings.Cut(link, "&direct=")
 	}
-	crowd := start(t, nil, "setsid", stranger(), "-insistent", fmt.Sprint("-rate=", *offered), fmt.Sprint("-for=", *rush), "-stay=1h", "crowd", link)
+	crowd := start(t, nil, "setsid", stranger(), "-insistent", "-understudy", fmt.Sprint("-rate=", *offered), fmt.Sprint("-for=", *rush), "-stay=1h", "crowd", link)
+	crowd.stdout.Scan() // as it begins
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.watchTheOrigin(t, ctx) })
-	running.Go(func() { guests.arrive(*rush) })
+	running.Go(func() { guests.arrive(min(*rush, *rush*time.Duration(*admitted)/time.Duration(*offered))) }) // the turns of any later would come after it
 	began := time.Now()
 	sample := func() progress {
 		sent := count()
@@ -87,7 +90,7 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	all := []progress{sample()}
 	for len(all) <= int(*rush/totalsEvery) && crowd.stdout.Scan() {
 		p, unused := sample(), 0
-		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &unused, &p.introduced, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
+		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &p.entered, &unused, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
 			t.Fatal("the crowd says: ", crowd.stdout.Text())
 		}
 		t.Logf("%3d s: %s", len(all)*int(totalsEvery.Seconds()), p.since(all[len(all)-1], totalsEvery))
@@ -104,13 +107,13 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 
 	first, last := all[0], all[len(all)-1]
 	t.Logf("in all: %s", last.since(first, *rush))
-	if rate := last.introduced / int(rush.Seconds()); rate < *admitted {
-		t.Errorf("%d a second were let in", rate)
+	if rate := last.entered / int(rush.Seconds()); rate < *admitted || last.met < last.entered-2*rate {
+		t.Errorf("%d a second were let in, and %d of those have yet to meet anyone", rate, last.entered-last.met)
 	}
 }
 
 func (p progress) since(was progress, span time.Duration) string {
-	seconds, in := span.Seconds(), cmp.Or(p.introduced-was.introduced, 1)
+	seconds, in := span.Seconds(), cmp.Or(p.entered-was.entered, 1)
 	return fmt.Sprintf("%d in and %d met a second, %d sockets, %d waiting; %.1f Mbps; each %d bytes and %.2f ms",
-		in/int(seconds), (p.met-was.met)/int(seconds), p.sockets-was.sockets, p.came-p.introduced, (p.mbits-was.mbits)/seconds, (p.bytes-was.bytes)/in, 1000*(p.cpu-was.cpu)/float64(in))
+		in/int(seconds), (p.met-was.met)/int(seconds), p.sockets-was.sockets, p.came-p.entered, (p.mbits-was.mbits)/seconds, (p.bytes-was.bytes)/in, 1000*(p.cpu-was.cpu)/float64(in))
 }

@@ -96,7 +96,8 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 	fingerprint, _ := streamlink.OpenDirect(d)
 	r.hedge(knockHedge + 2*t.trip)
 	go v.listen(func() { r.hedge(openHedge) })
-	v.ring(checkFor(card{pass: t.Pass, desk: deskOf(fingerprint)}), checkTries)
+	check := checkFor(card{pass: t.Pass, desk: deskOf(fingerprint)})
+	v.ring(check, checkTries)
 	k, err := v.secure(fingerprint)
 	if err != nil {
 		return
@@ -104,7 +105,13 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 	ended := make(chan struct{})
 	v.deliver, v.ended = func(msg []byte) { ev.Message(transport.Control, msg) }, func() { close(ended) }
 	v.start(k, sctp.NewVisitor(visitPacket, rand.Uint64()))
-	<-ended
+	for ticks := time.Tick(c.Recheck); ; write(check) {
+		select {
+		case <-ticks:
+		case <-ended:
+			return
+		}
+	}
 }
 
 // ring sends a check until it is answered. If it never is, that ends the handshake.

@@ -23,14 +23,15 @@ var be = binary.BigEndian
 
 // The messages of docs/transport.md that a stranger has use for.
 const (
-	msgFragment = 0x80
-	msgLast     = 0x81
-	msgProof    = 0x83
-	msgRelay    = 0x84
-	msgRelayed  = 0x85
-	msgBye      = 0x86
-	msgResume   = 0x87
-	msgPing     = 0x89
+	msgFragment  = 0x80
+	msgLast      = 0x81
+	msgChallenge = 0x82
+	msgProof     = 0x83
+	msgRelay     = 0x84
+	msgRelayed   = 0x85
+	msgBye       = 0x86
+	msgResume    = 0x87
+	msgPing      = 0x89
 )
 
 // source is where a visitor comes from. All of 127.0.0.0/8 is loopback on Linux,

@@ -104,14 +104,18 @@ async function ask(direct) {
   return turn;
 }
 
-/** @type {Map<string, Turn>} The one that it has at each tracker. */
-const turns = new Map();
+/** @type {(Turn & { direct: string })[]} Those that the page's players have been told. Two may be in one queue. */
+let turns = [];
 
-/** @param {string} direct */
-function recall(direct) {
-  const turn = turns.get(direct);
-  turns.delete(direct);
-  return turn;
+/**
+ * recall removes one that will do.
+ * @param {string} direct
+ * @param {(turn: Turn) => boolean} suits
+ */
+function recall(direct, suits) {
+  const found = turns.find((turn) => turn.direct === direct && suits(turn));
+  turns = turns.filter((turn) => turn !== found && time() < (turn.reserved ? turn.at + LATE : turn.told + FRESH));
+  return found;
 }
 
 /**
@@ -143,14 +147,14 @@ export async function reserve(url, direct) {
     const turn = await knock({ ip: hostname.replace(/[[\]]/g, ""), port: Number(port) || (protocol === "wss:" ? 443 : 80) });
     return turn?.reserved ? turn.at - turn.told : -1;
   }
-  const quoted = recall(direct);
-  let turn = quoted && time() < quoted.told + FRESH ? quoted : await ask(direct);
+  /** @type {Turn | undefined} */
+  let turn = recall(direct, ({ reserved, told }) => !reserved && time() < told + FRESH) ?? (await ask(direct));
   if (!turn) return -1;
   if (!turn.reserved && turn.at > turn.told && await book(direct, turn)) {
     const again = await ask(direct);
     if (again && again.at < turn.at) turn = again;
   }
-  turns.set(direct, { ...turn, reserved: true });
+  turns.push({ ...turn, direct, reserved: true });
   return Math.max(turn.at - time(), 0);
 }
 
@@ -186,7 +190,7 @@ export class Visit {
 
   /** @param {string} direct */
   async #call(direct) {
-    const last = recall(direct), held = last?.reserved && time() >= last.at - EARLY && time() < last.at + LATE ? last : undefined;
+    const held = recall(direct, ({ reserved, at }) => reserved && time() >= at - EARLY && time() < at + LATE);
     const asking = held ?? ask(direct), channel = this.#enter((listener) => new Channel([], "", listener));
     // A busy page may take long to make its first connection, and the knock has not left until then.
     if (noUDP && !held) this.#trySocket();
@@ -200,7 +204,7 @@ export class Visit {
     }
     channel.drop();
     if (!turn) noUDP = Boolean(this.#winner);
-    if (waits) turns.set(direct, turn);
+    if (waits) turns.push({ ...turn, direct });
     if (waits && !this.#winner) this.close();
     else this.#trySocket();
   }
