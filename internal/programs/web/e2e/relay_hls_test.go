@@ -59,10 +59,19 @@ func startCDN(t *testing.T, feed func(*origin)) hlsCache {
 		eventually(t, "a playlist", func() bool {
 			resp := must(http.Get(r.url + o.link.HLSPath() + "1.m3u8"))
 			defer resp.Body.Close()
-			return strings.Count(string(must(io.ReadAll(resp.Body))), ".ts") >= 12
+			return listedSeconds(string(must(io.ReadAll(resp.Body)))) >= 12
 		})
 	}
 	return c
+}
+
+func listedSeconds(playlist string) (total float64) {
+	for _, entry := range strings.Split(playlist, "#EXTINF:")[1:] {
+		var seconds float64
+		fmt.Sscanf(entry, "%f,", &seconds)
+		total += seconds
+	}
+	return total
 }
 
 // count returns how many lines of the proxy's log match.
