@@ -32,7 +32,7 @@ func startLayermesh(t *testing.T, origin []string) func(int) string {
 		command: slices.Concat(origin, []string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080"})}
 	b.start()
 	start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-		"--receipts", t.TempDir(), "--size", "384x216", "--sound-kbps", fmt.Sprint(soundKbps), "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
+		"--receipts", t.TempDir(), "--size", "384x216", "--layers-kbps", "400,1200,2400", "--sound-kbps", fmt.Sprint(soundKbps), "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
 	return func(int) string { return b.link }
 }
 

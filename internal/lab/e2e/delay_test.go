@@ -124,7 +124,7 @@ func startStaged(t *testing.T, plan *scenario.Plan, filmed bool) *broadcast {
 	}
 	if b.start(); filmed {
 		start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-			"--receipts", t.TempDir(), "--size", "384x216", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
+			"--receipts", t.TempDir(), "--size", "384x216", "--layers-kbps", "400,1200,2400", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
 	}
 	return b
 }
