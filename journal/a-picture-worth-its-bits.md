@@ -52,10 +52,12 @@ The first effort comes from a table of costs and the number of cores. After that
 
 - Easing off whenever one second was over 90% busy was too nervous. One run fell two efforts in five seconds with nothing else on its cores, where another held steady at 37 to 81%. Now the excess must add up to 0.3 s.
 - It goes straight to an effort that would have been 70% busy. One step at a time would not do, since the feed's backlog is only 2 s.
+- Only 250 ms of any one wait counts. Otherwise a machine that paused for three seconds would be taken for one that is three times too slow.
 - It never tries a better effort than the cores suggest. To probe is to be late on purpose.
 - A trial encode at the start was not built. It would delay the first picture, and says nothing of a machine that is shared later.
 
 With 720p50 at 400 and 3,600 kbps on four cores, six busy loops were started on the same cores. It went to `superfast` in 2 s, and to 540 lines 4 s later, and dropped no frame. On one core, three layers ran at 180 lines, and dropped none.
+On two cores, a 1080p50 feed of 15 Mbps went out at 720p50 with `superfast`, and none was dropped. The effort changes only between segments, so with segments of over 2 s a sudden shortage can still cost video.
 A preview keeps to the first effort, so that it does not depend on the machine's load.
 
 ## Ending a segment between key frames
@@ -77,6 +79,7 @@ Other encoders cannot be held to a pattern, so they keep a key frame in each seg
 ffmpeg's command line cannot change x264's rate, and linking x264 would need cgo and a codec in the product. So the encoder closes one ffmpeg's input after a segment, and starts another with the next frame.
 The old one finishes the pictures that it holds while the new one fills its look-ahead, so nothing is late. The sound's ffmpeg is never replaced, and the times are all counted in Go, so neither has a seam.
 We expected a new ffmpeg to overshoot, since it starts with a full buffer. On grain, the first group after a fall from 1,500 to 400 had 376.
+It undershoots instead. On three clips, its first second was 0.7 to 2.1 dB worse than the same second from an ffmpeg that had been running, its next 0.2 to 0.6, and its third within 0.3.
 
 ## Unreferenced frames
 

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,37 +86,39 @@ func TestTheEffortFallsAtOnceAndComesBackWithoutHunting(t *testing.T) {
 	}
 }
 
-// counted returns frames that are each a little lighter than the last, as [wantCounted] expects.
+// stripes is how many bits of its number a counted picture shows, each in black or white, which no loss of quality can confuse.
+const stripes = 10
+
+// counted returns frames that show their numbers, as [wantCounted] expects.
 func counted(count int, size media.Size) <-chan media.Frame {
 	frames := make(chan media.Frame, count)
 	for i := range count {
-		picture := make([]byte, size.PictureLen())
-		for at := range picture {
-			picture[at] = 128
-			if at < size.Width*size.Height {
-				picture[at] = shade(i)
-			}
+		row := make([]byte, size.Width)
+		for x := range row {
+			row[x] = byte(16 + 219*(i>>(x*stripes/size.Width)&1))
 		}
-		frames <- media.Frame{Picture: picture}
+		frames <- media.Frame{Picture: append(bytes.Repeat(row, size.Height), bytes.Repeat([]byte{128}, size.Width*size.Height/2)...)}
 	}
 	close(frames)
 	return frames
 }
-
-func shade(frame int) byte { return byte(30 + frame%25*8) }
 
 // wantCounted checks that a file shows every one of those frames once, in order and on time.
 func wantCounted(t *testing.T, file []byte, count int, fps float64) {
 	t.Helper()
 	wantEven(t, mediatest.Times(t, file, "v"), count, fps)
 	wantEven(t, mediatest.Times(t, file, "a"), int(float64(count)/fps*media.SampleRate/media.PacketSamples), float64(media.SampleRate)/media.PacketSamples)
-	pictures := mediatest.Pictures(t, file, media.Size{Width: 16, Height: 16})
+	pictures := mediatest.Pictures(t, file, media.Size{Width: 8 * stripes, Height: 2})
 	if len(pictures) != count {
 		t.Fatalf("%d frames came out as %d", count, len(pictures))
 	}
 	for i, p := range pictures {
-		if off := int(p[0]) - int(shade(i)); max(off, -off) > 3 {
-			t.Fatalf("picture %d is %d, not %d", i, p[0], shade(i))
+		number := 0
+		for bit := range stripes {
+			number |= int(p[8*bit+4]>>7) << bit
+		}
+		if number != i {
+			t.Fatalf("picture %d shows number %d", i, number)
 		}
 	}
 }

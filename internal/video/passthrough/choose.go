@@ -3,6 +3,7 @@ package passthrough
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"layermesh/internal/core/stream"
@@ -93,9 +94,9 @@ func (l *Ladder) announce(offered []playlist.Variant) {
 		l.log.Info("passing through", "layer", j+1, "from", r.name, "size", fmt.Sprintf("%dx%d", sps.Width(), sps.Height()),
 			"fps", fmt.Sprintf("%.4g", float64(second)/float64(r.frame)), "kbps", l.Kbps[j])
 	}
-	share := unshown(l.Kbps, l.track.kbps())
-	log := l.log.With("renditions", numbers, "of", menu(offered), "unshown_percent", int(100*share+0.5))
-	if share > mostUnshown {
+	percent := math.Round(100 * unshown(l.Kbps, l.track.kbps()))
+	log := l.log.With("renditions", numbers, "of", menu(offered), "unshown_percent", percent)
+	if percent > 100*mostUnshown {
 		log.Warn("these renditions are so close that viewers fetch much that they do not show; choose others with --renditions, or give the ladder a lower one")
 	} else if len(offered) > 1 {
 		log.Info("chose renditions; a viewer fetches all those below the one that it shows, and --renditions chooses others")
