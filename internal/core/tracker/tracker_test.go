@@ -207,7 +207,7 @@ func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 		}
 		return contacts
 	}
-	if calm, surge := arrive(300), arrive(1100); calm != wire.MaxContacts || surge != 1 {
+	if calm, surge := arrive(300), arrive(3333); calm != wire.MaxContacts || surge != 1 {
 		t.Errorf("a newcomer got %d contacts, and in a surge %d", calm, surge)
 	}
 	settled, stranded := d.hello(ann, wire.Hello{Upload: 1e5, Seeded: true}), d.hello(bob, wire.Hello{Upload: 1e5, Stranded: true})

@@ -31,7 +31,7 @@ const (
 	turnTimeout     = 8 * time.Second
 	lineTimeout     = 4 * time.Second
 	viewerPing      = 25 * time.Second
-	answerTime      = time.Second
+	answerTime      = 500 * time.Millisecond
 	visitorSilence  = 2*viewerPing + lineTimeout
 	backlogTimeout  = 3 * time.Second
 	handshakeCost   = 3500
@@ -76,7 +76,9 @@ type trackerClient struct {
 	member         uint8     // that sent the latest signal through it
 	asked, retryAt mesh.Time // when it was opened or last pinged; when to knock again
 	heard          mesh.Time
-	unpinged       bool       // what is awaited is the answer to another message
+	unpinged       bool // what is awaited is the answer to another message
+	channel        bool // it is a data channel
+	turn           appointment
 	ticket         mesh.Addr  // with which to resume TLS
 	held           []outgoing // while it opens
 }
@@ -90,7 +92,7 @@ func (c *trackerClient) send(o *outgoing) {
 		return
 	}
 	if c.state == socketClosed {
-		c.state, c.asked = socketOpening, c.link.now
+		c.state, c.asked, c.channel = socketOpening, c.link.now, c.channelWins()
 		c.knock(visit)
 	}
 	if o.Signal == Data { // each frame says all that the one before did
@@ -104,6 +106,10 @@ func (c *trackerClient) send(o *outgoing) {
 // knock sends all of the opening of a socket as one message, which is held back for
 // the round trips that come before the last.
 func (c *trackerClient) knock(s Signal) {
+	if c.channel {
+		c.callChannel()
+		return
+	}
 	now := c.link.now
 	delay, _ := c.sctp.world.Route(now, c.link.self, c.addr)
 	o := signalling(c.link.self, c.addr, s, c.ticket)
@@ -117,7 +123,9 @@ func (c *trackerClient) knock(s Signal) {
 
 // askTurn knocks at the tracker's door, which takes UDP.
 func (c *trackerClient) askTurn() {
-	if !c.link.noUDP {
+	if c.channel {
+		c.reserve()
+	} else if !c.link.noUDP {
 		c.sctp.signal(new(association), c.link.self, c.addr, knock, 0)
 	}
 }
@@ -136,9 +144,17 @@ func (c *trackerClient) pingIfQuiet(quiet time.Duration) {
 	}
 }
 
+// timeout returns how long the tracker has to respond.
+func (c *trackerClient) timeout() time.Duration {
+	if c.channel {
+		return channelTimeout
+	}
+	return lineTimeout
+}
+
 func (c *trackerClient) sweep(now mesh.Time) {
 	switch {
-	case c.state == socketOpening && now >= c.asked+turnTimeout, c.state == socketPinged && now >= c.asked+lineTimeout:
+	case c.state == socketOpening && now >= c.asked+turnTimeout, c.state == socketPinged && now >= c.asked+c.timeout():
 		c.close()
 	case c.state == socketOpening && now >= c.retryAt:
 		c.knock(knockAgain)
@@ -173,9 +189,6 @@ func (c *trackerClient) hangUp() {
 
 // opened sends what was waiting, and keeps a ticket for the next socket.
 func (c *trackerClient) opened(ticket mesh.Addr) {
-	if c.state != socketOpening {
-		return
-	}
 	held := c.held
 	c.state, c.ticket, c.held, c.heard = socketOpen, ticket, nil, c.link.now
 	for i := range held {
@@ -202,14 +215,29 @@ func (c *trackerClient) hear(p *Packet) {
 
 func (c *trackerClient) receive(p *Packet) {
 	switch s := p.Signal; {
-	case s == welcome || s == welcomeBack:
-		c.opened(p.named())
-	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
-		c.close()
 	case s == yourTurn:
 		turn := wire.Turn{Wait: time.Duration(p.named())}
+		c.turn = appointment{at: c.link.now + turn.Wait, reserved: true}
 		c.link.machine.Receive(c.link.Clock(c.link.now), p.From, mesh.Frame{Head: turn.Append(nil)})
+	case c.state == socketOpening:
+		c.receiveOpening(p)
+	case s == eviction && c.open(), s == reset && c.open() && !c.channel:
+		c.close()
+	case s == reset:
 	case c.open():
 		c.hear(p)
+	}
+}
+
+func (c *trackerClient) receiveOpening(p *Packet) {
+	switch p.Signal {
+	case welcome, welcomeBack, channelOpen:
+		c.opened(p.named())
+	case turnedAway:
+		c.close()
+	case quote:
+		c.quoted(time.Duration(p.named()))
+	case channelWelcome:
+		c.shakeHands()
 	}
 }

@@ -12,14 +12,15 @@ import (
 
 // trackerServer is a tracker's sockets, and the gate in front of them.
 type trackerServer struct {
-	link    *Link
-	sctp    *sctp
-	origin  handshaker
-	sockets map[mesh.Addr]*socket
-	pool    *transport.Pool[*socket] // those that have been let in
-	door    *door.Door               // nil if visitors have no limit
-	ticket  mesh.Addr                // a restart loses the key to earlier ones
-	inbox   quota                    // the origin's own
+	link           *Link
+	sctp           *sctp
+	origin         handshaker
+	sockets        map[mesh.Addr]*socket
+	pool, channels transport.Pool[*socket] // those that have been let in
+	sacks          ring[delayedAck]
+	door           *door.Door // nil if visitors have no limit
+	ticket         mesh.Addr  // a restart loses the key to earlier ones
+	inbox          quota      // the origin's own
 
 	arrivals                 ring[*socket] // the gate's backlog
 	writers                  ring[*socket] // those with messages that wait for a turn
@@ -29,6 +30,8 @@ type trackerServer struct {
 type socket struct {
 	association
 	addr, ticket    mesh.Addr
+	channel         bool // it is a data channel
+	consentAt       mesh.Time
 	told            bool // it is let in only to be given its turn
 	admitted        bool // it is no longer among the arrivals
 	unsent          []outgoing
@@ -47,7 +50,8 @@ func (t *trackerServer) socket(visitor mesh.Addr) *socket {
 
 func (t *trackerServer) receive(p *Packet) {
 	l := t.link
-	switch s := t.sockets[p.From]; {
+	t.acknowledge(l.now)
+	switch {
 	case l.tracker == nil:
 	case p.From == mesh.Origin && p.Signal == Data:
 		l.members.receive(p)
@@ -57,6 +61,13 @@ func (t *trackerServer) receive(p *Packet) {
 			o.Member = p.Member
 			t.send(far, o)
 		}
+	case !t.receiveOpening(p):
+		t.receiveVisitor(p)
+	}
+}
+
+func (t *trackerServer) receiveVisitor(p *Packet) {
+	switch s := t.sockets[p.From]; {
 	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		t.call(p.From, p.named())
@@ -65,15 +76,27 @@ func (t *trackerServer) receive(p *Packet) {
 	case p.Signal == eviction:
 		t.drop(s)
 	case s == nil:
-		t.sctp.signal(new(association), p.To, p.From, eviction, 0)
-	case !s.admitted, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
-	case p.Signal == Data:
+		t.sctp.signal(new(association), p.To, p.From, reset, 0)
+	case s.admitted && p.Signal != knockAgain && s.messages.take(t.link.now, visitorRate, visitorBurst):
+		t.hear(s, p)
+	}
+}
+
+// hear takes a message on an open socket.
+func (t *trackerServer) hear(s *socket, p *Packet) {
+	l := t.link
+	if s.channel {
+		t.owe(s)
+	} else if p.Signal == renewal {
+		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
+	}
+	switch p.Signal {
+	case Data:
 		s.heard, s.used = l.now, true
 		t.enter(s)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
-	case p.Signal == renewal:
-		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
-	case p.Signal == ping:
+	case renewal:
+	case ping:
 		s.heard = l.now
 		t.send(s, signalling(p.To, p.From, pong, 0))
 	default:
@@ -84,9 +107,6 @@ func (t *trackerServer) receive(p *Packet) {
 // call has a new socket wait at the gate, unless the door refuses it.
 func (t *trackerServer) call(from, ticket mesh.Addr) {
 	now, verdict := t.link.now, door.Enter
-	if t.sockets == nil {
-		t.sockets, t.pool, t.ticket = map[mesh.Addr]*socket{}, new(transport.Pool[*socket]), mesh.Addr(now)+1
-	}
 	if t.tendDoor(); t.door != nil {
 		verdict = t.door.Call(now, mesh.Source(from))
 	}
@@ -94,8 +114,16 @@ func (t *trackerServer) call(from, ticket mesh.Addr) {
 		t.sctp.signal(new(association), t.link.trackerAddr(), from, turnedAway, 0)
 		return
 	}
-	s := &socket{addr: from, ticket: ticket, heard: now, told: verdict == door.Tell}
-	t.sockets[from], *t.arrivals.push() = s, s
+	t.arrive(&socket{addr: from, ticket: ticket, told: verdict == door.Tell})
+}
+
+// arrive has a socket wait at the gate.
+func (t *trackerServer) arrive(s *socket) {
+	if t.sockets == nil {
+		t.sockets, t.ticket = map[mesh.Addr]*socket{}, mesh.Addr(t.link.now)+1
+	}
+	s.heard = t.link.now
+	t.sockets[s.addr], *t.arrivals.push() = s, s
 	t.dispatch()
 }
 
@@ -149,6 +177,10 @@ func (t *trackerServer) entriesPerRound() int32 {
 
 // send has a message wait for its socket's turn.
 func (t *trackerServer) send(s *socket, o outgoing) {
+	if s.channel {
+		t.post(s, o)
+		return
+	}
 	if len(s.unsent) == 0 {
 		*t.writers.push() = s
 	}
@@ -183,12 +215,14 @@ func (t *trackerServer) admitNext() {
 }
 
 func (t *trackerServer) admit(s *socket) {
-	now, greeting := t.link.now, welcome
-	if t.door != nil && !s.told {
-		t.door.Began(now, now-s.heard, door.Socket)
-	}
-	if s.ticket == t.ticket {
+	now, greeting, way := t.link.now, welcome, door.Socket
+	if s.channel {
+		greeting, way, s.consentAt = channelWelcome, door.Direct, now+consentEvery
+	} else if s.ticket == t.ticket {
 		greeting = welcomeBack
+	}
+	if t.door != nil && !s.told {
+		t.door.Began(now, now-s.heard, way)
 	}
 	t.enter(s)
 	s.admitted, s.heard = true, now
@@ -200,11 +234,20 @@ func (t *trackerServer) admit(s *socket) {
 }
 
 func (t *trackerServer) enter(s *socket) {
-	t.pool.Enter(t.link.now, mesh.Source(s.addr), s, pool, t.evict)
+	t.poolOf(s).Enter(t.link.now, mesh.Source(s.addr), s, transport.Places(pool, s.channel), t.evict)
+}
+
+func (t *trackerServer) poolOf(s *socket) *transport.Pool[*socket] {
+	if s.channel {
+		return &t.channels
+	}
+	return &t.pool
 }
 
 func (t *trackerServer) sweep(now mesh.Time) {
 	t.tendDoor()
+	t.acknowledge(now)
+	t.consent(now)
 	var silent []*socket
 	for _, s := range t.sockets {
 		if s.admitted && now >= s.heard+visitorSilence {
@@ -217,20 +260,22 @@ func (t *trackerServer) sweep(now mesh.Time) {
 	}
 }
 
-// evict closes a socket, which was paid for when it was opened.
+// evict closes a socket. If that is no channel, it was paid for when it was opened.
 func (t *trackerServer) evict(s *socket) {
 	t.drop(s)
-	o := signalling(t.link.trackerAddr(), s.addr, eviction, 0)
-	t.sctp.depart(t.link.now, &o)
+	if s.channel {
+		t.sctp.overhead(t.link.now, Introductions, 1, alertBytes)
+	}
+	t.tell(s.addr, eviction, 0)
 }
 
 func (t *trackerServer) drop(s *socket) {
 	if s == nil {
 		return
 	}
-	s.backlog, s.unsent = nil, nil
+	s.backlog, s.unsent, s.ackAt = nil, nil, 0
 	if delete(t.sockets, s.addr); s.admitted {
-		t.pool.Remove(s)
+		t.poolOf(s).Remove(s)
 		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)
 	}
 }
@@ -258,7 +303,7 @@ func (t *trackerServer) relay(from, to mesh.Addr, s Signal) {
 
 func (t *trackerServer) reply(to mesh.Addr, f mesh.Frame) {
 	if s := t.socket(to); s != nil {
-		t.pool.Overhear(s, f)
+		t.poolOf(s).Overhear(s, f)
 		o := outgoingFrame(t.link.trackerAddr(), to, f)
 		o.left = int32(f.Len())
 		t.send(s, o)

@@ -23,15 +23,23 @@ const (
 	bye
 	resume
 	resumed
-	direct      // an offer that needs no relay: see Config.Signalled
-	visit       // opens a tracker's socket, and names a ticket
-	knockAgain  // in case that was lost
-	welcome     // it is open, and here is a ticket
-	welcomeBack // the same, if the old ticket was good
-	turnedAway  // the door has refused it, or it waited too long
-	knock       // asks the door for a turn
-	yourTurn    // and names the wait
-	eviction    // it is closed
+	direct         // an offer that needs no relay: see Config.Signalled
+	visit          // opens a tracker's socket, and names a ticket
+	knockAgain     // in case that was lost
+	welcome        // it is open, and here is a ticket
+	welcomeBack    // the same, if the old ticket was good
+	turnedAway     // the door has refused it, or it waited too long
+	knock          // asks the door for a turn
+	yourTurn       // and names the wait
+	askQuote       // knocks, before a visit by a data channel
+	quote          // and names the wait
+	reservation    // names the turn that was quoted
+	channelVisit   // opens the channel
+	channelWelcome // the tracker's part of its handshake
+	lastFlight     // of the viewer's part
+	channelOpen    // it is
+	reset          // there is no such socket. Nothing says that of a channel
+	eviction       // it is closed
 	ping
 	pong
 	renewal  // of the ticket that admits a viewer
@@ -315,6 +323,8 @@ func (p *Packet) payload() int {
 		return signalBytes
 	case s == visit, s == welcome:
 		return costing(socketBytes) + p.ticketBytes()
+	case s == channelVisit, s == channelWelcome:
+		return costing(channelBytes) + p.ticketBytes()
 	case s == turnedAway:
 		return costing(refusalBytes)
 	case s.recalls():

@@ -557,3 +557,50 @@ func TestAFallenUplinkSoonStopsResendingBlocks(t *testing.T) {
 		t.Errorf("it sent %d bytes again after their lifetime", resent()-before)
 	}
 }
+
+func TestAVisitByADataChannelCostsTheOriginWhatTheKernelCounted(t *testing.T) {
+	w := newTestMesh(Config{Upload: fast}, Config{Upload: fast, Channels: true})
+	costs := func(what string, want int64, do func()) {
+		t.Helper()
+		spent := w.tab(mesh.Origin)
+		do()
+		if w.run(time.Second); spent() != want {
+			t.Errorf("%s cost %d bytes, not %d", what, spent(), want)
+		}
+	}
+	const opening, introduction, signal, ack = 936, 85 + 16 + 100, 85 + 84, 85
+	costs("a first visit", opening+introduction, func() { w.hello(ann) })
+	if !slices.Equal(w.diary, []string{"200 ann 100"}) { // five round trips
+		t.Error(w.diary)
+	}
+	costs("an offer and its answer", opening+signal+ack+signal+16, func() { w.dial(bob, ann, tracker) })
+	costs("hanging up", 0, func() { w.do(bob, func(l *Link) { l.Hangup(tracker) }) })
+	spent := w.tab(mesh.Origin)
+	if w.run(16 * time.Second); spent() != 2*92 {
+		t.Errorf("a channel that stayed for 16 s cost %d bytes", spent())
+	}
+}
+
+func TestACrowdWithUDPIsQuotedTurnsAndComesInAtThem(t *testing.T) {
+	const perSecond, size = 20, 100
+	w := newTestMesh(Config{Upload: fast, Spare: perSecond * 1700}, Config{Upload: fast})
+	for i := range mesh.Addr(size) {
+		w.add(crowd+i, "crowd", Config{Upload: fast, Channels: true})
+		w.hello(crowd + i)
+		w.run(10 * ms)
+	}
+	w.run(time.Second)
+	in, refused := w.count("crowd 100"), w.count("crowd closed")
+	if sent := w.links[mesh.Origin].Sent(); in+refused != size || in < perSecond/2 || in > 2*perSecond || int(sent) != in*(936+201)+refused*quoteBytes {
+		t.Fatalf("%d were introduced and %d refused, for %d bytes", in, refused, sent)
+	}
+	last := w.links[crowd+size-1]
+	last.Do(w.now, func(mesh.Time) { last.Send(tracker, mesh.Frame{Head: wire.KindKnock.Append(nil)}) })
+	w.run(100 * ms)
+	w.run(last.wire.(*webrtc).client(tracker).turn.at - w.now)
+	spent := w.tab(mesh.Origin)
+	w.hello(crowd + size - 1)
+	if w.run(time.Second); w.count("crowd 100") != in+1 || spent() != channelBytes+201 {
+		t.Errorf("at its turn, the last cost %d bytes: %v", spent(), w.diary[size:])
+	}
+}

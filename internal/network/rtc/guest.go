@@ -106,7 +106,7 @@ func (g *guest) shakeHands() {
 		g.leave()
 		return
 	}
-	events := g.desk.board.Accept(&g.channel, g.path.Far.Addr())
+	events := g.desk.board.AcceptChannel(&g.channel, g.path.Far.Addr())
 	g.deliver = func(msg []byte) {
 		if len(msg) > transport.MaxSocketMessage {
 			g.Close()

@@ -166,7 +166,7 @@ func (sb *SignalServer) admitOrigin(now mesh.Time, v *visitor) {
 	if stale, full := sb.origins.Add(now, v); full {
 		sb.drop(stale)
 	}
-	sb.pool.Remove(v)
+	sb.poolOf(v).Remove(v)
 }
 
 func (sb *SignalServer) originPinged(now mesh.Time, v *visitor, msg []byte) {

@@ -11,9 +11,19 @@ import (
 const (
 	// UsualPool is a few seconds of the fastest arrivals, so that a handshake has time to finish.
 	UsualPool = 4096
+	// There are channelFactor times as many places for data channels, which come that much faster and take less memory.
+	channelFactor = 4
 	// visitGrace is the time that a visitor needs for its handshakes.
 	visitGrace = 2 * time.Second
 )
+
+// Places returns how many there are in a tracker's pool of sockets, or of data channels, given its size.
+func Places(size int, channels bool) int {
+	if channels {
+		return channelFactor * size
+	}
+	return size
+}
 
 // Pool is the sockets of a tracker's visitors. It says who must make room when there are too many. The lab's trackers have one too.
 //

@@ -1,0 +1,192 @@
+package link
+
+// A viewer with UDP visits a tracker by a data channel, as package rtc does. The sizes are
+// the tracker's packets to real browsers, as the kernel counted them: see docs/lab.md.
+
+import (
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+const (
+	// The answer to a knock takes quoteBytes. The handshake then takes channelTrips, and channelBytes each way.
+	quoteBytes   = 60
+	channelTrips = 3
+	channelBytes = 876
+	// A message travels under datagramHeaders, with sackBytes more if it acknowledges one. An acknowledgement
+	// that has found no message to ride with in sackDelay takes bareSackBytes.
+	datagramHeaders = 85
+	sackBytes       = 16
+	sackDelay       = 300 * time.Millisecond
+	bareSackBytes   = 85
+	// An offer or answer that the tracker passes on, with only the candidates that a stranger may use, is passedBytes long.
+	passedBytes = 83
+	// A channel costs its tracker consentBytes every consentEvery, and alertBytes if the tracker ends it.
+	consentBytes = 92
+	consentEvery = 8 * time.Second
+	alertBytes   = 59
+
+	// The rest are the limits of packages rtc and transport.
+	knockHedge     = 300 * time.Millisecond
+	quoteFresh     = 2 * time.Second
+	turnEarly      = 250 * time.Millisecond
+	turnLate       = 5 * time.Second
+	openTimeout    = 2500 * time.Millisecond
+	channelTimeout = 1500 * time.Millisecond
+)
+
+// appointment is a door's answer to a knock.
+type appointment struct {
+	told, at mesh.Time
+	reserved bool
+}
+
+// channelWins reports whether a call would be a data channel. A viewer that is far away tries a socket too, which has fewer round trips.
+func (c *trackerClient) channelWins() bool {
+	delay, _ := c.sctp.world.Route(c.link.now, c.link.self, c.addr)
+	return c.link.channels && 2*delay < knockHedge
+}
+
+// callChannel knocks, unless the viewer's turn has come.
+func (c *trackerClient) callChannel() {
+	now, t := c.link.now, c.turn
+	c.turn = appointment{}
+	if t.reserved && now >= t.at-turnEarly && now < t.at+turnLate {
+		c.come()
+		return
+	}
+	c.sctp.signal(new(association), c.link.self, c.addr, askQuote, 0)
+	c.retryAt = now + socketRetry
+}
+
+// come begins the handshake.
+func (c *trackerClient) come() {
+	c.sctp.post(&c.association, c.holder.attach(signalling(c.link.self, c.addr, channelVisit, 0)))
+	c.retryAt = c.link.now + openTimeout
+}
+
+// quoted takes the answer to a knock. A wait looks to the machine like a refusal.
+func (c *trackerClient) quoted(wait time.Duration) {
+	if wait <= turnEarly {
+		c.come()
+		return
+	}
+	c.turn = appointment{told: c.link.now, at: c.link.now + wait}
+	c.close()
+}
+
+// reserve books the turn that was quoted. If that is stale, the door is asked for another.
+func (c *trackerClient) reserve() {
+	turn := c.turn.at
+	if c.link.now > c.turn.told+quoteFresh {
+		turn = 0
+	}
+	c.sctp.signal(new(association), c.link.self, c.addr, reservation, mesh.Addr(turn))
+}
+
+// shakeHands takes the tracker's part of the handshake, which comes as one message, and spends the rest of its round trips.
+func (c *trackerClient) shakeHands() {
+	delay, _ := c.sctp.world.Route(c.link.now, c.link.self, c.addr)
+	o := signalling(c.link.self, c.addr, lastFlight, 0)
+	o.At = c.link.now + (channelTrips-2)*2*delay
+	c.sctp.postAt(new(association), &o)
+	c.retryAt = o.At + 2*delay + socketRetry
+}
+
+// receiveOpening takes a packet that makes a channel or a turn, and reports whether it was one.
+func (t *trackerServer) receiveOpening(p *Packet) bool {
+	switch p.Signal {
+	case askQuote:
+		t.tell(p.From, quote, t.quote(p.From))
+	case reservation:
+		t.reserve(p.From, mesh.Time(p.named()))
+	case channelVisit:
+		t.come(p.From)
+	case lastFlight:
+		if s := t.socket(p.From); s != nil {
+			t.tell(p.From, channelOpen, 0)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// tell sends a signal whose bytes are charged elsewhere, or that stands for none.
+func (t *trackerServer) tell(to mesh.Addr, s Signal, wait time.Duration) {
+	o := signalling(t.link.trackerAddr(), to, s, mesh.Addr(wait))
+	t.sctp.depart(t.link.now, &o)
+}
+
+func (t *trackerServer) quote(from mesh.Addr) time.Duration {
+	t.sctp.overhead(t.link.now, Introductions, 1, quoteBytes)
+	if t.tendDoor(); t.door == nil {
+		return 0
+	}
+	return t.door.Quote(t.link.now, mesh.Source(from))
+}
+
+// reserve books a turn, or if that is 0, quotes one first. A real viewer knows its turn without being told again.
+func (t *trackerServer) reserve(from mesh.Addr, turn mesh.Time) {
+	now := t.link.now
+	if turn == 0 {
+		turn = now + t.quote(from)
+	}
+	if t.door != nil && turn > now {
+		t.door.Reserve(now, mesh.Source(from), turn)
+	}
+	t.tell(from, yourTurn, max(turn-now, 0))
+}
+
+// come has a channel wait at the gate, unless the door refuses it.
+func (t *trackerServer) come(from mesh.Addr) {
+	t.drop(t.sockets[from])
+	if t.tendDoor(); t.door != nil && !t.door.Come(t.link.now, mesh.Source(from)) {
+		t.tell(from, turnedAway, 0)
+		return
+	}
+	t.arrive(&socket{addr: from, channel: true})
+}
+
+// post sends a message on a channel at once, with any acknowledgement that is owed.
+func (t *trackerServer) post(s *socket, o outgoing) {
+	if kind := o.Signal &^ relayed; kind == offer || kind == answer {
+		o.left = passedBytes
+	}
+	o.left = (o.left+3)&^3 + datagramHeaders - socketHeaders
+	if s.ackAt != 0 {
+		o.left, s.ackAt = o.left+sackBytes, 0
+	}
+	t.sctp.post(&s.association, &o)
+}
+
+// owe notes that a message has come on a channel.
+func (t *trackerServer) owe(s *socket) {
+	if s.ackAt == 0 {
+		s.ackAt = t.link.now + sackDelay
+		*t.sacks.push() = delayedAck{s.ackAt, &s.association}
+	}
+}
+
+// acknowledge pays for the acknowledgements that could wait no longer.
+func (t *trackerServer) acknowledge(now mesh.Time) {
+	for ; t.sacks.n > 0 && t.sacks.front().at <= now; t.sacks.pop() {
+		if ack := t.sacks.front(); ack.of.ackAt == ack.at {
+			ack.of.ackAt = 0
+			t.sctp.overhead(now, Introductions, 1, bareSackBytes)
+		}
+	}
+}
+
+// consent pays for keeping channels open.
+func (t *trackerServer) consent(now mesh.Time) {
+	due := 0
+	for s := range t.channels.All {
+		if now >= s.consentAt {
+			s.consentAt += consentEvery
+			due++
+		}
+	}
+	t.sctp.overhead(now, Introductions, due, consentBytes)
+}
