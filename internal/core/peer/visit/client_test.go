@@ -187,3 +187,12 @@ func TestTheWaitForASocketIsNotPartOfTheTimesUncertainty(t *testing.T) {
 		t.Errorf("it has the time to within %v, and would ask again: %v", width, n.AtOnce())
 	}
 }
+
+func TestANewcomerWhoseOneContactAnswersGivesItTimeToNameOthers(t *testing.T) {
+	n, busy := arrive(), wire.Introduction{Busy: true, ComeBack: time.Hour}
+	n.visit(s/2, visit.Viewer{Lonely: true}, busy)
+	n.parents.At(n.parents.Add(n.now, script.Ann, mesh.Tracker(0))).Advertised(n.now, &wire.Advert{})
+	if hellos, _, _ := n.visit(3*s, visit.Viewer{Lonely: true}, busy); len(hellos) != 1 || hellos[0] < 5*s/2 {
+		t.Errorf("it asked again at %v", hellos)
+	}
+}

@@ -35,14 +35,12 @@ func (s *Schedule) contactsFailed(now mesh.Time) bool { return s.Introduced() &&
 // held reports whether a viewer that has yet to reach the mesh must still wait before it asks a busy tracker again.
 // If that wait is over, it may ask at once.
 func (s *Schedule) held(now mesh.Time, need Need) bool {
-	if s.retry == 0 {
-		return false
+	if now < s.retry {
+		return need.Outside && !need.AtOnce && !need.Urgent
 	}
-	if need.Outside {
-		s.earliest = s.retry
+	if s.retry != 0 && need.Outside {
+		s.earliest = now
 	}
-	if now >= s.retry {
-		s.retry = 0
-	}
-	return s.retry != 0 && need.Outside && !need.AtOnce && !need.Urgent
+	s.retry = 0
+	return false
 }
