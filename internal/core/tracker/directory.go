@@ -34,13 +34,15 @@ type visitor struct {
 	source       mesh.Source
 	upload       float64
 	stranded     bool
+	settled      bool // it has parents, and may be slow to dial those that it is given
 	seen, expiry mesh.Time
 	shift        shift
 }
 
 // suits reports whether v is worth introducing to another visitor. Two who share nothing have no use for each other.
 func (v visitor) suits(to visitor) bool {
-	return v.addr != 0 && v.addr != to.addr && (v.upload > 0 || to.upload > 0)
+	leaving := v.shift.until != mesh.Never
+	return v.addr != 0 && v.addr != to.addr && (v.upload > 0 || to.upload > 0) && !(leaving && to.settled)
 }
 
 // directory holds the visitors, and chooses among them.

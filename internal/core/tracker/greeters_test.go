@@ -87,3 +87,14 @@ func TestANewcomerBehindACrowdThatNeverConnectsIsGivenAWayInWhenItAsksAgain(t *t
 		}
 	}
 }
+
+func TestAViewerThatHasParentsIsGivenOnlyThoseWhoStay(t *testing.T) {
+	d, stays := newRush(t), map[mesh.Addr]bool{}
+	d.crowd(script.Crowd, 30*time.Second, func(addr mesh.Addr, m *wire.Introduction) { stays[addr] = m.OnPanel })
+	d.crowded = func() bool { return false }
+	d.Run(5 * time.Second)
+	m := d.hello(ann, wire.Hello{Upload: 1e5, Parent: bob, Seeded: true})
+	if len(m.Contacts) == 0 || slices.ContainsFunc(m.Contacts, func(a mesh.Addr) bool { return !stays[a] }) {
+		t.Errorf("she was given %v", m.Contacts)
+	}
+}

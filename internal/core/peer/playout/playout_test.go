@@ -180,6 +180,21 @@ func TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassedOver(t *
 	}
 }
 
+func TestInARushAFirstPictureWaitsForTheSecond(t *testing.T) {
+	for rushed, want := range map[bool]string{false: "10111", true: "111"} {
+		v := arrive(playout.Place{Aim: 3, Roomy: true, Rushed: rushed})
+		v.buffer.next -= 7 // it has gone back for segments that are nearly due
+		for i, layers := range []int{1, 0, 1, 1, 1} {
+			seg := v.show.Segment(v.buffer.next + uint32(i))
+			v.buffer.Open(seg.Manifest).Have = seg.Upto(layers)
+			v.timetable.Saw(seg.Manifest)
+		}
+		if v.wait(5 * time.Second); v.reported != want {
+			t.Errorf("in a rush (%v), it reported %q", rushed, v.reported)
+		}
+	}
+}
+
 func TestOnlyAFirstPictureIsHandedOverNearlyASegmentEarly(t *testing.T) {
 	v := arrive(roomy)
 	v.receive("3333333") // the first is then due in a second

@@ -27,6 +27,9 @@ func (s *Schedule) Hold(now mesh.Time) {
 	s.retry = min(now+max(s.contactTime(), min(trying/holdDivisor, longestHold)), s.appointment)
 }
 
+// Busy reports whether the last tracker to answer was.
+func (s *Schedule) Busy() bool { return s.busy }
+
 func (s *Schedule) contactTime() time.Duration { return leastHold + holdTrips*s.trip }
 
 // contactsFailed reports whether the first that the viewer was given would have answered by now.
