@@ -36,6 +36,26 @@ func TestAViewerIsToldWhenNoPathCanBeFound(t *testing.T) {
 	}
 }
 
+type dataChannel struct{ pipe }
+
+func (*dataChannel) IsDirect() bool { return true }
+
+func TestAViewerWhoseUDPReachesATrackerIsNotToldThatItIsBlockedByAStrangerWhoNeverConnects(t *testing.T) {
+	r, ann := newRig(t), Anonymous()
+	r.visitor(ann)
+	r.site.loop.Do(func(now mesh.Time) {
+		r.Dial(ann.addr, mesh.Tracker(0))
+		r.lines[0].pipe, r.lines[0].ready, r.lines[0].asked = &dataChannel{}, true, now
+	})
+	r.last().Described(sample, true)
+	r.site.loop.Do(func(now mesh.Time) {
+		r.signalled(now, mesh.Tracker(0), ann.addr, signal{sigAnswer, r.handshakes[ann.addr].session, sample, far})
+	})
+	if r.after(fairHandshake + sweepEvery); r.Diagnosis() != NoProblem {
+		t.Errorf("it is told %q", r.Diagnosis())
+	}
+}
+
 func challenge(version byte) []byte {
 	return append([]byte{msgChallenge, version}, make([]byte, challengeLen-1)...)
 }

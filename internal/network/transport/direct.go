@@ -59,9 +59,15 @@ func (l *line) dial(ev Events) Pipe {
 	return l.e.stack.Socket(l.url, ev)
 }
 
+// isDirect reports whether the line is an open data channel.
+func (l *line) isDirect() bool {
+	p, ok := l.pipe.(Called)
+	return ok && l.ready && p.IsDirect()
+}
+
 // timeout returns how long the tracker has to respond.
 func (l *line) timeout() time.Duration {
-	if p, ok := l.pipe.(Called); ok && l.ready && p.IsDirect() {
+	if l.isDirect() {
 		return directTimeout
 	}
 	return lineTimeout
