@@ -62,6 +62,13 @@ func vectors(t *testing.T) (all []vector) {
 	add("play", "two blocks", func(v *vector) { v.Manifest, v.Base = sign(heading, key, name, long), long })
 	add("play", "extras", func(v *vector) { h := heading; h.Extras = []byte("a cue"); v.Manifest = sign(h, key, name, short) })
 	add("play", "of a match", func(v *vector) { h := heading; h.Match = 7; v.Manifest = sign(h, key, name, short) })
+	for match, what := range []string{"in a group", "in a group, and of a match"} {
+		add("play", what, func(v *vector) {
+			h := heading
+			h.Match, h.Run.Coding = uint32(match), stream.Grouped(format, 1, 0)
+			v.Manifest = sign(h, key, name, short)
+		})
+	}
 
 	add("manifest", "empty", func(v *vector) { v.Manifest = []byte{} })
 	add("manifest", "cut short", func(v *vector) { v.Manifest = v.Manifest[:len(v.Manifest)-1] })
@@ -70,7 +77,7 @@ func vectors(t *testing.T) (all []vector) {
 	add("manifest", "its signature changed", func(v *vector) { v.Manifest[len(v.Manifest)-40]++ })
 	add("manifest", "signed by another key", func(v *vector) { v.Manifest = signAgain(other, text(v)) })
 	add("manifest", "of the same key's other broadcast", func(v *vector) { v.Manifest = sign(heading, key, "rehearsal", short) })
-	add("manifest", "signed, of another version", func(v *vector) { v.Manifest[0] += 2; v.Manifest = signAgain(key, text(v)) })
+	add("manifest", "signed, of another version", func(v *vector) { v.Manifest[0] += 4; v.Manifest = signAgain(key, text(v)) })
 	add("manifest", "signed, with a digest too many", func(v *vector) { v.Manifest = signAgain(key, append(text(v), make([]byte, stream.DigestLen)...)) })
 	add("manifest", "signed, with no layers", func(v *vector) { v.Manifest[29] = 0; v.Manifest = signAgain(key, v.Manifest[:54]) })
 

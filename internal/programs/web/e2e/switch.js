@@ -23,7 +23,7 @@ const firstDue = now() + 2;
 for (const [seq, { base, top }] of segments.entries()) {
   const due = firstDue + seq;
   await until(due - screen.lead);
-  screen.add({ seq, layers: 1, ladder: 1, delay: 0, due, left: due - now(), base, top }, choose({ seq: 0, layers: 0, base: base, top: top }));
+  screen.add({ seq, layers: 1, ladder: 1, delay: 0, due, left: due - now(), base, top }, choose({ seq: 0, layers: 0, base, top }));
 }
 await until(firstDue + segments.length + 1);
 const { totalVideoFrames, droppedVideoFrames } = video.getVideoPlaybackQuality();
