@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"layermesh/internal/ledger/ingest"
@@ -152,4 +153,25 @@ func TestGroupsAreReplayedFromACDNAndRiseAtAKeyFrame(t *testing.T) {
 	eval[any](b, "player.behind = Infinity, 0")
 	b.until("replayed.some((s) => s.layers == 4 && s.seq % 2 == 0)")
 	b.insist("replayed.every((s, i) => s.seq % 2 || !i || s.layers == 1 || replayed[i - 1].layers > 2)", "replayed.every((s) => s.layers != 2)", "!warned.length")
+}
+
+func TestAPhoneOnMobileDataTakesTheMiddleOfAFollowingLadderOrElseItsTop(t *testing.T) {
+	t.Parallel()
+	feed, o := changing(t), startOrigin(t, nil, 0)
+	var middle atomic.Bool
+	has := false
+	o.feed(func(n int) ingest.Segment {
+		if n%2 == 0 {
+			has = middle.Load()
+		}
+		if has {
+			return ingest.Segment{Layers: feed[n%12].Layers, Ladder: []int{400, 1400, 1900, 200}}
+		}
+		return ingest.Segment{Layers: feed[12+n%12].Layers, Ladder: []int{400, 1, 2200, 200}}
+	})
+	b := overhear(t, o.link.String(), fmt.Sprintf(onNetwork, "cellular"))
+	b.await("the top", func(v view) bool { return v.lately(3, 4, 4) })
+	middle.Store(true)
+	b.await("the middle", func(v view) bool { return v.lately(3, 2, 2) })
+	b.insist("player.qualities.length == 3")
 }

@@ -288,8 +288,9 @@ const forgetting = `async (length) => {
 	class Captions { async add() {} forget() {} }
 	class Source {
 		lanes = {};
+		takes() { return true; }
 		park() {}
-		async append(tracks, shift) { held.push(shift); }
+		async append(segment, tracks, shift) { held.push(shift); }
 		// As in a browser, a segment goes whole with its key picture.
 		async forget(before) { held = held.filter((start) => start >= before); }
 	}
@@ -297,7 +298,7 @@ const forgetting = `async (length) => {
 	const video = { addEventListener() {}, async play() {}, buffered: { get length() { return held.length; }, start: () => held[0] } };
 	const screen = new Screen(video, () => {}, null, () => {}), track = { samples: [{ start: 0, end: length }] }, kept = [];
 	for (let i = 0; i < 40; i++, time += length) {
-		screen.add({ layers: 1, due: time + 0.4 }, { video: track, sound: track });
+		screen.add({ layers: 1, due: time + 0.4 }, { video: track, lowest: track, sound: track });
 		await new Promise((done) => globalThis.setTimeout(done));
 		kept.push(held.length - 1);
 	}
@@ -326,13 +327,14 @@ const withholding = `async () => {
 	class Captions { async add() {} }
 	class Source {
 		lanes = {};
+		takes() { return true; }
 		async append() { appended++; }
 	}
 	%s
 	const video = { paused: true, addEventListener() {}, buffered: { length: 1, start: () => 2 } };
 	const screen = new Screen(video, () => {}, null, () => {}), track = { samples: [{ start: 0, end: 0.25 }] };
 	const count = () => new Promise((done) => globalThis.setTimeout(() => done(appended)));
-	for (const due of [0.4, 0.9]) screen.add({ layers: 1, due }, { video: track, sound: track });
+	for (const due of [0.4, 0.9]) screen.add({ layers: 1, due }, { video: track, lowest: track, sound: track });
 	const atOnce = await count();
 	(time = 0.65), look();
 	return [atOnce, await count()];

@@ -54,10 +54,8 @@ export interface Quality {
   lines: number;
   /** The rate of that layer and all below it. */
   kbps: number;
-  /** How many layers that is, if it comes from the mesh. A layer that is not in use has no quality. */
+  /** How many layers that is, if it comes from the mesh. Some layers are empty or only add frames, so there may be more layers than qualities. */
   layers?: number;
-  /** The next quality is the same picture at a higher frame rate. */
-  fewerFrames?: boolean;
 }
 
 /** A piece of the feed's timed data. */

@@ -8,8 +8,11 @@ import { h, size, write } from "./view.js";
 
 // What is chosen where data costs money is kept apart, so that a choice on Wi-Fi cannot run up a bill.
 const KEY = "layermesh.quality", SPARING_KEY = "layermesh.quality.mobile";
-// On mobile data the default is at most this, which is 720p in the usual ladder, and is never the top layer. So it is the base until the ladder is known.
+// On mobile data the default is at most this, and is never the top layer. So it is the base until the ladder is known.
 const MOBILE_KBPS = 1600;
+// A ladder that follows its audience mostly has only a base and a top. There the default covers any middle rendition, or else the usual limit of the top.
+// Neither moves with the rates, which the page learns a whole delay after the peer.
+const MIDDLE_KBPS = 1850, TOP_KBPS = 4100;
 // A phone's screen has a shorter side of under so many CSS pixels.
 const PHONE = 600;
 
@@ -23,7 +26,7 @@ function isSparing() {
 const recalled = (key) => [parseFloat(recall(key))].find((kbps) => kbps >= 0);
 
 /** @param {Quality} quality */
-const name = ({ lines, kbps, fewerFrames }) => (lines ? `${lines}p${fewerFrames ? ", less smooth" : ""}` : `${kbps / 1000} Mbps`);
+const name = ({ lines, kbps }) => (lines ? `${lines}p` : `${kbps / 1000} Mbps`);
 
 /** @param {Quality} quality */
 const hourly = ({ kbps }) => `${size(125 * kbps * 3600)} an hour`;
@@ -89,7 +92,13 @@ export class Qualities {
   #standing() {
     const usual = recalled(KEY) ?? Infinity;
     if (!isSparing()) return usual;
-    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS, this.offered.at(-2)?.kbps ?? 0));
+    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, this.#mobileKbps()));
+  }
+
+  #mobileKbps() {
+    const { offered } = this, follows = this.ladder > offered.length; // only such a ladder has layers that are no quality
+    if (follows) return offered.length > 2 ? MIDDLE_KBPS : TOP_KBPS;
+    return Math.min(MOBILE_KBPS, offered.at(-2)?.kbps ?? 0);
   }
 
   #show() {

@@ -156,12 +156,12 @@ func (p player) Play(now mesh.Time, play peer.Play) {
 	host.Call("play", segment)
 }
 
-// qualities returns the picture that each number of layers gives, and what it takes.
+// qualities returns each rendition's picture, at its whole frame rate, and what it takes.
 func qualities(h stream.Heading) (all []any) {
 	lines := append(extras.Decode(h.Extras).Lines, make([]int, stream.MaxLayers)...)
 	for j := range h.Format.Ladder {
-		if !h.Format.Omits(j) {
-			all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps, "layers": j + 1, "fewerFrames": h.Run.Adds.Has(j + 1)})
+		if !h.Format.Omits(j) && !h.Run.Adds.Has(j+1) {
+			all = append(all, map[string]any{"lines": lines[j], "kbps": h.Format.Rate(j+1) / mesh.Kbps, "layers": j + 1})
 		}
 	}
 	return all
