@@ -41,6 +41,10 @@ These are from cf260e37: single runs of real processes on a 6 Mbps uplink, with 
 
 The public port is paid for before TLS says whose connection it is. Charging its bytes evenly would let a rush on one channel push every other down to its reserve of three copies. So each lends by its part of the recent requests and joins, and at least a tenth of what it can spare.
 
+As built, in one run of real processes: three channels on 6 Mbps, two of them with a real encoder and three viewers who share nothing, and a relay. By the kernel's count the origin sent 5.45 to 5.50 Mbps in each 10 s.
+While six loops fetched one channel's page, its viewers fell to the base, and the other's kept their layers. Nobody skipped, then or when the origin was killed and restarted.
+In another, with a group of three, a tracker and a relay, each was killed in turn and a member was replaced. No viewer of either channel skipped or lost a layer.
+
 ## The door
 
 A browser's knock cannot name a stream, so a port has one queue. In the door's model (`core/door/streams_test.go`), one stream is offered three times the door's rate for 40 s, and another's viewers come from the tenth second:

@@ -3,6 +3,7 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -22,10 +23,9 @@ func (c *Channel) openFolder(o Options) error {
 		return err
 	}
 	b := &c.broadcast
-	if c.saved, err = folder.Hold(filepath.Join(c.cfg.Data, folder.BroadcastsDir, b.Name)); err != nil {
+	if err := c.holdBroadcast(); err != nil {
 		return err
 	}
-	c.onClose(func() { c.saved.Close() })
 	// Left in a service's command line, --new would one day bless a lost disk.
 	used, err := c.folder.Used(*b)
 	if err != nil {
@@ -66,6 +66,23 @@ func (c *Channel) choose(o Options) (err error) {
 	}
 	c.broadcast.New = c.broadcast.New || o.newKey
 	return c.folder.Claim(c.cfg, &c.broadcast, o.New)
+}
+
+// holdBroadcast takes the broadcast's folder. One that it makes goes again unless a ledger opens there, since each try may draw another name.
+func (c *Channel) holdBroadcast() (err error) {
+	name := filepath.Join(folder.BroadcastsDir, c.broadcast.Name)
+	made := !c.folder.Has(name)
+	c.saved, err = folder.Hold(filepath.Join(c.folder.Path, name))
+	if err != nil {
+		return err
+	}
+	c.onClose(func() {
+		c.saved.Close()
+		if made && c.seat == nil {
+			os.RemoveAll(c.saved.Path) // if that fails, it is only clutter
+		}
+	})
+	return nil
 }
 
 func (c *Channel) unusable(err error) error {

@@ -450,3 +450,18 @@ func testARetiredRelayDoesNotComeBackWithANewChannel(t *testing.T) {
 	second.changeRelays(t, added, "")
 	await(t, "a command needs only the relay's own address", func() bool { return len(second.tender.Link().Relays) == 0 })
 }
+
+func TestAChannelThatKeepsFailingToBeginLeavesNoFolders(t *testing.T) {
+	memnet.Test(t, testAChannelThatKeepsFailingToBeginLeavesNoFolders)
+}
+
+func testAChannelThatKeepsFailingToBeginLeavesNoFolders(t *testing.T) {
+	cfg := withChannels(t, "first", "second")
+	cfg.Tables[1]["ticket_issuer"] = "not a key"
+	s := start(t, cfg, false)
+	time.Sleep(10 * restartAfter)
+	s.stop()
+	if left, _ := os.ReadDir(filepath.Join(must(cfg.Channel("second")).Data, folder.BroadcastsDir)); len(left) > 0 {
+		t.Errorf("it has left %d", len(left))
+	}
+}
