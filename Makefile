@@ -119,7 +119,7 @@ rush: player ## Bring 3,333 and then 10,000 browsers a second to one origin on a
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run ARush ./internal/lab/e2e -browsers chromium,firefox-esr
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run ARush ./internal/lab/e2e -browsers chromium,firefox-esr -offered 10000 -admitted 3000
 
-floods: player ## Flood a real origin in ten ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
+floods: player ## Flood a real origin in thirteen ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/servers"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin/folder"
@@ -218,20 +220,28 @@ func (s *siege) arrive(t *testing.T, from ownIP) {
 	loaded, b, link := time.Since(began), *s.broadcast, s.link
 	link.Trackers = []string{strings.Replace(link.Trackers[0], s.public, from.forward(t, s.public), 1)}
 	b.t, b.link = t, link.String()
-	for v := b.watch(nil, loopback); strings.Trim(v.layers(began), "0") == ""; time.Sleep(50 * time.Millisecond) {
-		if time.Since(began) > firstPicture {
-			t.Error("the newcomer has no picture")
-			return
+	bySocket := b.watch(nil, loopback)
+	fingerprint, doors := streamlink.OpenDirect(s.link.Direct[s.link.Trackers[0]])
+	link.Direct = map[string]servers.Direct{link.Trackers[0]: streamlink.NewDirect(fingerprint, from.forwardUDP(t, doors[0]))}
+	b.link = link.String()
+	for _, v := range []*viewer{bySocket, b.watch(nil, loopback)} {
+		for ; strings.Trim(v.layers(began), "0") == ""; time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > firstPicture {
+				t.Error("the newcomer has no picture; it has an old link:", v == bySocket)
+				return
+			}
 		}
 	}
-	t.Logf("the newcomer had the page in %.1f s, and a picture in %.1f s", loaded.Seconds(), time.Since(began).Seconds())
+	t.Logf("the newcomer had the page in %.1f s, and a picture with either link in %.1f s", loaded.Seconds(), time.Since(began).Seconds())
 }
 
 // ownIP is an honest newcomer's address. On Linux, all of 127.0.0.0/8 is loopback.
 type ownIP byte
 
+func (h ownIP) ip() net.IP { return net.IPv4(127, 0, 200, 1+byte(h)) }
+
 func (h ownIP) dial(ctx context.Context, _, address string) (net.Conn, error) {
-	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 200, 1+byte(h))}}).DialContext(ctx, "tcp", address)
+	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: h.ip()}}).DialContext(ctx, "tcp", address)
 }
 
 // forward returns an address that leads to another from this one, since
@@ -251,6 +261,31 @@ func (h ownIP) forward(t *testing.T, to string) string {
 		}
 	}()
 	return l.Addr().String()
+}
+
+// forwardUDP is forward for a tracker's UDP port. Each of the newcomer's ports has one of its own, as at a NAT.
+func (h ownIP) forwardUDP(t *testing.T, to netip.AddrPort) netip.AddrPort {
+	near := must(net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { near.Close() })
+	go func() {
+		mapped, packet := map[netip.AddrPort]*net.UDPConn{}, make([]byte, 2048)
+		for n, from, err := near.ReadFromUDPAddrPort(packet); err == nil; n, from, err = near.ReadFromUDPAddrPort(packet) {
+			if mapped[from] == nil {
+				mapped[from] = must(net.DialUDP("udp", &net.UDPAddr{IP: h.ip()}, net.UDPAddrFromAddrPort(to)))
+				defer mapped[from].Close()
+				go carryBack(mapped[from], near, from)
+			}
+			mapped[from].Write(packet[:n])
+		}
+	}()
+	return near.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func carryBack(far, near *net.UDPConn, to netip.AddrPort) {
+	packet := make([]byte, 2048)
+	for n, err := far.Read(packet); err == nil; n, err = far.Read(packet) {
+		near.WriteToUDPAddrPort(packet[:n], to)
+	}
 }
 
 func must[T any](v T, err error) T {

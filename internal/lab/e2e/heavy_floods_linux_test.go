@@ -16,9 +16,9 @@ import (
 	"layermesh/internal/network/streamlink"
 )
 
-// These floods each use up to 10 Mbps, and were written by someone who had not written the defences.
+// These floods each use up to 10 Mbps, and all but the last three were written by someone who had not written the defences.
 // The downloads come first, while their addresses are new to the origin.
-const withstood = "downloads,slow-requests,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children,false-needs"
+const withstood = "downloads,slow-requests,tls-hellos,socket-fragments,vain-offers,udp-junk,ice-checks,goodbyes,idle-children,false-needs,knocks,vain-calls,idle-channels"
 
 var (
 	floods       = flag.String("floods", withstood, "the stranger's parts to play, in order")

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -30,6 +31,9 @@ const (
 	checkTries, checkEvery = 6, 250 * time.Millisecond
 	bookTries              = 2
 )
+
+// browsersCheck is about how often a browser checks a path that seldom answers.
+const browsersCheck = time.Second
 
 // visitorCertificate is for DTLS's sake. No tracker looks at it.
 var visitorCertificate = sync.OnceValue(func() tls.Certificate { return trackerCertificate([]byte("any visitor")) })
@@ -104,14 +108,31 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 	}
 	ended := make(chan struct{})
 	v.deliver, v.ended = func(msg []byte) { ev.Message(transport.Control, msg) }, func() { close(ended) }
+	if !c.AsBrowser {
+		v.hurry(k)
+		<-ended
+		return
+	}
 	v.start(k, sctp.NewVisitor(visitPacket, rand.Uint64()))
-	for ticks := time.Tick(c.Recheck); ; write(check) {
+	for ticks := time.Tick(browsersCheck); ; write(check) {
 		select {
 		case <-ticks:
 		case <-ended:
 			return
 		}
 	}
+}
+
+// hurry opens the channel a round trip early, which makes up for the knock. The tracker's Challenge is known already.
+func (v *call) hurry(k *keys) {
+	challenge, deliver := transport.Challenge(nonceOf(k)), v.deliver
+	deliver(challenge)
+	v.deliver = func(msg []byte) {
+		if !bytes.Equal(msg, challenge) { // as it is, unless the tracker has another version
+			deliver(msg)
+		}
+	}
+	v.start(k, sctp.NewHastyVisitor(visitPacket, rand.Uint64()))
 }
 
 // ring sends a check until it is answered. If it never is, that ends the handshake.

@@ -34,9 +34,9 @@ type Caller struct {
 	Local string
 	// Fallback opens a WebSocket.
 	Fallback func(url string, ev transport.Events) transport.Pipe
-	// Recheck, if set, has it repeat its ICE check so often for as long as a channel lasts, as a browser does. It is off because
-	// that only costs the tracker upload. Turn it on to stand in for a browser: see journal/a-visit-by-udp.md.
-	Recheck time.Duration
+	// AsBrowser has it wait for the Challenge, and go on checking its path, as a browser must. It is off because that
+	// costs a round trip, and the tracker's upload. Turn it on to stand in for a browser: see journal/a-visit-by-udp.md.
+	AsBrowser bool
 
 	sent  func(bytes int) // if not nil
 	pipes *sync.WaitGroup // likewise

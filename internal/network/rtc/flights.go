@@ -11,6 +11,8 @@ import (
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/protocol/handshake"
+
+	"layermesh/internal/network/transport"
 )
 
 const (
@@ -73,6 +75,15 @@ func (f *flights) shake(secure *dtls.Conn, isClient bool) (*keys, error) {
 		a.LocalRandom, a.RemoteRandom = a.RemoteRandom, a.LocalRandom
 	}
 	return newKeys(a)
+}
+
+// nonceOf returns the end of the random bytes in the tracker's ClientHello.
+func nonceOf(k *keys) transport.Nonce {
+	random := k.agreed.RemoteRandom
+	if k.agreed.IsClient {
+		random = k.agreed.LocalRandom
+	}
+	return transport.Nonce(random[len(random)-len(transport.Nonce{}):])
 }
 
 // Write takes the line of pion's key log. To have pion export its state, as a [conn] does, was a tenth of a visit's work.

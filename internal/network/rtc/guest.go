@@ -1,7 +1,6 @@
 package rtc
 
 import (
-	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -106,7 +105,7 @@ func (g *guest) shakeHands() {
 		g.leave()
 		return
 	}
-	events := g.desk.board.AcceptChannel(&g.channel, g.path.Far.Addr())
+	events := g.desk.board.AcceptChannel(&g.channel, g.path.Far.Addr(), nonceOf(k))
 	g.deliver = func(msg []byte) {
 		if len(msg) > transport.MaxSocketMessage {
 			g.Close()
@@ -118,7 +117,7 @@ func (g *guest) shakeHands() {
 		g.desk.inbox.put(delivery{events: &events})
 		g.leave()
 	}
-	g.start(k, sctp.NewHost(visitPacket, rand.Uint64()))
+	g.start(k, sctp.NewHost(visitPacket))
 }
 
 func (g *guest) secure() (*keys, error) {

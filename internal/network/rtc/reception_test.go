@@ -3,7 +3,9 @@ package rtc
 import (
 	"bytes"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -161,7 +163,7 @@ func (n *newcomer) isEchoed(length int, within time.Duration) bool {
 }
 
 func TestAVisitByUDPCostsItsTrackerLittle(t *testing.T) {
-	for address, most := range map[string]int64{"127.0.0.1:0": 1100, "[::1]:0": 1250} {
+	for address, most := range map[string]int64{"127.0.0.1:0": 1030, "[::1]:0": 1160} {
 		memnet.Run(t, address, func(t *testing.T) {
 			l := newLobby(t, address, 1e6)
 			n := l.newcomer()
@@ -170,7 +172,7 @@ func TestAVisitByUDPCostsItsTrackerLittle(t *testing.T) {
 			}
 			n.loop.Do(func(mesh.Time) { n.endpoint.Hangup(mesh.FirstTracker) })
 			time.Sleep(time.Second)
-			if l.gate.bytes.Load() > most || l.gate.packets.Load() != 6 || l.visitors() != 0 {
+			if l.gate.bytes.Load() > most || l.gate.packets.Load() != 5 || l.visitors() != 0 {
 				t.Errorf("it cost %d bytes in %d packets, and %d visitors are left", l.gate.bytes.Load(), l.gate.packets.Load(), l.visitors())
 			}
 			t.Log(l.gate.bytes.Load(), "bytes")
@@ -402,4 +404,57 @@ func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
 			t.Errorf("beside another, it waits %v", beside)
 		}
 	})
+}
+
+// pathTo returns a port that leads to a lobby's, after a delay each way. It loses the packets that a function picks, by their number from 1 in each direction.
+func (l *lobby) pathTo(delay time.Duration, loses func(toTracker bool, n int) bool) netip.AddrPort {
+	near, far := certain(host.ListenUDP("127.0.0.1:0")), certain(host.ListenUDP("127.0.0.1:0"))
+	var visitor atomic.Pointer[netip.AddrPort]
+	carry := func(from, to host.UDPConn) {
+		for n := 1; ; n++ {
+			buffer := make([]byte, 2048)
+			length, sender, err := from.ReadFromUDPAddrPort(buffer)
+			if err != nil {
+				return
+			}
+			destination := &l.port
+			if from == near {
+				visitor.Store(&sender)
+			} else {
+				destination = visitor.Load()
+			}
+			if !loses(from == near, n) {
+				time.AfterFunc(delay+time.Duration(n), func() { to.WriteToUDPAddrPort(buffer[:length], *destination) })
+			}
+		}
+	}
+	go carry(near, far)
+	go carry(far, near)
+	l.t.Cleanup(func() { near.Close(); far.Close() })
+	return near.LocalAddr().(*net.UDPAddr).AddrPort()
+}
+
+func TestAVisitByUDPTakesNoMoreRoundTripsThanAWebSocket(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		const trip, overTLS = 80 * time.Millisecond, 4
+		l := newLobby(t, "127.0.0.1:0", 1e6)
+		l.publish(Fingerprint([]byte("secret")), l.pathTo(trip/2, func(bool, int) bool { return false }))
+		n := l.newcomer()
+		if !n.isEchoed(44, overTLS*trip+10*time.Millisecond) || n.sockets.Load() != 0 {
+			t.Error("it was not answered in time")
+		}
+	})
+}
+
+func TestAVisitByUDPOutlivesTheLossOfAnyPacket(t *testing.T) {
+	for lost := range 12 {
+		memnet.Run(t, fmt.Sprint(lost), func(t *testing.T) {
+			l := newLobby(t, "127.0.0.1:0", 1e6)
+			l.gate.Close() // so that no socket can stand in
+			l.publish(Fingerprint([]byte("secret")), l.pathTo(20*time.Millisecond, func(toTracker bool, n int) bool { return toTracker == (lost%2 == 0) && n == 2+lost/2 }))
+			if !l.newcomer().isEchoed(44, 1500*time.Millisecond) {
+				t.Error("it was not answered")
+			}
+		})
+	}
 }

@@ -15,8 +15,11 @@ const (
 	// briefSpread has a timeout allow for that.
 	briefSpread = briefHold / 4
 	// mostHeld bounds what a visitor can have its host keep of unfinished or early messages.
-	mostHeld = 24 << 10
+	mostHeld = 16 << 10
 )
+
+// hostGreeting is every host's. Over DTLS, a tag and a first TSN need be no secret.
+var hostGreeting = greeting{tag: 1, window: window, tsn: 1}
 
 // Brief is either end of a visit's association.
 type Brief struct {
@@ -24,6 +27,7 @@ type Brief struct {
 	host     bool
 	cookies  int  // that the visitor has returned
 	welcomes bool // a COOKIE ACK is due
+	hasty    bool // it has spoken before its INIT was answered, and has yet to hear
 }
 
 // NewVisitor returns the end that begins the handshake. Its packets are up to so long.
@@ -31,9 +35,17 @@ func NewVisitor(longest int, random uint64) *Brief {
 	return &Brief{Association: New(longest, longest, random)}
 }
 
+// NewHastyVisitor is NewVisitor for one that sends its first messages straight after its INIT, since it knows what the answer will be.
+func NewHastyVisitor(longest int, random uint64) *Brief {
+	b := NewVisitor(longest, random)
+	b.adopt(hostGreeting)
+	b.established, b.hasty = true, true
+	return b
+}
+
 // NewHost returns the end that answers.
-func NewHost(longest int, random uint64) *Brief {
-	return &Brief{Association: New(longest, longest, random), host: true}
+func NewHost(longest int) *Brief {
+	return &Brief{Association: New(longest, longest, uint64(hostGreeting.tsn)<<32|uint64(hostGreeting.tag)), host: true}
 }
 
 // Receive is [Association.Receive].
@@ -46,6 +58,7 @@ func (b *Brief) Receive(now mesh.Time, packet []byte, messages []Message) ([]Mes
 			packet = b.skipCookie(packet)
 		}
 	}
+	b.hasty = false
 	due, through := min(b.in.ackAt, now+briefHold), b.in.through
 	messages, err := b.Association.Receive(now, packet, messages)
 	if b.in.through != through && len(b.in.early) == 0 && b.in.unacked < ackStretch {
@@ -85,12 +98,20 @@ func (b *Brief) Poll(now mesh.Time, buffer []byte) []byte {
 	if b.host && !b.established {
 		return nil
 	}
+	if b.initAt() <= now {
+		b.asked, b.tries = now, b.tries+1
+		return withChecksum(append(appendHeader(buffer[:0], 0), b.asking...))
+	}
 	if !b.welcomes || len(b.replies) > 0 {
 		packet, _ := b.Association.Poll(now, buffer)
 		return packet
 	}
 	b.welcomes = false
-	packet, _ := b.out.fill(now, appendField(appendHeader(buffer[:0], b.far.tag), chunkCookieAck<<8, nil))
+	packet := appendField(appendHeader(buffer[:0], b.far.tag), chunkCookieAck<<8, nil)
+	if b.in.ackAt != mesh.Never {
+		packet = b.in.appendAck(packet)
+	}
+	packet, _ = b.out.fill(now, packet)
 	return withChecksum(packet)
 }
 
@@ -99,5 +120,16 @@ func (b *Brief) NextWake() mesh.Time {
 	if b.host && !b.established {
 		return mesh.Never
 	}
-	return b.Association.NextWake()
+	return min(b.Association.NextWake(), b.initAt())
+}
+
+// initAt returns when a hasty visitor is next to send its INIT.
+func (b *Brief) initAt() mesh.Time {
+	switch {
+	case !b.hasty:
+		return mesh.Never
+	case b.tries == 0:
+		return 0
+	}
+	return b.asked + backOff(firstTimeout+loneDelay, b.tries-1)
 }

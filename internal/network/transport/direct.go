@@ -6,11 +6,13 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"net/netip"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -29,6 +31,18 @@ type Caller interface {
 type Called interface {
 	// IsDirect reports whether it is a data channel, once it has brought a message.
 	IsDirect() bool
+}
+
+// Nonce is the random part of a Challenge.
+type Nonce [challengeLen - 1]byte
+
+// Challenge returns a tracker's first message.
+func Challenge(n Nonce) []byte { return append([]byte{msgChallenge, wire.Version}, n[:]...) }
+
+// AcceptChannel is [SignalServer.Accept] for a data channel. Its nonce is one that the tracker
+// drew for the DTLS handshake, so a visitor that can see it there need not wait to be sent it.
+func (sb *SignalServer) AcceptChannel(p Pipe, ip netip.Addr, n Nonce) Events {
+	return sb.accept(&visitor{pipe: p, ip: ip, channel: true}, n)
 }
 
 // TrackerSecret returns that from which a tracker's certificate for a stream is made. All members have one, and each lone tracker its own.

@@ -4,6 +4,7 @@ package transport
 // The viewer asks by UDP. If it has none, it calls again, and is told on the socket.
 
 import (
+	"crypto/rand"
 	"net/netip"
 	"time"
 
@@ -36,7 +37,9 @@ func (l *line) knock() {
 // Postpone is [SignalServer.Accept] for a socket that is only to be told its turn, which book gives, unless that is nil.
 // The origin's is kept all the same.
 func (sb *SignalServer) Postpone(p Pipe, ip netip.Addr, book func() time.Duration) Events {
-	return sb.accept(&visitor{pipe: p, ip: ip, book: book})
+	var n Nonce
+	rand.Read(n[:])
+	return sb.accept(&visitor{pipe: p, ip: ip, book: book}, n)
 }
 
 // postpone tells a visitor its turn and hangs up, if it was let in only for that. A page could not read it, and its peer will call.
