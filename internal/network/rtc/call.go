@@ -32,8 +32,11 @@ const (
 	bookTries              = 2
 )
 
-// browsersCheck is about how often a browser checks a path that seldom answers.
-const browsersCheck = time.Second
+// Chromium checks its path every firstChecks until some have been answered, which takes settlesWithin, and then every laterChecks.
+const (
+	firstChecks, laterChecks = 900 * time.Millisecond, 2500 * time.Millisecond
+	settlesWithin            = 9 * time.Second
+)
 
 // visitorCertificate is for DTLS's sake. No tracker looks at it.
 var visitorCertificate = sync.OnceValue(func() tls.Certificate { return trackerCertificate([]byte("any visitor")) })
@@ -114,9 +117,17 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 		return
 	}
 	v.start(k, sctp.NewVisitor(visitPacket, rand.Uint64()))
-	for ticks := time.Tick(browsersCheck); ; write(check) {
+	v.recheck(check, ended)
+}
+
+// recheck goes on until the channel has ended.
+func (v *call) recheck(check []byte, ended <-chan struct{}) {
+	for began, pause := time.Now(), firstChecks; ; v.write(check) {
+		if time.Since(began) > settlesWithin {
+			pause = laterChecks
+		}
 		select {
-		case <-ticks:
+		case <-time.After(pause):
 		case <-ended:
 			return
 		}

@@ -104,7 +104,9 @@ func (c *Caller) Reserve(d servers.Direct, told func(time.Duration)) {
 		}
 		t.reserved = true
 		c.keep(d, t)
-		told(max(t.at()-node.Now(), 0))
+		if t.Booked() || t.Wait() > 0 { // otherwise there is no queue, and the viewer just calls again
+			told(max(t.at()-node.Now(), 0))
+		}
 	}()
 }
 

@@ -21,9 +21,11 @@ const (
 	handshakeBytes = 800
 	usualVisit     = 3000
 	// A browser checks its path many times a second at first, and needs one answer. Another follows after checkAgain, in case that was lost.
-	// Once the channel is open, an answer every consentEvery keeps it so: Chromium gives up after 15 s without, and Firefox after 30.
+	// Most visits are over within unchecked, and get no more. One that stays gets an answer as often as consentEvery, since Chromium
+	// checks every 2.5 s while it has them, and twenty times a second while it does not.
 	checkAgain   = 450 * time.Millisecond
-	consentEvery = 8 * time.Second
+	unchecked    = 5 * time.Second
+	consentEvery = 800 * time.Millisecond
 	// A visitor's last packets are known for its own until afterwards has passed. Nothing else at the port need search for their keys.
 	afterwards = 2 * time.Second
 )
@@ -56,7 +58,7 @@ func (g *guest) check(request *stun.Message) {
 	g.state.Lock()
 	now, pause := node.Now(), checkAgain
 	if g.reached {
-		pause = consentEvery
+		pause = max(consentEvery, g.came+unchecked-g.answered)
 	}
 	due := now >= g.answered+pause
 	if due {

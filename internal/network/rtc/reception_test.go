@@ -458,3 +458,11 @@ func TestAVisitByUDPOutlivesTheLossOfAnyPacket(t *testing.T) {
 		})
 	}
 }
+
+func TestAViewerIsGivenNoTurnWhereThereIsNoQueue(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l := newLobby(t, "127.0.0.1:0", 1e6)
+		callerAt(1).Reserve(l.direct(), func(wait time.Duration) { t.Errorf("it was told to wait %v", wait) })
+		time.Sleep(time.Second)
+	})
+}

@@ -112,7 +112,7 @@ func TestAViewerWhoCannotGetThroughIsToldWhy(t *testing.T) {
 	o.playClip()
 	cut, forbidden, dead := o.link, o.link, o.link
 	cut.Stream.Name = cut.Stream.Name[:len(cut.Stream.Name)-1]
-	forbidden.Page = withPolicy(t, "connect-src 'self'")
+	forbidden.Page, forbidden.Direct = withPolicy(t, "connect-src 'self'"), nil // which cannot forbid a data channel
 	dead.Trackers = []string{"http://" + newAddress()}
 	cases := map[string]struct {
 		tab

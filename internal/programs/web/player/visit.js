@@ -155,7 +155,8 @@ export async function reserve(url, direct) {
     if (again && again.at < turn.at) turn = again;
   }
   turns.push({ ...turn, direct, reserved: true });
-  return Math.max(turn.at - time(), 0);
+  // With no wait there is no queue, and the peer just calls again.
+  return turn.reserved || turn.at > turn.told ? Math.max(turn.at - time(), 0) : -1;
 }
 
 // Visit becomes whichever of the two is the first to bring a message.
@@ -262,7 +263,7 @@ export class Visit {
     const listener = this.listener;
     if (!listener) return;
     this.listener = null;
-    this.#channel?.close();
+    this.#channel?.drop();
     this.#socket?.close();
     setTimeout(() => listener(CLOSED));
   }
