@@ -57,6 +57,10 @@ func TestAPhoneTakesLessOnMobileDataWhateverWasChosenOnWiFi(t *testing.T) {
 	b := overhear(t, o.link.String(), fmt.Sprintf(onNetwork, "wifi"))
 	b.await("every layer", func(v view) bool { return v.lately(1, 3, 3) })
 	eval[any](b, `player.maxKbps = Infinity; kind = "cellular"`)
+	// Two layers may be played for other reasons, while the top is still on its way.
+	b.until("player.maxKbps == 1600")
+	capped := len(b.look().Layers)
+	b.await("the segments that were under way", func(v view) bool { return len(v.Layers) >= capped+3 })
 	b.awaitLayers(2, 1600)
 	saver.awaitLayers(1, 400)
 	saver.insist(`Math.max(...seen.Layers) == 1 && player.qualities.at(-1).lines == 720`)
