@@ -54,6 +54,7 @@ The first effort comes from a table of costs and the number of cores. After that
 - It goes straight to an effort that would have been 70% busy. One step at a time would not do, since the feed's backlog is only 2 s.
 - Only 250 ms of any one wait counts. Otherwise a machine that paused for three seconds would be taken for one that is three times too slow.
 - It never tries a better effort than the cores suggest. To probe is to be late on purpose.
+- With the lighter `medium` from the start, grainy 720p50 ran at 0.9 to 1.2 times live on four cores of the overloaded machine, where 0.4 ran at 1.0 to 1.1. So no one ffmpeg begins with over 40% of the cores. That starts 720p50 at `veryfast`, which ran at 1.2 and 1.4, and `medium` follows after 30 s if there is time.
 - A trial encode at the start was not built. It would delay the first picture, and says nothing of a machine that is shared later.
 
 With 720p50 at 400 and 3,600 kbps on four cores, six busy loops were started on the same cores. It went to `superfast` in 2 s, and to 540 lines 4 s later, and dropped no frame. On one core, three layers ran at 180 lines, and dropped none.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -27,8 +28,8 @@ type crew struct {
 }
 
 func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]string) *worker) *crew {
-	cores := plannedLoad * float64(cmp.Or(c.Cores, runtime.GOMAXPROCS(0)))
-	cores -= feedCores * cadence.FPS() * float64(c.Size.Width*c.Size.Height) / usualPixels
+	c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
+	cores := plannedLoad*float64(c.Cores) - feedCores*cadence.FPS()*float64(c.Size.Width*c.Size.Height)/usualPixels
 	w := &crew{
 		Config: c, cadence: cadence, log: log, start: start,
 		governor: governor{cores: cores}, group: stream.Group{Length: 1}, lanes: make([]*lane, len(c.Ladder)),
@@ -36,10 +37,21 @@ func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]str
 	if w.patterned() {
 		w.group.Length = stream.GroupLength(c.Segment)
 	}
-	if c.Live {
-		w.governor.begin(w.costs())
-	}
+	w.governor.begin(w.firstLevel(), w.costs())
 	return w
+}
+
+// firstLevel returns the effort that is safe to begin with. Only a live encoder has reason to make its pictures smaller.
+func (c *crew) firstLevel() int {
+	heavy := func(r rendition) bool { return r.cores() > firstShare*float64(c.Cores) }
+	level := 0
+	for level < quickestWhole && slices.ContainsFunc(c.renditions(c.cadence, level), heavy) {
+		level++
+	}
+	if c.Live {
+		return max(level, c.governor.planned(c.costs()))
+	}
+	return level
 }
 
 // patterned reports whether the renditions above the base can be held to the pattern that groups need.

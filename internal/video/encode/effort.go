@@ -34,6 +34,8 @@ const (
 	feedCores = 0.3
 	// plannedLoad is how much of the machine is planned for. The rest is for hard scenes.
 	plannedLoad = 0.8
+	// firstShare is how much of it one ffmpeg gets at first. Its threads wait for each other, so it cannot fill a machine as two can.
+	firstShare = 0.4
 
 	// Beyond tooBusy of the time, one hard scene puts the encoder behind live.
 	tooBusy = 0.9
@@ -74,9 +76,9 @@ func (g *governor) planned(costs []float64) int {
 	return level
 }
 
-// begin has a live encoder start with smaller pictures, if it looks as though it must. Those of full size are tried later.
-func (g *governor) begin(costs []float64) {
-	g.eased = max(g.planned(costs)-quickestWhole, 0)
+// begin has it start with no better than some effort. The others are tried once that has left time to spare.
+func (g *governor) begin(level int, costs []float64) {
+	g.eased = max(level-g.choose(costs), 0)
 }
 
 // choose returns which of the efforts to make.

@@ -52,6 +52,19 @@ func TestTheFirstEffortSuitsTheCores(t *testing.T) {
 	}
 }
 
+func TestOneLargeRenditionBeginsQuickAndImprovesIfThereIsTime(t *testing.T) {
+	cfg := config(DefaultLadder()...)
+	cfg.Size, cfg.Cores, cfg.Live = hd, 4, true
+	c := idleCrew(cfg, 50)
+	first := describe(c.next())
+	for range 40 {
+		c.next()
+	}
+	if later := describe(c.next()); first != "medium/432 veryfast/720" || later != "medium/432 medium/720" {
+		t.Errorf("it began with %s, and went on to %s", first, later)
+	}
+}
+
 // machine runs a governor for some seconds, on so many real cores. It returns the furthest that it was behind live, and how often it changed.
 func machine(g *governor, costs []float64, cores float64, seconds int) (worst float64, changes int) {
 	behind := 0.0
@@ -74,6 +87,7 @@ func TestTheEffortFallsAtOnceAndComesBackWithoutHunting(t *testing.T) {
 	for _, left := range []float64{0.95, 0.7, 0.5, 0.35} {
 		c := idleCrew(cfg, 50)
 		g, costs := &c.governor, c.costs()
+		machine(g, costs, 100, 100) // by when it has risen from its first effort
 		best := g.choose(costs)
 		worst, changes := machine(g, costs, left*costs[best], 3600)
 		if worst >= 2 || changes > 16 || g.choose(costs) == best {
