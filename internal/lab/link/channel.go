@@ -22,10 +22,12 @@ const (
 	bareSackBytes   = 85
 	// An offer or answer that the tracker passes on, with only the candidates that a stranger may use, is passedBytes long.
 	passedBytes = 83
-	// A channel costs its tracker consentBytes every consentEvery, and alertBytes if the tracker ends it.
-	consentBytes = 92
-	consentEvery = 8 * time.Second
-	alertBytes   = 59
+	// From consentAfter on, a channel costs its tracker consentBytes every consentEarly, and from consentSettles on, every consentEvery.
+	consentBytes                 = 92
+	consentAfter, consentEarly   = 5 * time.Second, 900 * time.Millisecond
+	consentSettles, consentEvery = 9 * time.Second, 2500 * time.Millisecond
+	// To end it takes the tracker alertBytes.
+	alertBytes = 59
 
 	// The rest are the limits of packages rtc and transport.
 	knockHedge     = 300 * time.Millisecond
@@ -183,9 +185,13 @@ func (t *trackerServer) acknowledge(now mesh.Time) {
 func (t *trackerServer) consent(now mesh.Time) {
 	due := 0
 	for s := range t.channels.All {
-		if now >= s.consentAt {
-			s.consentAt += consentEvery
-			due++
+		if now < s.opened+s.consent {
+			continue
+		}
+		if due++; s.consent < consentSettles {
+			s.consent += consentEarly
+		} else {
+			s.consent += consentEvery
 		}
 	}
 	t.sctp.overhead(now, Introductions, due, consentBytes)

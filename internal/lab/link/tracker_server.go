@@ -31,9 +31,10 @@ type socket struct {
 	association
 	addr, ticket    mesh.Addr
 	channel         bool // it is a data channel
-	consentAt       mesh.Time
-	told            bool // it is let in only to be given its turn
-	admitted        bool // it is no longer among the arrivals
+	opened          mesh.Time
+	consent         time.Duration // at what age it is next answered a check
+	told            bool          // it is let in only to be given its turn
+	admitted        bool          // it is no longer among the arrivals
 	unsent          []outgoing
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
@@ -217,7 +218,8 @@ func (t *trackerServer) admitNext() {
 func (t *trackerServer) admit(s *socket) {
 	now, greeting, way := t.link.now, welcome, door.Socket
 	if s.channel {
-		greeting, way, s.consentAt = channelWelcome, door.Direct, now+consentEvery
+		greeting, way = channelWelcome, door.Direct
+		s.opened, s.consent = now, consentAfter
 	} else if s.ticket == t.ticket {
 		greeting = welcomeBack
 	}

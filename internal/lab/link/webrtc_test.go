@@ -576,7 +576,7 @@ func TestAVisitByADataChannelCostsTheOriginWhatTheKernelCounted(t *testing.T) {
 	costs("an offer and its answer", opening+signal+ack+signal+16, func() { w.dial(bob, ann, tracker) })
 	costs("hanging up", 0, func() { w.do(bob, func(l *Link) { l.Hangup(tracker) }) })
 	spent := w.tab(mesh.Origin)
-	if w.run(16 * time.Second); spent() != 2*92 {
+	if w.run(16 * time.Second); spent() != 9*92 {
 		t.Errorf("a channel that stayed for 16 s cost %d bytes", spent())
 	}
 }
