@@ -101,3 +101,19 @@ func TestHalfOfTheUploadIsKeptFromVisitorsJustAfterAnOutage(t *testing.T) {
 		t.Errorf("visitors had %.2f of the upload, and then %.2f", during/s.upload, after/s.upload)
 	}
 }
+
+func TestANewChildThatIsBehindCostsVisitorsNoUploadUnlessThereWasAnOutage(t *testing.T) {
+	s := newFixture(t, 15)
+	s.crowd(12)
+	s.run(4 * time.Second)
+	m := s.show.Subscribe(100_000)
+	m.Beyond = s.show.First + 1
+	for range 200 {
+		s.Say(ann, m)
+		if s.Spare(s.Now, s.upload, s.show.Format) == s.upload/2 {
+			t.Fatal("visitors had only half")
+		}
+		s.Say(ann, wire.KindUnsubscribe)
+		s.run(10 * time.Millisecond)
+	}
+}

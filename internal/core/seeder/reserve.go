@@ -26,6 +26,12 @@ func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
 	return Spare(upload, f)
 }
 
+// inBacklog reports whether a segment should have spread by now, and was held up. One that left on time is ripe for a moment before it is judged.
+func (s *Seeder) inBacklog(now mesh.Time, sd *seed) bool {
+	made := sd.due - s.cfg.Format.Delay
+	return sd.ripe && !sd.spread && sd.first(now) > made+s.cfg.Format.Segment/2
+}
+
 // leastSpare is the part of the upload that strangers may use while seeding is behind.
 const leastSpare = 0.2
 

@@ -256,7 +256,7 @@ func (s *Seeder) subscribe(now mesh.Time, from mesh.Addr, f mesh.Frame, key ed25
 			c.Since, c.Doubt, c.Claimed = former.Since, former.Doubt, former.Claimed
 		}
 		s.sources.weigh(s.server.Children())
-		if m.Beyond != 0 && slices.ContainsFunc(s.seeds, func(sd seed) bool { return sd.seq >= m.Beyond && sd.ripe && !sd.spread }) {
+		if m.Beyond != 0 && slices.ContainsFunc(s.seeds, func(sd seed) bool { return sd.seq >= m.Beyond && s.inBacklog(now, &sd) }) {
 			s.catchUp = now + s.cfg.Format.Delay/2
 		}
 	}
