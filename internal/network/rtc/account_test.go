@@ -153,6 +153,7 @@ func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
 		if took := time.Since(mended); took > 5*time.Second { // unearned, it would take 8
 			t.Errorf("it took %v", took)
 		}
+		ann.chat(bob) // which brings the acknowledgements, or the lane would still be too full for the next
 	}
 }
 
