@@ -23,6 +23,20 @@ type supply struct {
 	upload        float64
 }
 
+// bound returns the most of a segment that viewers with some caps could play together. A group's large
+// segment may use the upload that its small ones leave, so there each has a part of the upload that goes by its size.
+func (s *scorer) bound(m *Moment, caps byLayers[int]) float64 {
+	wanted := m.total(caps, len(m.Bytes))
+	if !s.Scenario.Stream.Groups {
+		return min(m.UploadKbps, wanted)
+	}
+	nominal := 0.0
+	for layers, n := range caps {
+		nominal += float64(n) * m.Nominal[layers]
+	}
+	return wanted * min(m.UploadKbps/max(nominal, 1), 1)
+}
+
 // describeSegments gives each its rates, and its worth.
 func (s *scorer) describeSegments() {
 	s.Moments = make([]Moment, len(s.Segments))
@@ -71,7 +85,7 @@ func (s *scorer) measureSupply() {
 				m.CapsKbps += float64(n+part[i].blocked[layers]) * m.Kbps[layers]
 			}
 		}
-		m.BoundKbps = min(m.UploadKbps, m.total(caps, len(m.Bytes)))
+		m.BoundKbps = s.bound(m, caps)
 		for m.FairLayers = len(m.Bytes); m.FairLayers > 1 && m.total(caps, m.FairLayers) > usable*m.UploadKbps; {
 			m.FairLayers--
 		}

@@ -126,6 +126,17 @@ func TestTheDashboardTellsViewersWhoCannotConnectFromThoseWaitingForRoom(t *test
 	b.insist(`!document.querySelector(".tiles").textContent.includes("waiting for room")`)
 }
 
+func TestTheDashboardSaysWhatTheLadderIsAndWhy(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, nil, 6, "DELAY_MS=3000")
+	o.playGroups(changing(t)[12:])
+	open(t, o.link)
+	b := openDashboard(t, o)
+	b.until(`document.querySelector("#rates").textContent == "Each viewer sees 250 kbps, of 501 kbps carried."`)
+	b.insist(`document.querySelector("#ladder b").textContent == "250 kbps + 250 kbps"`, `document.querySelector("#why").textContent.length > 20`,
+		`!document.querySelector("#layers").textContent.includes("2 layers")`, `document.querySelector("#picture").children.length > 0`)
+}
+
 func TestTheDashboardListsNoLayersBeforeTheFirstFeed(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, nil, 0)

@@ -1,0 +1,83 @@
+# A ladder that follows the audience
+
+**Decided:** each member of the origin reads the supply, the tide and the downloads from the census's panel, and advises the encoder of the rates with the best geometric mean picture.
+It falls at once, rises in steps, and rests after a rise that failed. [docs/ladder.md](../docs/ladder.md) has the behaviour, and [the results](../docs/results.md#the-ladder) the final figures.
+
+## The problem
+
+The cup final's audience carried 2.9 Mbps and saw a picture worth 1,630 kbit/s. With 400 + 1,200 + 2,400, half of the viewers showed 1,200, and the rest fetched 1,600 that they did not show.
+The base and one rendition waste far less, but the best size is just short of a cliff. These are fixed ladders, for 1,000 viewers with no halftime, by the first estimate of the encoder's worth:
+
+| ladder | picture | worst tenth | switches a minute |
+| --- | --- | --- | --- |
+| 400 + 1,200 + 2,400, the old encoder | 1,661 | 1,040 | 0.13 |
+| 400 + 2,400 | 2,655 | 1,119 | 0.02 |
+| 400 + 2,550 | 2,781 | 1,020 | 0.04 |
+| 400 + 2,700 | 2,733 | 643 | 0.86 |
+
+A viewer who falls to the base loses as much as 200 viewers gain from 1% more. So the size must be right to within a few percent, and nobody knows it before the match.
+
+## Where the figures come from
+
+The origin's own children were not used: they are few, chosen for speed, and open to anyone. The panel is a random sample of bounded size, and every member has all of it, through lone trackers too.
+Three 16-bit rates made a Tally 6,765 bytes a second, over its bound of 6,000. Three logarithmic bytes fit. Their steps of 2% show in the median, and are part of why it wavers.
+
+The advice is a header, since a standby only ever gets refusals. Each member steers from the newest manifest, so there is nothing to replicate, and the ledger is not involved.
+
+## How close to the edge
+
+Through halftime, with 1,000 viewers. A cell is the picture, and switches a minute. The first row is on another seed.
+
+| aim, and the use at which it falls | the cup final's upload | half of it |
+| --- | --- | --- |
+| 0.92, 0.98 | 2,699, 0.09 | 1,062, 0.06 |
+| 0.94, 0.99 | 2,818, 0.13 | 1,157, 1.54 |
+| 0.96, 1.00 | 2,788, 0.77 | 1,174, 1.63 |
+| **0.93, 0.975**, with later mends, on two more seeds | | 1,181 and 1,198, 0.08 |
+
+The edge is softer in a poor mesh. The supply also reads about 4% higher while the mesh has room than once it is full.
+
+## What failed
+
+- **Believing every viewer's estimate of its download.** A lightly used link seems to carry only a little more than it is given. With five viewers the top sank from 3,600 to 1,560, in ten changes, for a picture of 1,697.
+  Now a viewer reports a limit only while that keeps it from the top, and tries a ladder that has grown a little before it leaves it. The same run gave 2,658, with no change.
+- **That hides a limit until it is passed**, so rises are probes. A failed one was followed by a fall to what the overfull links reported, which was a fifth too low. It now goes back to the last good rates, and rests.
+- **Ending every rest when the supply changed.** Behind narrow downloads the measured supply moves against the load by over 30%, so the ladder hunted: 14 changes in six minutes, against 3 to 5. A rest for the downloads' sake is now a ceiling that no supply lifts.
+- **The median of the newest nine voices.** With a fifth of 40 viewers lying, the top dropped by a quarter twice in a minute, as it would whenever four of the nine were liars. It is now of at least 60. That costs a small audience about three seconds in a fall.
+- **Comparing the tide with the mean load.** Liars who claimed narrow downloads, and fetched the top, made the load look low. The tide is a rate for one viewer, so it now bounds the total, and the supply bounds the mean.
+- **Listening to newcomers.** Ten seconds into a broadcast the supply read half of the truth, and the top fell to 980. Up to two fifths of wide downloads also reported a limit in their first 20 s, which once cut the top to 1,010 for two minutes.
+  A voice now counts after 12 s, and its download after 25 s.
+- **Extrapolating a fall of 2.5% in 4 s.** Two steps of the median then took 18% off the top. It now takes 6% in 8 s. With that and the lapse of unheeded advice, `ladder/liars` went from 3.7 changes of picture a minute to 1.9.
+- **The score's bound**, which gave each segment one segment's upload. A group's large segment uses what its small one leaves, so efficiency read up to 1.09.
+
+Most of these were mended in one run of tuning, so each figure is with the mends before it, and not by itself.
+
+## Other audiences
+
+Each built-in scenario with this ladder, and with the old one, for 500 viewers. These are from before the last two changes to the controller.
+
+| scenario | picture | the old ladder's | switches a minute | the old ladder's |
+| --- | --- | --- | --- | --- |
+| `rtc-match-day` | 2,448 | 1,436 | 0.19 | 0.21 |
+| `rtc-lopsided` | 2,437 | 1,716 | 0.11 | 0.70 |
+| `rtc-hybrid` | 3,892 | 2,293 | 0.08 | 0.10 |
+| `rtc-safety-net` | 2,095 | 1,354 | 0.49 | 1.06 |
+| `rtc-failover` | 2,604 | 1,548 | 0.11 | 0.35 |
+| `rtc-two-seconds` | 2,648 | 1,517 | 1.02 | 3.64 |
+| `boasters` | 3,135 | 1,922 | 0.06 | 0.51 |
+| `rtc-narrow` | 660 | 460 | 0.23 | 2.61 |
+
+Only `rtc-narrow` lost any base: 22 viewers were short of it, against 4. On three more seeds, with 300 viewers, it was 1, 0 and 2, against 5, 1 and 1, and 8, 2 and 5 with five fixed layers. The first run was not explained.
+
+## On real processes
+
+The real origin with 8 Mbps, the real encoder, and 16 `watch` processes behind links that the kernel shaped, in two runs. Four had uplinks of 8 to 11 Mbps, and the rest 1.1 to 2.
+The top settled at 2,890. The four were killed, and 11 and 13 s later it began to fall, to about 1,060. It was at 1,460 within 51 s of the kill. They came back, and it was at 2,880 and 2,950 after 103 and 111 s.
+Nobody skipped a segment. In the first run, seven of the eleven who had the top had the base for about ten seconds.
+
+## What is left
+
+- After a sudden loss it falls a fifth too far, since it cannot yet tell a step from a slope.
+- When every download is narrow, it stays well under what they carry: about 1,500 kbit/s in all for links of 2 Mbps.
+- The simulator's encoder does not split the top into two layers, as the real one does at 50 frames a second.
+- A run of 20,000 viewers did not finish in the time that it was given.
