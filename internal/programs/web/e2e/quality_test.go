@@ -60,7 +60,7 @@ func TestAPhoneTakesLessOnMobileDataWhateverWasChosenOnWiFi(t *testing.T) {
 	// Two layers may be played for other reasons, while the top is still on its way.
 	b.until("player.maxKbps == 1600")
 	capped := len(b.look().Layers)
-	b.await("the segments that were under way", func(v view) bool { return len(v.Layers) >= capped+3 })
+	b.await("two segments under the cap", func(v view) bool { return len(v.Layers) >= capped+2 })
 	b.awaitLayers(2, 1600)
 	saver.awaitLayers(1, 400)
 	saver.insist(`Math.max(...seen.Layers) == 1 && player.qualities.at(-1).lines == 720`)
