@@ -155,23 +155,27 @@ func TestGroupsAreReplayedFromACDNAndRiseAtAKeyFrame(t *testing.T) {
 	b.insist("replayed.every((s, i) => s.seq % 2 || !i || s.layers == 1 || replayed[i - 1].layers > 2)", "replayed.every((s) => s.layers != 2)", "!warned.length")
 }
 
-func TestAPhoneOnMobileDataTakesTheMiddleOfAFollowingLadderOrElseItsTop(t *testing.T) {
+func TestAPhoneOnMobileDataTakesTheBestThatFitsItsCap(t *testing.T) {
 	t.Parallel()
 	feed, o := changing(t), startOrigin(t, nil, 0)
-	var middle atomic.Bool
-	has := false
+	var advised atomic.Pointer[[]int]
+	rates := []int{400, 1, 2200, 200}
+	advised.Store(&[]int{400, 1, 2200, 200})
 	o.feed(func(n int) ingest.Segment {
 		if n%2 == 0 {
-			has = middle.Load()
+			rates = *advised.Load()
 		}
-		if has {
-			return ingest.Segment{Layers: feed[n%12].Layers, Ladder: []int{400, 1400, 1900, 200}}
+		if rates[1] > 1 {
+			return ingest.Segment{Layers: feed[n%12].Layers, Ladder: rates}
 		}
-		return ingest.Segment{Layers: feed[12+n%12].Layers, Ladder: []int{400, 1, 2200, 200}}
+		return ingest.Segment{Layers: feed[12+n%12].Layers, Ladder: rates}
 	})
 	b := overhear(t, o.link.String(), fmt.Sprintf(onNetwork, "cellular"))
-	b.await("the top", func(v view) bool { return v.lately(3, 4, 4) })
-	middle.Store(true)
+	b.await("the base", func(v view) bool { return v.lately(6, 1, 1) })
+	b.insist("player.maxKbps == 1600", "Math.max(...seen.Layers) == 1")
+	advised.Store(&[]int{400, 1200, 1900, 200})
 	b.await("the middle", func(v view) bool { return v.lately(3, 2, 2) })
-	b.insist("player.qualities.length == 3")
+	b.insist("player.qualities.length == 3", "Math.max(...seen.Layers) == 2")
+	advised.Store(&[]int{400, 1, 1090, 100})
+	b.await("a top that fits", func(v view) bool { return v.lately(3, 4, 4) })
 }

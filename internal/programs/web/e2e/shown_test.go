@@ -139,7 +139,7 @@ func TestTimedDataFiresOnceAcrossAPauseAndOnlyIfItsPictureIsShown(t *testing.T) 
 	t.Log("paused at, told of, and replayed:", eval[string](b, `JSON.stringify([before.seq + before.offset, events.timed.map((e) => e.seq + e.offset), events.replayed.map((e) => e.seq)])`))
 }
 
-func TestMobileDataNeverGetsTheTopOfASmallLadder(t *testing.T) {
+func TestMobileDataGetsATopThatFitsUnlessItMustStayWithIt(t *testing.T) {
 	t.Parallel()
 	relay := newAddress()
 	o := startOrigin(t, small, 6, "RELAYS=http://"+relay)
@@ -151,10 +151,8 @@ func TestMobileDataNeverGetsTheTopOfASmallLadder(t *testing.T) {
 	})
 	cellular := fmt.Sprintf(onNetwork+";", "cellular")
 	b := overhear(t, o.link.String(), cellular, absentWebRTC, onScreen)
-	if v := b.await("two layers", func(v view) bool { return v.lately(2, 2, 2) }); slices.Max(v.Layers) > 2 {
-		t.Errorf("it played %v", v.Layers)
-	}
-	b.insist(`text("fromPeers") == "0%"`)
+	b.await("every layer", func(v view) bool { return v.lately(2, 3, 3) })
+	b.insist(`text("fromPeers") == "0%"`, "player.maxKbps == 1600")
 	b.close()
 
 	b = overhear(t, o.link.String(), cellular, "delete window.MediaSource; window.expected = () => true;")

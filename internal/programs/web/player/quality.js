@@ -8,11 +8,8 @@ import { h, size, write } from "./view.js";
 
 // What is chosen where data costs money is kept apart, so that a choice on Wi-Fi cannot run up a bill.
 const KEY = "layermesh.quality", SPARING_KEY = "layermesh.quality.mobile";
-// On mobile data the default is at most this, and is never the top layer. So it is the base until the ladder is known.
+// On mobile data the default is at most this, which is 720 MB an hour. The origin hears of the cap, and makes a rendition for it if enough viewers have one.
 const MOBILE_KBPS = 1600;
-// A ladder that follows its audience mostly has only a base and a top. There the default covers any middle rendition, or else the usual limit of the top.
-// Neither moves with the rates, which the page learns a whole delay after the peer.
-const MIDDLE_KBPS = 1850, TOP_KBPS = 4100;
 // A phone's screen has a shorter side of under so many CSS pixels.
 const PHONE = 600;
 
@@ -59,7 +56,12 @@ export class Qualities {
     return this.maxKbps === Infinity ? Infinity : Math.max(this.offered.filter(({ kbps }) => kbps <= this.maxKbps).length, 1);
   }
 
-  /** How many layers that is. */
+  /** The same, for a player that stays with one of them. The top may grow, so it is not for mobile data. */
+  get pinned() {
+    return isSparing() ? Math.max(Math.min(this.allowed, this.offered.length - 1), 1) : this.allowed;
+  }
+
+  /** How many layers the cap allows. */
   get layers() {
     return this.offered[this.allowed - 1]?.layers ?? this.allowed;
   }
@@ -92,13 +94,7 @@ export class Qualities {
   #standing() {
     const usual = recalled(KEY) ?? Infinity;
     if (!isSparing()) return usual;
-    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, this.#mobileKbps()));
-  }
-
-  #mobileKbps() {
-    const { offered } = this, follows = this.ladder > offered.length; // only such a ladder has layers that are no quality
-    if (follows) return offered.length > 2 ? MIDDLE_KBPS : TOP_KBPS;
-    return Math.min(MOBILE_KBPS, offered.at(-2)?.kbps ?? 0);
+    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS));
   }
 
   #show() {
