@@ -176,6 +176,7 @@ func check(p *plan, events []event) *verdict {
 	c.verdict = verdict{plan: p, began: events[0].At, tested: map[string]int{}, broken: map[string][]string{}, known: map[string]bool{}}
 	c.gather(events)
 	c.checkIngest(events)
+	c.checkFeedOrder()
 	c.checkGroup(events)
 	c.checkProgramme(events)
 	c.checkViewers()

@@ -46,6 +46,17 @@ func (c *checker) sortBacklogs(firsts []event) {
 	}
 }
 
+// checkFeedOrder holds each feed's numbers to the order in which it made the segments, however they were heard.
+func (c *checker) checkFeedOrder() {
+	latest := map[string]*ack{}
+	for _, a := range slices.SortedStableFunc(slices.Values(c.acked), func(a, b *ack) int { return cmp.Compare(a.ready, b.ready) }) {
+		if before := latest[feedOf(a.ID)]; before != nil && before.ready < a.ready {
+			c.expect(numbering, a.Seq > before.Seq || a.reuses, a.At, "segment %d was made after %d", a.Seq, before.Seq)
+		}
+		latest[feedOf(a.ID)] = a
+	}
+}
+
 func feedOf(id string) string {
 	feed, _, _ := strings.Cut(id, "/")
 	return feed

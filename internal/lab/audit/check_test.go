@@ -70,6 +70,24 @@ func TestAnswersMayCrossButNumbersMayNot(t *testing.T) {
 	}
 }
 
+func TestSegmentsThatWentOutInTheWrongOrderAreFoundHoweverTheyWereHeard(t *testing.T) {
+	group := *match
+	group.members = 3
+	for _, p := range []*plan{match, &group} {
+		events := faultless()
+		for i, e := range events {
+			if e.Kind == answered && (e.Seq == 20 || e.Seq == 21) {
+				events[i].ID = fmt.Sprint("feed/", 41-e.Seq)
+				events[i].At += segmentMs - 10
+			}
+		}
+		slices.SortStableFunc(events, byTime)
+		if len(check(p, events).broken[numbering]) == 0 {
+			t.Errorf("with %d members, there was no complaint", p.members)
+		}
+	}
+}
+
 func TestAnEmptyRecordProvesNothing(t *testing.T) {
 	if broken := check(match, []event{{Kind: ended}}).broken; len(broken[rightBytes]) == 0 || len(broken[baseOnTime]) == 0 {
 		t.Error(broken)
