@@ -24,6 +24,7 @@ type caller struct {
 	absent   bool
 	inside   bool // it has entered, and its visit begins at that time
 	came     mesh.Time
+	refused  int // times, at its turn
 }
 
 type agenda []caller

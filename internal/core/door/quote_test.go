@@ -50,13 +50,28 @@ func (st *street) runDirect() {
 			c.inside, c.came, c.at = true, c.at, st.free
 			st.free += (directBytes - quoteBytes) * s / upload
 		default:
-			st.misled++
-			continue
+			st.turnAway(&c)
 		}
 		if !c.absent {
 			heap.Push(&st.agenda, c)
 		}
 	}
+}
+
+// turnAway has one that is refused at its turn try a socket, and then ask for another turn, as a viewer does.
+func (st *street) turnAway(c *caller) {
+	st.misled++
+	c.refused++
+	if st.Call(c.at, c.source) == Enter {
+		c.inside, c.came, c.at = true, c.at, st.free
+		st.free += socketBytes * s / upload
+		st.Spent(socketBytes - directBytes)
+		return
+	}
+	st.Spent(refusalBytes)
+	st.free += refusalBytes * s / upload
+	wait, _ := st.Ask(c.at, c.source)
+	c.at += wait + roundTrip
 }
 
 func forged(i int) caller { return caller{source: mesh.Source(1<<40 + i), absent: true} }

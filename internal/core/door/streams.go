@@ -39,6 +39,9 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 	d.book.favoured.give(at, 0, from, s)
 	d.book.favoured.order()
 	d.book.light.next += each
+	if d.book.late.next > now { // those who have been put off will not be again, so their turns must leave room too
+		d.book.late.next += each
+	}
 	return true
 }
 

@@ -7,10 +7,19 @@ import (
 	"layermesh/internal/core/mesh"
 )
 
-// twoStreams has a rush on one, and from its tenth second, callers for another. It returns the longest that each one's waited.
-func twoStreams(shared bool, rate float64) (st *street, longest [2]time.Duration) {
+// lot is what became of one stream's callers.
+type lot struct {
+	came, entered int
+	putOff        int // of those, the ones who were refused at their turn
+	mostRefused   int // times, for one of them
+	longest       time.Duration
+	latest        time.Duration // by which one came in after its turn
+}
+
+// twoStreams has a rush on one, and from its tenth second, callers for another.
+func twoStreams(shared bool, rate float64) (crowd, others lot) {
 	const second = 1 << 30
-	st = newStreet(Config{})
+	st, lots := newStreet(Config{}), [2]*lot{&crowd, &others}
 	if shared {
 		st.streamOf = func(from mesh.Source) uint64 { return uint64(from / second) }
 	}
@@ -19,28 +28,42 @@ func twoStreams(shared bool, rate float64) (st *street, longest [2]time.Duration
 	came := map[mesh.Source]mesh.Time{}
 	for _, c := range st.agenda {
 		came[c.source] = c.at
+		lots[c.source/second].came++
 	}
-	st.admitted = func(c caller) { longest[c.source/second] = max(longest[c.source/second], c.at-came[c.source]) }
+	st.admitted = func(c caller) {
+		l := lots[c.source/second]
+		l.entered++
+		l.putOff += min(c.refused, 1)
+		l.mostRefused = max(l.mostRefused, c.refused)
+		l.longest, l.latest = max(l.longest, c.at-came[c.source]), max(l.latest, c.at-c.told)
+	}
 	st.runDirect()
-	return st, longest
+	return crowd, others
 }
 
 func TestARushOnOneStreamKeepsNoneOfAnothersViewersWaiting(t *testing.T) {
-	for _, part := range []float64{0.02, 0.3} {
-		_, without := twoStreams(false, part*directCapacity)
-		st, with := twoStreams(true, part*directCapacity)
-		t.Logf("at %v of the door's rate, the longest waits are %v, and were %v; %d were refused at their turn", part, with, without, st.misled)
-		// The crowd's turns have been given out, so each of the others takes one visit's time from it, and may put one off.
-		others := 30 * part * directCapacity
-		if without[1] < time.Minute || with[1] > LeastGain || with[0] > without[0]+2*time.Duration(others/directCapacity*float64(s)) || st.misled > int(others) {
-			t.Error("that is not fair")
+	for _, part := range []float64{0.02, 0.1, 0.3} {
+		crowdBefore, othersBefore := twoStreams(false, part*directCapacity)
+		crowd, others := twoStreams(true, part*directCapacity)
+		t.Logf("at %v of the door's rate, the others wait up to %v and not %v, and the crowd %v and not %v, of whom %d are put off",
+			part, others.longest, othersBefore.longest, crowd.longest, crowdBefore.longest, crowd.putOff)
+		if othersBefore.longest < time.Minute || others.entered < others.came || others.putOff > 0 || others.longest > LeastGain {
+			t.Errorf("at %v, the others fare %+v", part, others)
+		}
+		// The crowd's turns have been given out, so it loses the time that the others' visits take, and that of being told so.
+		lost := 2 * time.Duration(float64(others.came)/directCapacity*float64(s))
+		if crowd.entered < crowd.came || crowd.mostRefused > 1 || crowd.longest > crowdBefore.longest+lost || crowd.latest > crowdBefore.latest+lost {
+			t.Errorf("at %v, the crowd fares %+v, and did %+v", part, crowd, crowdBefore)
+		}
+		if lost < mostBehind && crowd.putOff > 0 {
+			t.Errorf("%d are put off for the sake of %v", crowd.putOff, lost)
 		}
 	}
 }
 
 func TestACrowdDoesNotJumpItsOwnQueue(t *testing.T) {
-	_, without := twoStreams(false, 0)
-	if st, with := twoStreams(true, 0); with != without {
-		t.Errorf("the longest wait is %v, and was %v: %+v", with[0], without[0], st.Counts())
+	without, _ := twoStreams(false, 0)
+	if with, _ := twoStreams(true, 0); with != without {
+		t.Errorf("it fares %+v, and did %+v", with, without)
 	}
 }
