@@ -20,6 +20,9 @@ Members name the channel where TLS has the server's name, so each channel keeps 
 
 A key derived for each channel would have made two channels' names unable to collide. One key was kept, because a tracker or relay can then check an invitation with the link that it has. Every other channel's broadcast has drawn letters in its name instead.
 
+That has two costs. A copy of a channel's folder is the same broadcast, and the origin signed one number in both; it now runs a broadcast under another channel's name only if no other folder has had it. And the name is all that an unlisted link has left to hide.
+Eight letters were 40 bits, which can be tried offline against the digest in a relay's `/healthz`, so sixteen are drawn. An unlisted main channel that the operator named is refused beside others. Hiding the others too would not have helped, since their viewers have the key.
+
 Trackers and relays are told of channels by a signed POST every 2 s. A bulletin in the mesh was not built: it would have told every viewer of the unlisted channels, and made all depend on the first.
 
 ## Two servers, one pair of UDP ports
@@ -49,10 +52,15 @@ In another, with a group of three, a tracker and a relay, each was killed in tur
 
 A browser's knock cannot name a stream, so a port has one queue. In the door's model (`core/door/streams_test.go`), one stream is offered three times the door's rate for 40 s, and another's viewers come from the tenth second:
 
-| the other stream's rate | its longest wait in one queue | with `Favour` | the crowd's longest wait, before and after | the crowd's turns that were put off |
+| the other stream's rate | its longest wait in one queue | with `Favour` | the crowd's longest wait, before and after | the crowd's turns that were put off, of 43,636 |
 | --- | --- | --- | --- | --- |
 | 0.02 of the door's | 96 s | 0.4 s | 97 s and 97 s | 0 |
-| 0.3 | 108 s | 2.5 s | 108 s and 119 s | 2,102 |
+| 0.1 | 100 s | 1.6 s | 100 s and 101 s | 2,203 |
+| 0.3 | 108 s | 1.9 s | 108 s and 119 s | 25,191 |
+| 0.4 | 112 s | 3.1 s | 112 s and 127 s | 31,557 |
+
+The model at first forgot whoever was refused at their turn, which made room for the rest, and gave 2.5 s and 2,102 at 0.3. Once they called again, as viewers do, the other stream waited 4.3 s there, and 6.2 s at 0.4.
+Turns that had been put off filled the door, and were not put off again. Each early turn now leaves a gap among those too.
 
 A reservation does name its stream. If that stream's own clock is 3 s or more before the quote, the door books that earlier turn and answers, and the viewer knocks once more to hear it. The crowd's reservations go unanswered, so it costs them nothing.
 

@@ -23,6 +23,9 @@ func (f *originFlags) whole() (settings.Config, error) {
 	}
 	cfg, err := settings.Load(f.Config, os.Environ())
 	override(&cfg.Data, f.Data)
+	if f.Config == "" {
+		cfg = folder.Guess(cfg)
+	}
 	return cfg, err
 }
 

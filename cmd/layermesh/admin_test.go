@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"layermesh/internal/programs/origin/settings"
 )
 
 func TestACommandSaysWhenItNeedsAChannel(t *testing.T) {
@@ -33,7 +35,7 @@ func TestACommandSaysWhenItNeedsAChannel(t *testing.T) {
 
 	write(filepath.Join(data, "current"), "final")
 	pick(originFlags{Config: file}, "name one with --channel: main, south")
-	pick(originFlags{}, "name one with --channel: south, main")
+	pick(originFlags{}, "name one with --channel: main, south")
 	pick(originFlags{Config: file, Channel: "main"}, "main at /channels/main: <nil>")
 	pick(originFlags{Channel: "main"}, "main at /channels/main: <nil>")
 	pick(originFlags{Config: file, Channel: "east"}, `no channel "east"; it has main, south`)
@@ -41,4 +43,18 @@ func TestACommandSaysWhenItNeedsAChannel(t *testing.T) {
 	write(file, "")
 	pick(originFlags{Config: file}, "main at : <nil>")
 	pick(originFlags{Config: file, Channel: "south"}, "south at /channels/south: <nil>")
+}
+
+func TestGroupAndDoctorFindEveryChannelWithoutTheSettings(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"north", "south"} {
+		if err := os.MkdirAll(filepath.Join("layermesh-data", "channels", name), 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for command, channels := range map[string]func() ([]settings.Config, error){"group": new(groupCmd).channels, "doctor": new(doctorCmd).channels} {
+		if all, err := channels(); len(all) != 2 || all[1].AdminPath() != "/channels/south" {
+			t.Errorf("%s acts on %d channels: %v", command, len(all), err)
+		}
+	}
 }

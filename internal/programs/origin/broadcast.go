@@ -65,7 +65,10 @@ func (c *Channel) choose(o Options) (err error) {
 		return err
 	}
 	c.broadcast.New = c.broadcast.New || o.newKey
-	return c.folder.Claim(c.cfg, &c.broadcast, o.New)
+	if err := c.folder.Claim(c.cfg, &c.broadcast, o.New); err != nil {
+		return err
+	}
+	return folder.CheckSole(c.house.whole, c.cfg.ChannelName(), c.broadcast)
 }
 
 // holdBroadcast takes the broadcast's folder. One that it makes goes again unless a ledger opens there, since each try may draw another name.

@@ -38,8 +38,9 @@ import (
 
 // house is what the server lends a channel.
 type house struct {
-	url     string        // of the public port, for viewers
-	home    folder.Folder // the origin's, which it holds
+	url     string          // of the public port, for viewers
+	whole   settings.Config // the origin's
+	home    folder.Folder   // likewise, which it holds
 	page    http.Handler
 	members *group.Port // or nil
 	udp     direct.Own
@@ -105,7 +106,8 @@ func (c *Channel) openLedger(o Options) (err error) {
 		return err
 	}
 	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
-	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) { // its link would give away the main one's key
+	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) && folder.IsGuessable(c.house.whole) {
+		c.log.Warn("this channel is unlisted too, since its link would give away the main one's", "file", filepath.Join(c.house.home.Path, folder.UnlistedFile))
 		c.cfg.Unlisted = true
 	}
 	c.roster, err = roster.New(c.cfg, c.broadcast, c.cfg.Address(c.house.url), c.saved)

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/settings"
 )
@@ -23,11 +25,19 @@ func (f Folder) Channels() (names []string) {
 	return names
 }
 
+// ofChannel returns a channel's, without locking it.
+func (f Folder) ofChannel(name string) Folder {
+	if name == lineup.Main {
+		return Peek(f.Path)
+	}
+	return Peek(filepath.Join(f.Path, lineup.Folder, name))
+}
+
 // allUsed returns the lines of this folder's UsedFile, and of those that can be read of its channels'. They have one key.
 func (f Folder) allUsed() ([]string, error) {
 	all, err := f.usedLines()
 	for _, name := range f.Channels() {
-		lines, _ := Peek(filepath.Join(f.Path, lineup.Folder, name)).usedLines() // that channel reports it, and must not stop this one
+		lines, _ := f.ofChannel(name).usedLines() // that channel reports it, and must not stop this one
 		all = append(all, lines...)
 	}
 	return all, err
@@ -45,23 +55,52 @@ func (f Folder) Provide(cfg settings.Config) (madeKey bool, err error) {
 	return madeKey, err
 }
 
-// drawName returns one that no broadcast has had.
+// drawName returns one that no broadcast has had. Beside other channels it is all that keeps a link secret, and a guess can be
+// checked against a relay's digest of it without asking anyone. So it has twice the letters that would make it unique.
 func drawName(cfg settings.Config) string {
 	if cfg.IsMain() {
-		return time.Now().Format("2006-01-02-") + drawLetters()
+		return time.Now().Format("2006-01-02-") + drawLetters() + drawLetters()
 	}
-	return settings.Stem(cfg.ChannelName()) + drawLetters()
+	return settings.Stem(cfg.ChannelName()) + drawLetters() + drawLetters()
 }
 
+var drawnEnding = regexp.MustCompile(`(^\d{4}-\d\d-\d\d-|\._)([a-z2-7]{8}){1,2}$`)
+
+// IsGuessable reports whether the main channel is open to whoever has another's link, and tries likely names. Every link has the same key.
+func IsGuessable(origin settings.Config) bool {
+	main, _ := origin.Channel(lineup.Main) // that channel reports these
+	name, _ := Peek(main.Data).Broadcast(main)
+	return main.TicketIssuer == "" && name != "" && !drawnEnding.MatchString(name)
+}
+
+// CheckSole refuses a channel a broadcast that is another's, as in a folder that has been copied, since its numbers would be signed twice.
+// A folder that has been moved leaves no other that has the broadcast.
+func CheckSole(origin settings.Config, channel string, b ledger.Config) error {
+	home := Peek(origin.Data)
+	all := slices.Concat(origin.ChannelNames(), home.Channels(), []string{lineup.Main})
+	if settings.Owner(b.Name, all) == channel {
+		return nil
+	}
+	for _, other := range all {
+		cfg, _ := origin.Channel(other) // a table that is off may be wrong
+		current, _ := home.ofChannel(other).Broadcast(cfg)
+		used, _ := home.ofChannel(other).usedLines() // that channel reports either
+		if other != channel && (current == b.Name || slices.Contains(used, UsedLine(b))) {
+			return fmt.Errorf("the channel %q has the broadcast %q too, so one folder is a copy; give this channel its own with --new --channel %s", other, b.Name, channel)
+		}
+	}
+	return nil
+}
+
+// Guess returns the settings for a command that has not been given the origin's file. Every channel that has a folder may be running.
+func Guess(cfg settings.Config) settings.Config { return cfg.Beside(Peek(cfg.Data).Channels()) }
+
 // Pick returns the settings of the channel that a command is for, given the origin's and a name, which may be empty if there is only one.
-// Unless the settings are from a file, every channel that has a folder may be running.
+// With no file and no channel's folder, the origin may be on another machine, and any name is taken.
 func Pick(cfg settings.Config, fromFile bool, name string) (settings.Config, error) {
 	running, stored := cfg.ChannelNames(), Peek(cfg.Data).Channels()
 	if len(stored) > 0 && Peek(cfg.Data).Has(CurrentFile) {
 		stored = append(stored, lineup.Main)
-	}
-	if !fromFile && len(stored) > 0 {
-		running = stored
 	}
 	known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(running, stored))))
 	switch {
@@ -71,9 +110,6 @@ func Pick(cfg settings.Config, fromFile bool, name string) (settings.Config, err
 		return cfg, fmt.Errorf("this origin has several channels; name one with --channel: %s", strings.Join(running, ", "))
 	case !slices.Contains(known, name) && (fromFile || len(stored) > 0):
 		return cfg, fmt.Errorf("this origin has no channel %.80q; it has %s", name, strings.Join(known, ", "))
-	}
-	if !fromFile {
-		cfg = cfg.Beside(running)
 	}
 	return cfg.Channel(name)
 }
@@ -92,12 +128,10 @@ func Commanded(cfg settings.Config) (text []byte, err error) {
 	if Peek(cfg.Data).Has(LinkFile) || Peek(cfg.Data).Has(CommandedFile) {
 		return os.ReadFile(path)
 	}
-	others := []string{cfg.Home()}
-	for _, name := range Peek(cfg.Home()).Channels() {
-		others = append(others, filepath.Join(cfg.Home(), lineup.Folder, name))
-	}
+	home := Peek(cfg.Home())
 	var latest time.Time
-	for _, other := range others {
+	for _, name := range append(home.Channels(), lineup.Main) {
+		other := home.ofChannel(name).Path
 		if info, err := os.Stat(filepath.Join(other, CommandedFile)); err == nil && info.ModTime().After(latest) {
 			path, latest = filepath.Join(other, CommandedFile), info.ModTime()
 		}

@@ -134,9 +134,10 @@ func ReadAdminToken(data string) string {
 	return token
 }
 
-// NeedsKey reports whether the origin is to make one.
+// NeedsKey reports whether the origin is to make one. A channel's folder may be there beforehand, as a disk of its own.
 func (f Folder) NeedsKey(cfg settings.Config) bool {
-	return cfg.Key == "" && !f.Has(KeyFile) && !f.Has(CurrentFile) && len(f.Channels()) == 0
+	hasBroadcast := func(channel string) bool { return f.ofChannel(channel).Has(CurrentFile) }
+	return cfg.Key == "" && !f.Has(KeyFile) && !f.Has(CurrentFile) && !slices.ContainsFunc(f.Channels(), hasBroadcast)
 }
 
 // KeyPath returns where the signing key is.

@@ -222,15 +222,23 @@ func (c Config) checkNames() error {
 // Stem begins the names of a channel's broadcasts, unless it is the main one.
 func Stem(channel string) string { return channel + "._" }
 
-// checkOwner keeps two channels from being one broadcast, whose numbers would then be signed twice.
-func (c Config) checkOwner(own Config) error {
-	owner := lineup.Main
-	for _, table := range c.Tables {
-		if name := table[nameKey].(string); strings.HasPrefix(own.Name, Stem(name)) {
-			owner = name
+// Owner returns which of some channels a broadcast is of, by its name, or else the main one.
+func Owner(broadcast string, channels []string) string {
+	for _, name := range channels {
+		if strings.HasPrefix(broadcast, Stem(name)) {
+			return name
 		}
 	}
-	if own.Name != "" && owner != own.channel {
+	return lineup.Main
+}
+
+// checkOwner keeps two channels from being one broadcast, whose numbers would then be signed twice.
+func (c Config) checkOwner(own Config) error {
+	var listed []string
+	for _, table := range c.Tables {
+		listed = append(listed, table[nameKey].(string))
+	}
+	if own.Name != "" && Owner(own.Name, listed) != own.channel {
 		return fmt.Errorf("%q is not one of its broadcasts; copy the name from its link, or leave it out", own.Name)
 	}
 	return nil
