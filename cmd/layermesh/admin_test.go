@@ -28,6 +28,7 @@ func TestACommandSaysWhenItNeedsAChannel(t *testing.T) {
 		}
 	}
 	pick(originFlags{}, "main at : <nil>")
+	pick(originFlags{Channel: "main"}, "main at /channels/main: <nil>") // the origin may be on another machine, and have others
 	write(file, "[[channel]]\nname = 'south'")
 	write(filepath.Join(data, "channels", "south", "current"), "south._abcdefgh")
 	pick(originFlags{Config: file}, "south at /channels/south: <nil>")

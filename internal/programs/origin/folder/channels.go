@@ -105,13 +105,13 @@ func Pick(cfg settings.Config, fromFile bool, name string) (settings.Config, err
 	known := slices.Compact(slices.Sorted(slices.Values(slices.Concat(running, stored))))
 	switch {
 	case name == "" && len(running) == 1:
-		name = running[0]
+		return cfg.Channel(running[0])
 	case name == "":
 		return cfg, fmt.Errorf("this origin has several channels; name one with --channel: %s", strings.Join(running, ", "))
 	case !slices.Contains(known, name) && (fromFile || len(stored) > 0):
 		return cfg, fmt.Errorf("this origin has no channel %.80q; it has %s", name, strings.Join(known, ", "))
 	}
-	return cfg.Channel(name)
+	return cfg.ByName().Channel(name)
 }
 
 // AwaitsKey reports whether a channel's origin has yet to make its key.

@@ -46,10 +46,16 @@ func (c Config) Home() string { return cmp.Or(c.home, c.Data) }
 
 // AdminPath returns where the channel is, under the admin address.
 func (c Config) AdminPath() string {
-	if c.IsMain() && !c.several {
+	if c.IsMain() && !c.several && !c.byName {
 		return ""
 	}
 	return lineup.Path(c.ChannelName())
+}
+
+// ByName returns the settings of a command that has named its channel. It says so to the origin, which may have more than are known here.
+func (c Config) ByName() Config {
+	c.byName = true
+	return c
 }
 
 // Flag returns what a command needs to name the channel, with a space before it, or "".

@@ -125,6 +125,7 @@ type Config struct {
 	channel string
 	home    string // the origin's data folder
 	several bool   // it is not the only one
+	byName  bool   // a command has named it
 }
 
 // Default returns the settings of an origin that is told nothing.
