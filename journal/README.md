@@ -40,6 +40,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
 | [after-an-outage](after-an-outage.md) | The backlog leaves ahead of the stampede to the tracker, and the tide falls gently. |
+| [three-seconds-from-the-camera](three-seconds-from-the-camera.md) | Short segments, a short look-ahead, and a timetable that is not set by the encoder's start. |
 | [connections-outlast-a-restart](connections-outlast-a-restart.md) | A restarted origin goes on with its children's old keys, and has video flowing in three round trips. |
 | [scarce-layers](scarce-layers.md) | The few parents that hold a top layer are spared the lower ones. |
 | [idle-rules](idle-rules.md) | Rules of the seeder, the tide and quality were switched off in factorial designs, and the idle ones deleted. |

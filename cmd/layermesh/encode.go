@@ -196,7 +196,8 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 		return nil, err
 	}
 	format, err := client.AwaitFormat(ctx, log)
-	switch cfg.Segment = format.Segment; {
+	cfg.Segment, cfg.Delay = format.Segment, format.Delay
+	switch {
 	case len(cfg.Ladder) == 0:
 		cfg.Ladder = format.Ladder
 	case len(format.Ladder) > 0 && !slices.Equal(cfg.Ladder, format.Ladder):

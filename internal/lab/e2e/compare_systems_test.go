@@ -16,7 +16,7 @@ import (
 // camera is the feed of both systems, as a graph of ffmpeg's filters. The picture
 // is small, so that one machine can decode forty, and grainy, so that it needs
 // every bit of its rate. Along its top is the time, which probe.js reads.
-const camera = `color=s=10x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0)*10/2^X),2)',scale=384:24:flags=neighbor,setsar=1,format=yuv420p[clock];
+const camera = `color=s=12x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0)*50/2^X),2)',scale=384:24:flags=neighbor,setsar=1,format=yuv420p[clock];
 	testsrc2=s=384x192:r=30,noise=c0s=40:c0f=t[picture]; [clock][picture]vstack[out0]; sine=r=48000[out1]`
 
 const soundKbps = 48

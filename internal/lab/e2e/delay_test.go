@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	staged     = flag.String("scenario", "rtc-three-seconds", "the one to stage with real viewers")
+	staged     = flag.String("scenario", "rtc-camera", "the one to stage with real viewers")
 	stagedSize = flag.Int("homes", 64, "the size of its audience")
 	stagedTabs = flag.Int("tabs", 4, "how many of those use Chromium")
 	stagedSeed = flag.Int64("seed", 1, "its draw")
@@ -30,8 +30,8 @@ var (
 const (
 	// kinderBy is by how much the simulator's efficiency may be over the real one.
 	kinderBy = 0.02
-	// beyondDelay is how much longer than the delay it may be from the camera to the screen, with segments of 500 ms.
-	beyondDelay = 1500 * time.Millisecond
+	// beyondDelay is how much longer than the delay it may be from the camera to the screen, with the segments of low_delay.
+	beyondDelay = 800 * time.Millisecond
 )
 
 func stagedPlan(t *testing.T) *scenario.Plan {
@@ -61,7 +61,8 @@ func TestAStagedAudience(t *testing.T) {
 		}
 	})
 	t.Run("SeesTheCameraSoon", func(t *testing.T) {
-		_, behind := stage(t, plan, true)
+		got, behind := stage(t, plan, true)
+		t.Logf("efficiency %.3f, base on time %.5f, %.1f switches a minute", got["efficiency"], got["base_on_time"], got["switches_per_min"])
 		t.Logf("from camera to screen: median %.2f s, worst %.2f s", quantile(behind, 0.5), slices.Max(behind))
 		if limit := plan.Format().Delay + beyondDelay; slices.Max(behind) > limit.Seconds() {
 			t.Errorf("that is over %v", limit)
@@ -124,7 +125,7 @@ func startStaged(t *testing.T, plan *scenario.Plan, filmed bool) *broadcast {
 	}
 	if b.start(); filmed {
 		start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-			"--receipts", t.TempDir(), "--size", "384x216", "--layers-kbps", "400,1200,2400", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
+			"--receipts", t.TempDir(), "--size", "384x216", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
 	}
 	return b
 }

@@ -119,7 +119,7 @@ func (c *Channel) sharedSettings() map[string]string {
 		return fmt.Sprintf("%.4x", sha256.Sum256([]byte(token)))
 	}
 	return map[string]string{
-		"the release": version.String(), "segment_ms": fmt.Sprint(cfg.SegmentMs), "delay_ms": fmt.Sprint(cfg.DelayMs), "layers_kbps": fmt.Sprint(cfg.LayersKbps), "most_kbps": fmt.Sprint(cfg.MostKbps),
+		"the release": version.String(), "segment_ms": fmt.Sprint(cfg.Format().Segment.Milliseconds()), "delay_ms": fmt.Sprint(cfg.Format().Delay.Milliseconds()), "layers_kbps": fmt.Sprint(cfg.LayersKbps), "most_kbps": fmt.Sprint(cfg.MostKbps),
 		"ice": fmt.Sprint(cfg.ICE), "page": cfg.Page, "unlisted": fmt.Sprint(cfg.Unlisted), "ticket_issuer": cfg.TicketIssuer, "ticket_url": cfg.TicketURL,
 		"cdn_fill": cfg.CDNFill, "cdn_mbps": fmt.Sprint(cfg.CDNMbps), "rewind_s": fmt.Sprint(cfg.RewindS),
 		"relay_keys":                            fmt.Sprint(slices.Sorted(slices.Values(cfg.RelayKeys))),

@@ -115,7 +115,7 @@ func (c Config) presetOf(r rendition) string {
 // x264Options gives only settings that gain by XPSNR as well as by PSNR.
 func (c Config) x264Options(r rendition, patterned bool) string {
 	threads := min(math.Ceil(r.cores()/threadCores), mostThreads)
-	params := fmt.Sprintf("scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f:psy=0:aq-strength=0.8", max(0, heldBack*r.cadence.FPS()-threads+1))
+	params := fmt.Sprintf("scenecut=0:force-cfr=1:sync-lookahead=0:rc-lookahead=%.0f:psy=0:aq-strength=0.8", max(0, c.heldBack()*r.cadence.FPS()-threads+1))
 	if c.Preset == "" {
 		params += r.effort.params
 	}

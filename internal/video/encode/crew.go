@@ -29,7 +29,7 @@ type crew struct {
 
 func newCrew(c Config, cadence media.Cadence, log *slog.Logger, start func([]string) *worker) *crew {
 	c.Cores = cmp.Or(c.Cores, runtime.GOMAXPROCS(0))
-	cores := plannedLoad*float64(c.Cores) - feedCores*cadence.FPS()*float64(c.Size.Width*c.Size.Height)/usualPixels
+	cores := c.plannedLoad()*float64(c.Cores) - feedCores*cadence.FPS()*float64(c.Size.Width*c.Size.Height)/usualPixels
 	w := &crew{
 		Config: c, cadence: cadence, log: log, start: start,
 		governor: governor{cores: cores}, group: stream.Group{Length: 1}, lanes: make([]*lane, len(c.Ladder)),

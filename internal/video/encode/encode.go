@@ -29,6 +29,7 @@ type encoder struct {
 	cadence   media.Cadence
 	log       *slog.Logger
 	ungrouped bool
+	runUp     runUp       // only for gathering
 	crew      *crew       // only for dealing
 	spare     *spareMeter // only for gathering; nil if the ladder is fixed
 	sound     *worker
@@ -57,7 +58,7 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
 	r.given = 0
-	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, dealt: make(chan dealt, inProgress)}
+	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, runUp: runUp{over: !c.hurried()}, dealt: make(chan dealt, inProgress)}
 	if c.Advice != nil {
 		e.spare = &spareMeter{share: usualSpare}
 	}
@@ -162,9 +163,11 @@ func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
 			return err
 		}
 		news.add(s, d.plan)
-		waited := e.dog.excuse()
-		err = emit(s)
-		waited()
+		if d.moment.Made.IsZero() || e.runUp.admits(d.group, e.cadence.Length, time.Since(d.moment.Made)) {
+			waited := e.dog.excuse()
+			err = emit(s)
+			waited()
+		}
 		if err != nil {
 			return err
 		}

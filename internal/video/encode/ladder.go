@@ -47,6 +47,7 @@ type Config struct {
 	Codec   string        // one of ffmpeg's H.264 encoders: see [FindCodec]
 	Preset  string        // of that encoder; with none, x264 works as hard as there is time for
 	Segment time.Duration // nominally
+	Delay   time.Duration // of the broadcast, if there is one
 	Ladder  []int         // each layer's own rate, in kbit/s, with its boxes and any sound
 	// Advice, if set, is asked before each group for rates to follow. The ladder is then one from [Following], and holds until there are any.
 	Advice    func() (ladder.Rates, bool)

@@ -47,11 +47,14 @@ const (
 
 // Config holds an origin's settings. origin.toml says what each one means.
 type Config struct {
-	Data       string  `toml:"data"`
-	Key        string  `toml:"key"`
-	Name       string  `toml:"name"`
-	SegmentMs  int32   `toml:"segment_ms"`
-	DelayMs    int32   `toml:"delay_ms"`
+	Data      string `toml:"data"`
+	Key       string `toml:"key"`
+	Name      string `toml:"name"`
+	SegmentMs int32  `toml:"segment_ms"`
+	DelayMs   int32  `toml:"delay_ms"`
+	// LowDelay takes camera to screen from about 10 s to 3. It is off because it costs some picture, and viewers then have little in hand
+	// for a fault. Turn it on where others may see the goal first. See journal/three-seconds-from-the-camera.md.
+	LowDelay   bool    `toml:"low_delay"`
 	LayersKbps []int   `toml:"layers_kbps"`
 	MostKbps   int     `toml:"most_kbps"`
 	HistoryS   int32   `toml:"history_s"`
@@ -291,6 +294,9 @@ func (c Config) Spare(f stream.Format) float64 {
 
 // Format returns that of the stream. Its ladder is empty if the encoder is to choose.
 func (c Config) Format() stream.Format {
+	if c.LowDelay {
+		return stream.Format{Segment: lowSegment, Delay: lowDelay, Ladder: c.LayersKbps}
+	}
 	return stream.Format{
 		Segment: time.Duration(c.SegmentMs) * time.Millisecond,
 		Delay:   time.Duration(c.DelayMs) * time.Millisecond,

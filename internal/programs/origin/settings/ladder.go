@@ -1,11 +1,16 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/stream"
 )
+
+// The format of [Config.LowDelay]. Such a segment holds whole frames at 25, 30, 50 and 60 a second.
+const lowSegment, lowDelay = 400 * time.Millisecond, 2200 * time.Millisecond
 
 // Ladder returns how the ladder is to follow the audience. It does not if the settings fix it, or there is no encoder.
 func (c Config) Ladder() ladder.Config {
@@ -19,6 +24,9 @@ func (c Config) Ladder() ladder.Config {
 func (c Config) checkStream(f stream.Format) error {
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
+	}
+	if usual := Default(); c.LowDelay && (c.SegmentMs != usual.SegmentMs || c.DelayMs != usual.DelayMs) {
+		return errors.New("low_delay chooses segment_ms and delay_ms itself; leave those out, or turn it off")
 	}
 	if c.MostKbps < ladder.LeastLimit || c.MostKbps > ladder.HighestLimit {
 		return fmt.Errorf("most_kbps is %d; use from %d to %d, or fix the rates with layers_kbps", c.MostKbps, ladder.LeastLimit, ladder.HighestLimit)

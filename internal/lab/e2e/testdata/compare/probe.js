@@ -1,8 +1,8 @@
 // Runs before either player, and says ten times a second what its <video> has shown.
 // It reports by the console, which costs no upload.
 
-// The camera draws the time, in tenths of a second, as a row of so many bits.
-const BITS = 10;
+// The camera draws the time, in fiftieths of a second, as a row of so many bits.
+const BITS = 12;
 const clock = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(BITS, 1).getContext("2d", { willReadFrequently: true }));
 
 /** @param {HTMLVideoElement} video */
@@ -12,7 +12,7 @@ function secondsBehind(video) {
   const { data } = clock.getImageData(0, 0, BITS, 1);
   let filmed = 0;
   for (let bit = 0; bit < BITS; bit++) filmed |= Number(data[4 * bit] > 127) << bit;
-  return ((Date.now() / 100 - filmed) % 2 ** BITS) / 10;
+  return ((Date.now() / 20 - filmed - 0.5) % 2 ** BITS) / 50;
 }
 
 // Only layermesh's player says what it plays, or asks whether it may share.
