@@ -197,9 +197,9 @@ func (d *dialer) spareDials() int {
 func (d *dialer) inFunds() bool { return d.credit > min(joinDials, d.perSecond()/2) }
 
 // budgeted reports whether the viewer's choice of what to share leaves it enough for so many
-// handshakes, besides those in progress.
+// handshakes, besides those in progress. One that is no longer counted on may yet be paid for, so it counts for twice as long.
 func (d *dialer) budgeted(now mesh.Time, handshakes int) bool {
-	return d.Budget.Affords(now, (d.pending(now, asChild)+handshakes)*serving.HandshakeBytes)
+	return d.Budget.Affords(now, (d.pending(now-dialDoubt, asChild)+handshakes)*serving.HandshakeBytes)
 }
 
 // room returns how many handshakes may be in progress. They must leave some of a

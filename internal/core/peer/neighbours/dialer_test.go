@@ -125,3 +125,16 @@ func TestABusyTrackerIsAskedToRelayNoInvitations(t *testing.T) {
 		t.Errorf("it dialled %v", v.Dialled)
 	}
 }
+
+func TestAViewerThatSharesNothingKeepsBackTheCostOfHandshakesThatAreSlow(t *testing.T) {
+	v := newViewer(t, -1, 0)
+	v.Parents.Want(12)
+	v.meet()
+	v.Congestion.GotOut(v.Now)
+	v.Uplink.Send(v.Now, mesh.Tracker(0), make([]byte, 10_000)) // as much as it has spent on them so far
+	v.Now += time.Second
+	first := len(v.Dialled)
+	if v.meet(); first != 6 || len(v.Dialled) > first+1 {
+		t.Errorf("to %d that were under way, it added %d", first, len(v.Dialled)-first)
+	}
+}
