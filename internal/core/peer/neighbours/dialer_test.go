@@ -131,7 +131,9 @@ func TestAViewerThatSharesNothingKeepsBackTheCostOfHandshakesThatAreSlow(t *test
 	v.Parents.Want(12)
 	v.meet()
 	v.Congestion.GotOut(v.Now)
-	v.Uplink.Send(v.Now, mesh.Tracker(0), make([]byte, 10_000)) // as much as it has spent on them so far
+	for range 56 { // 10 kB, as much as it has spent on them so far
+		v.Uplink.Send(v.Now, mesh.Tracker(0), (&wire.Hello{}).Append(nil))
+	}
 	v.Now += time.Second
 	first := len(v.Dialled)
 	if v.meet(); first != 6 || len(v.Dialled) > first+1 {
