@@ -111,13 +111,29 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 	}
 	ended := make(chan struct{})
 	v.deliver, v.ended = func(msg []byte) { ev.Message(transport.Control, msg) }, func() { close(ended) }
-	if !c.AsBrowser {
-		v.hurry(k)
-		<-ended
-		return
+	c.open(v, k)
+	if c.AsBrowser {
+		v.recheck(check, ended)
 	}
-	v.start(k, sctp.NewVisitor(visitPacket, rand.Uint64()))
-	v.recheck(check, ended)
+	<-ended
+}
+
+// open begins SCTP. The tracker's Challenge is known already, so the channel opens a round trip early, which makes up for the knock.
+// But it then wins its race on the handshake alone, and a firewall may pass no more. So after one that brought nothing, it waits.
+func (c *Caller) open(v *call, k *keys) {
+	doubted, deliver := c.unheard.Swap(true), v.deliver
+	begin, early := sctp.NewVisitor, []byte(nil)
+	if !c.AsBrowser && !doubted {
+		begin, early = sctp.NewHastyVisitor, transport.Challenge(nonceOf(k))
+		deliver(early)
+	}
+	v.deliver = func(msg []byte) {
+		c.unheard.Store(false)
+		if !bytes.Equal(msg, early) { // as the Challenge is, unless the tracker has another version
+			deliver(msg)
+		}
+	}
+	v.start(k, begin(visitPacket, rand.Uint64()))
 }
 
 // recheck goes on until the channel has ended.
@@ -132,18 +148,6 @@ func (v *call) recheck(check []byte, ended <-chan struct{}) {
 			return
 		}
 	}
-}
-
-// hurry opens the channel a round trip early, which makes up for the knock. The tracker's Challenge is known already.
-func (v *call) hurry(k *keys) {
-	challenge, deliver := transport.Challenge(nonceOf(k)), v.deliver
-	deliver(challenge)
-	v.deliver = func(msg []byte) {
-		if !bytes.Equal(msg, challenge) { // as it is, unless the tracker has another version
-			deliver(msg)
-		}
-	}
-	v.start(k, sctp.NewHastyVisitor(visitPacket, rand.Uint64()))
 }
 
 // ring sends a check until it is answered. If it never is, that ends the handshake.

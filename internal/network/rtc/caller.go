@@ -42,6 +42,8 @@ type Caller struct {
 	pipes *sync.WaitGroup // likewise
 	noUDP atomic.Bool     // the last knock went unanswered, and the socket did not
 
+	unheard atomic.Bool // the last channel has brought nothing
+
 	mu    sync.Mutex
 	turns map[servers.Direct]appointment
 }

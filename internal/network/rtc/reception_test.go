@@ -408,6 +408,11 @@ func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
 
 // pathTo returns a port that leads to a lobby's, after a delay each way. It loses the packets that a function picks, by their number from 1 in each direction.
 func (l *lobby) pathTo(delay time.Duration, loses func(toTracker bool, n int) bool) netip.AddrPort {
+	return l.pathThat(delay, func(toTracker bool, n int, _ []byte) bool { return loses(toTracker, n) })
+}
+
+// pathThat is pathTo for a function that also looks at each packet.
+func (l *lobby) pathThat(delay time.Duration, loses func(toTracker bool, n int, packet []byte) bool) netip.AddrPort {
 	near, far := certain(host.ListenUDP("127.0.0.1:0")), certain(host.ListenUDP("127.0.0.1:0"))
 	var visitor atomic.Pointer[netip.AddrPort]
 	carry := func(from, to host.UDPConn) {
@@ -423,7 +428,7 @@ func (l *lobby) pathTo(delay time.Duration, loses func(toTracker bool, n int) bo
 			} else {
 				destination = visitor.Load()
 			}
-			if !loses(from == near, n) {
+			if !loses(from == near, n, buffer[:length]) {
 				time.AfterFunc(delay+time.Duration(n), func() { to.WriteToUDPAddrPort(buffer[:length], *destination) })
 			}
 		}
@@ -457,6 +462,19 @@ func TestAVisitByUDPOutlivesTheLossOfAnyPacket(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAViewerTurnsToTheSocketIfAFirewallPassesOnlyHandshakes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l := newLobby(t, "127.0.0.1:0", 1e6)
+		l.publish(Fingerprint([]byte("secret")), l.pathThat(time.Millisecond, func(_ bool, _ int, packet []byte) bool { return isProtected(packet) }))
+		n := l.newcomer()
+		n.isEchoed(10, 5*time.Second)
+		n.isEchoed(10, 2*time.Second) // as a viewer repeats its Hello, and so finds that the channel is dead
+		if !n.isEchoed(11, 3*time.Second) {
+			t.Errorf("its second call was not answered either, with %d sockets", n.sockets.Load())
+		}
+	})
 }
 
 func TestAViewerIsGivenNoTurnWhereThereIsNoQueue(t *testing.T) {
