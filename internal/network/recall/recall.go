@@ -2,10 +2,8 @@
 package recall
 
 import (
-	"encoding/json"
-	"errors"
 	"log/slog"
-	"os"
+	"sync"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -16,80 +14,89 @@ import (
 // saveEvery is how new a child may be and yet be missed. That one connects afresh.
 const saveEvery = time.Second
 
-// Keeper keeps one endpoint's file. It never syncs that: no child waits as long as a machine takes to boot.
-type Keeper struct {
-	path     string
-	loop     *node.Loop
-	endpoint *transport.Endpoint
-	log      *slog.Logger
-
-	found      []transport.Kept // belongs to the loop
-	stop, done chan struct{}
+// Endpoint is the origin's [transport.Endpoint].
+type Endpoint interface {
+	Recall(mesh.Time, []transport.Kept)
+	Keep() []transport.Kept
+	Leave() []transport.Kept
+	Close()
 }
 
-// Start takes what an earlier process left in a file, and begins to save there. Call it off the loop.
-func Start(path string, loop *node.Loop, endpoint *transport.Endpoint, log *slog.Logger) *Keeper {
-	k := &Keeper{path: path, loop: loop, endpoint: endpoint, log: log, found: take(path), stop: make(chan struct{}), done: make(chan struct{})}
+// Keeper keeps one endpoint's file. Only its own goroutine touches the disk, which may hang.
+type Keeper struct {
+	file     File
+	loop     *node.Loop
+	endpoint Endpoint
+	log      *slog.Logger
+
+	// Recall has the children called back, unless they have been. Call it once the origin can feed them.
+	Recall func()
+
+	closed  bool // belongs to the loop
+	serving chan struct{}
+	last    chan []transport.Kept // what Close leaves
+	done    chan struct{}
+}
+
+// Start returns a keeper that does nothing until Recall.
+func Start(file File, loop *node.Loop, endpoint Endpoint, log *slog.Logger) *Keeper {
+	k := &Keeper{
+		file: file, loop: loop, endpoint: endpoint, log: log,
+		serving: make(chan struct{}), last: make(chan []transport.Kept, 1), done: make(chan struct{}),
+	}
+	k.Recall = sync.OnceFunc(func() { close(k.serving) })
 	go k.run()
 	return k
 }
 
-// take reads a file and deletes it, so that no keys are taken up twice. Without it, children only come back more slowly.
-func take(path string) (kept []transport.Kept) {
-	data, err := os.ReadFile(path)
-	if errors.Join(err, os.Remove(path), json.Unmarshal(data, &kept)) != nil {
-		return nil
-	}
-	return kept
-}
-
-// Recall calls the children back, unless it has already. Call it on the loop, once the origin can feed them.
-func (k *Keeper) Recall(now mesh.Time) {
-	k.endpoint.Recall(now, k.found)
-	k.found = nil
-}
-
 func (k *Keeper) run() {
 	defer close(k.done)
+	select {
+	case <-k.serving:
+	case <-k.last:
+		return // an earlier process's file is left for the next
+	}
+	found := k.file.take()
+	k.whileOpen(func(now mesh.Time) { k.endpoint.Recall(now, found) })
 	for ticks, failing := time.Tick(saveEvery), false; ; {
-		select {
-		case <-ticks:
-		case <-k.stop:
-			return
-		}
 		var kept []transport.Kept
-		k.loop.Do(func(mesh.Time) { kept = k.endpoint.Keep() })
-		err := k.save(kept)
+		k.whileOpen(func(mesh.Time) { kept = k.endpoint.Keep() })
+		err := k.file.save(kept)
 		if err != nil && !failing {
 			k.log.Warn("cannot save the viewers' connections, so they will take longer to return after a restart", "why", err)
 		}
 		failing = err != nil
+		select {
+		case <-ticks:
+		case kept = <-k.last:
+			_ = k.file.save(kept) // any lasting failure has been logged
+			return
+		}
 	}
 }
 
-func (k *Keeper) save(kept []transport.Kept) error {
-	if len(kept) == 0 {
-		_ = os.Remove(k.path) // there is usually none
-		return nil
-	}
-	data, _ := json.Marshal(kept) // all its types can be
-	if err := os.WriteFile(k.path+".new", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(k.path+".new", k.path)
+// whileOpen runs f on the loop, unless the endpoint has been closed.
+func (k *Keeper) whileOpen(f func(mesh.Time)) {
+	k.loop.Do(func(now mesh.Time) {
+		if !k.closed {
+			f(now)
+		}
+	})
 }
 
-// Close closes the endpoint. If the process is ending, the connections are left for the next. Call it off the loop.
+// Close closes the endpoint. If the process is ending, it then waits to leave the connections for the next. Call it off the loop.
 func (k *Keeper) Close(ending bool) {
-	close(k.stop)
-	<-k.done
 	var kept []transport.Kept
 	k.loop.Do(func(mesh.Time) {
+		k.closed = true
 		if ending {
 			kept = k.endpoint.Leave()
 		} else {
 			k.endpoint.Close()
 		}
 	})
-	_ = k.save(kept) // any lasting failure has been logged
+	k.last <- kept
+	if ending {
+		<-k.done
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
 
@@ -131,5 +132,59 @@ func TestARevivedConnectionUsesNoRecordNumberAgain(t *testing.T) {
 	}
 	if firstNumber(time.Minute) != 0 || firstNumber(-time.Hour) != 0 {
 		t.Error("it took up a connection that was too old, or whose age it could not know")
+	}
+}
+
+// paidParentage is parentage with a ticket that lasts an hour. It also returns a function that renews that.
+func paidParentage(w *world) (origin, child *party, renew func(time.Duration)) {
+	w.link.Issuer = w.link.Stream.Key
+	w.tracker.stop()
+	w.startTracker("127.0.0.1:0")
+	issuer := ticket.Issuer{Key: w.key, Audience: ticket.RuleOf(w.link).Audience}
+	origin, child = w.start(transport.Vouched(w.key, mesh.Origin)), w.start(transport.Anonymous())
+	renew = func(life time.Duration) {
+		e := child.net.(*transport.Endpoint)
+		child.loop.Do(func(now mesh.Time) { e.Present(now, issuer.Ticket(e.Key(), time.Now().Add(life))) })
+	}
+	renew(time.Hour)
+	child.reach(mesh.Origin, w.tracker.addr)
+	child.chat(origin)
+	w.tracker.stop()
+	return origin, child, renew
+}
+
+// awaitTermPast waits until an origin's only child has a ticket that outlasts a time.
+func (p *party) awaitTermPast(at time.Time) {
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		var kept []transport.Kept
+		p.loop.Do(func(mesh.Time) { kept = p.net.(*transport.Endpoint).Keep() })
+		if len(kept) == 1 && kept[0].Term.At(mesh.Time(at.UnixNano())) == nil {
+			return
+		}
+	}
+	p.t.Fatal("the origin has not seen the new ticket")
+}
+
+func TestARecalledChildShowsATicketThatTheOriginHadNotSaved(t *testing.T) {
+	w := newWorld(t)
+	origin, child, renew := paidParentage(w)
+	var kept []transport.Kept
+	origin.loop.Do(func(mesh.Time) { kept = origin.net.(*transport.Endpoint).Keep() })
+	renew(3 * time.Hour)
+	origin.awaitTermPast(time.Now().Add(2 * time.Hour))
+	origin.crash(child.addr)
+	origin = w.restart(origin, kept)
+	child.awaitClosed()
+	child.rejoin(origin)
+	origin.awaitTermPast(time.Now().Add(2 * time.Hour))
+}
+
+func TestNoChildIsRecalledWhoseTicketHasExpired(t *testing.T) {
+	w := newWorld(t)
+	origin, child, _ := paidParentage(w)
+	kept := origin.crash(child.addr)
+	kept[0].Term = ticket.Term{}
+	if made := w.restart(origin, kept).stack.made.Load(); made != 0 {
+		t.Errorf("it took up %d connections", made)
 	}
 }

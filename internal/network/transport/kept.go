@@ -79,7 +79,7 @@ func (e *Endpoint) Recall(now mesh.Time, kept []Kept) {
 		return
 	}
 	for _, k := range kept {
-		if e.conns[k.Addr] != nil || !bytes.Equal(k.Terms, e.site.terms()) {
+		if e.conns[k.Addr] != nil || !bytes.Equal(k.Terms, e.site.terms()) || !e.site.admits(now, k.Term) {
 			continue
 		}
 		c := &conn{e: e, addr: k.Addr, spare: now, far: credential{addr: k.Addr, key: k.Key, term: k.Term}, shown: e.ticket, handshake: handshake{near: k.Near}}
@@ -114,6 +114,7 @@ func (c *conn) hearRecall(now mesh.Time) {
 		c.e.tellClosed(c.addr)
 	}
 	c.partial = nil
+	c.shown = "" // the origin may have saved an earlier ticket than the last
 	send(c.pipe, []byte{msgResumed})
 	c.open(now, true)
 }

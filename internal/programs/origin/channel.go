@@ -134,7 +134,7 @@ func (c *Channel) assemble() {
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
 		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
-		Connections: filepath.Join(c.folder.Path, "connections"),
+		Connections: seeding.ConnectionsIn(c.folder),
 		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Ladder: cfg.Ladder(),
 	}, c.seat)
 	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})

@@ -23,6 +23,7 @@ import (
 	"layermesh/internal/network/recall"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/transport"
+	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
 )
 
@@ -102,6 +103,12 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 	return g
 }
 
+// ConnectionsIn returns the file in which a folder keeps its children's connections.
+func ConnectionsIn(f folder.Folder) recall.File {
+	boot, _ := keeper.Machine() // a disk's image has the same births, but is in another boot or place
+	return recall.File{Folder: f.Path, Birth: func(name string) string { return fmt.Sprint(boot, " ", f.Path, " ", f.Birth(name)) }}
+}
+
 // Leave hangs up on every child and visitor, who then look for another member, or for this one's next process.
 func (s *Seeding) Leave() { s.part(true) }
 
@@ -148,7 +155,7 @@ func (g *presence) follow(news keeper.Signed, st ledger.Status, ahead time.Durat
 			g.Notify(now, n)
 		}
 		if serving {
-			g.children.Recall(now)
+			g.children.Recall()
 		}
 		shown = g.Seeder.Shown()
 	})

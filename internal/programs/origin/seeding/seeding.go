@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/recall"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
@@ -30,9 +31,9 @@ var ErrNotServing = errors.New("this origin is not serving the broadcast yet, or
 type Config struct {
 	Key         ed25519.PrivateKey
 	Stream      stream.Identity
-	OwnTracker  bool   // viewers can reach the tracker,
-	URL         string // at this address
-	Connections string // the file in which its children's are kept
+	OwnTracker  bool        // viewers can reach the tracker,
+	URL         string      // at this address
+	Connections recall.File // of its children
 	Stack       *rtc.Share
 	Share       *budget.Share  // of the upload
 	Port        *budget.Lender // which may use what the seeder can spare

@@ -33,7 +33,7 @@ func alone(t *testing.T, upload float64, port *budget.Port) *Seeding {
 	b.Boot, b.Wall = keeper.Machine()
 	at, stack := must(seat.Open(seat.Config{Ledger: b, Disk: disk, Log: log})), must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	s := New(Config{
-		Key: b.Key, Stream: b.Identity(), Share: budget.New(upload).Join(1), Connections: disk.Path + "/connections", Stack: stack.Share(), Port: port.Join(), Log: log, Signed: func(keeper.Signed) {},
+		Key: b.Key, Stream: b.Identity(), Share: budget.New(upload).Join(1), Connections: ConnectionsIn(disk), Stack: stack.Share(), Port: port.Join(), Log: log, Signed: func(keeper.Signed) {},
 		Link:      func(ledger.Status) streamlink.Link { return streamlink.Link{Stream: b.Identity()} },
 		RelayKeys: func() []ed25519.PublicKey { return nil },
 	}, at)
