@@ -53,6 +53,37 @@ type progress struct {
 	mbits, cpu                         float64
 }
 
+// crowds are the processes of one. Each of its browsers needs a descriptor for some seconds, and a process may have only so many.
+type crowds []process
+
+// startCrowds returns as they begin.
+func startCrowds(t *testing.T, link string) (all crowds) {
+	const mostEach, addressesEach = 1000, 100_000
+	program := stranger()
+	n, cue := (*offered+mostEach-1)/mostEach, time.Now().Add(8*time.Second).UnixMilli() // by when their understudies have a picture
+	for i := range n {
+		rate := (*offered + i) / n
+		all = append(all, start(t, nil, "setsid", program, "-insistent", "-understudy", fmt.Sprint("-rate=", rate), fmt.Sprint("-first=", i*addressesEach),
+			fmt.Sprint("-for=", *rush), "-stay=1h", fmt.Sprint("-at=", cue), "crowd", link))
+	}
+	all.next(t)
+	return all
+}
+
+// next waits for their next totals.
+func (all crowds) next(t *testing.T) (sum progress) {
+	for _, crowd := range all {
+		var p progress
+		unused := 0
+		crowd.stdout.Scan()
+		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &p.entered, &unused, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
+			t.Fatal("the crowd says: ", crowd.stdout.Text())
+		}
+		sum.came, sum.entered, sum.met, sum.sockets = sum.came+p.came, sum.entered+p.entered, sum.met+p.met, sum.sockets+p.sockets
+	}
+	return sum
+}
+
 func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	makeRoomForACrowd(t)
 	ladder := slices.Clone(fullLadder)
@@ -76,8 +107,7 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	if *sockets {
 		link, _, _ = strings.Cut(link, "&direct=")
 	}
-	crowd := start(t, nil, "setsid", stranger(), "-insistent", "-understudy", fmt.Sprint("-rate=", *offered), fmt.Sprint("-for=", *rush), "-stay=1h", "crowd", link)
-	crowd.stdout.Scan() // as it begins
+	crowds := startCrowds(t, link)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.watchTheOrigin(t, ctx) })
@@ -88,18 +118,13 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 		return progress{bytes: countVisits(), mbits: sent[0] + sent[1], cpu: s.origin.cpuSeconds()}
 	}
 	all := []progress{sample()}
-	for len(all) <= int(*rush/totalsEvery) && crowd.stdout.Scan() {
-		p, unused := sample(), 0
-		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &p.entered, &unused, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
-			t.Fatal("the crowd says: ", crowd.stdout.Text())
-		}
+	for len(all) <= int(*rush/totalsEvery) {
+		p := crowds.next(t)
+		now := sample()
+		p.bytes, p.mbits, p.cpu = now.bytes, now.mbits, now.cpu
 		t.Logf("%3d s: %s", len(all)*int(totalsEvery.Seconds()), p.since(all[len(all)-1], totalsEvery))
 		all = append(all, p)
 	}
-	go func() {
-		for crowd.stdout.Scan() {
-		}
-	}()
 	guests.await()
 	stop()
 	running.Wait()

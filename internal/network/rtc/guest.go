@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -35,6 +36,7 @@ type guest struct {
 	channel
 	reception *Reception
 	desk      *desk
+	inbox     *inbox
 	path      udp.Path
 	source    mesh.Source
 	username  string
@@ -49,6 +51,7 @@ type guest struct {
 
 func newGuest(r *Reception, d *desk, path udp.Path, username string, now mesh.Time) *guest {
 	g := &guest{reception: r, desk: d, path: path, source: fair.SourceOf(path.Far.Addr()), username: username, came: now}
+	g.inbox = r.inboxes[rand.N(len(r.inboxes))]
 	g.flights, g.write = newFlights(g.send), g.send
 	return g
 }
@@ -112,11 +115,11 @@ func (g *guest) shakeHands() {
 		if len(msg) > transport.MaxSocketMessage {
 			g.Close()
 		} else {
-			g.desk.inbox.put(delivery{events: &events, msg: msg})
+			g.inbox.put(delivery{events: &events, msg: msg})
 		}
 	}
 	g.ended = func() {
-		g.desk.inbox.put(delivery{events: &events})
+		g.inbox.put(delivery{events: &events})
 		g.leave()
 	}
 	g.start(k, sctp.NewHost(visitPacket))

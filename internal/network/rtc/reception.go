@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"hash/maphash"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 
@@ -26,6 +27,11 @@ const (
 	mostPending = 6144
 	// mostDesks bounds the certificates of one tracker. It has one for each name by which the origin calls it.
 	mostDesks = 16
+	// Checking Proofs takes a core at 3,000 visits a second, so up to mostInboxes guests are heard at once. If over mostBacklog
+	// messages are waiting in one's inbox, its handshake is put off for backlogPause. The door then sees visits lag, and slows down.
+	mostInboxes  = 6
+	mostBacklog  = 64
+	backlogPause = 2 * time.Millisecond
 	// Beyond what a visit usually takes, all visitors together may be sent talkShare of the upload, saved up for talkBurst.
 	talkShare = 0.5
 	talkBurst = time.Second
@@ -49,6 +55,7 @@ type Reception struct {
 	stamper *knock.Stamper
 	waiting chan *guest // for upload and CPU
 	closed  chan struct{}
+	inboxes []*inbox
 
 	// These belong to the socket's reader.
 	knocks, calls census
@@ -66,7 +73,6 @@ type Reception struct {
 type desk struct {
 	options []dtls.ClientOption
 	board   *transport.SignalServer
-	inbox   *inbox
 	stream  uint64 // tells its tracker from the port's others
 }
 
@@ -76,6 +82,9 @@ func newReception(socket *udp.Socket, door Door) *Reception {
 		socket: socket, door: door, stamper: knock.NewStamper(), waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
 		knocks: census{seed: seed}, calls: census{seed: seed}, seen: recent{seed: seed},
 		desks: map[deskName]*desk{}, guests: map[netip.AddrPort]*guest{},
+	}
+	for range min(runtime.GOMAXPROCS(0), mostInboxes) {
+		r.inboxes = append(r.inboxes, newInbox())
 	}
 	go r.usher()
 	return r
@@ -106,7 +115,7 @@ func (r *Reception) Close() error { return r.socket.Close() }
 // Host leads the visits for a secret's certificate to a tracker, until that is dismissed.
 func (r *Reception) Host(secret []byte, board *transport.SignalServer) {
 	certificate := trackerCertificate(secret)
-	d := &desk{board: board, inbox: newInbox()}
+	d := &desk{board: board}
 	for _, option := range visitOptions(certificate) {
 		d.options = append(d.options, option)
 	}
@@ -117,7 +126,7 @@ func (r *Reception) Host(secret []byte, board *transport.SignalServer) {
 	own := 0
 	for _, other := range r.desks {
 		if other.board == board {
-			own, d.inbox, d.stream = own+1, other.inbox, other.stream
+			own, d.stream = own+1, other.stream
 		}
 	}
 	if own < mostDesks {
@@ -264,6 +273,9 @@ func (r *Reception) usher() {
 	for {
 		select {
 		case g := <-r.waiting:
+			if g.inbox.pending.Load() > mostBacklog {
+				time.Sleep(backlogPause)
+			}
 			r.door.Begin(g.came, handshakeBytes)
 			go g.shakeHands()
 		case <-r.closed:
