@@ -37,6 +37,7 @@ type Service interface {
 // Carrier serves the channels of the links that it is given, and all others that their broadcaster invites it to.
 type Carrier struct {
 	kind    string
+	began   time.Time
 	key     ed25519.PublicKey
 	start   func(name string, link streamlink.Link) (Service, error)
 	log     *slog.Logger
@@ -63,7 +64,7 @@ type carried struct {
 // Carry starts a service for each link. The kind is that of the server, for its metrics.
 func Carry(kind string, links []streamlink.Link, start func(name string, link streamlink.Link) (Service, error), log *slog.Logger) (*Carrier, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Carrier{kind: kind, key: links[0].Stream.Key, start: start, log: log, stop: stop, refused: rate.Sometimes{Interval: time.Minute}}
+	c := &Carrier{kind: kind, began: time.Now(), key: links[0].Stream.Key, start: start, log: log, stop: stop, refused: rate.Sometimes{Interval: time.Minute}}
 	for _, link := range links {
 		if err := c.give(link); err != nil {
 			c.Close()
@@ -184,7 +185,7 @@ func (c *Carrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case ch == nil:
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		http.Error(w, fmt.Sprintf("this %s has not been told of the channel %q", c.kind, cmp.Or(name, Main)), http.StatusServiceUnavailable)
+		http.Error(w, fmt.Sprintf("this %s has not been told of that channel", c.kind), http.StatusServiceUnavailable)
 	case !AddSlash(w, r, name):
 		ch.ServeHTTP(w, inner)
 	}
@@ -195,7 +196,11 @@ func (c *Carrier) choose(name string, r *http.Request) *carried {
 	if name != "" {
 		return c.named(name)
 	}
-	return cmp.Or(c.find(func(ch *carried) bool { return Asks(r, ch.link) }), c.named(Main), c.find(func(*carried) bool { return r.URL.Path == "/healthz" }))
+	asked := c.find(func(ch *carried) bool { return Asks(r, ch.link) })
+	if asked != nil || AsksForAny(r) && time.Since(c.began) < replaceAfter { // its invitation may be on the way
+		return asked
+	}
+	return cmp.Or(c.named(Main), c.find(func(*carried) bool { return r.URL.Path == "/healthz" }))
 }
 
 func (c *Carrier) serveInvitation(w http.ResponseWriter, r *http.Request) {

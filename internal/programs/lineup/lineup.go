@@ -95,3 +95,8 @@ func AddSlash(w http.ResponseWriter, r *http.Request, name string) bool {
 func Asks(r *http.Request, link streamlink.Link) bool {
 	return strings.Contains(r.URL.Path, "/"+link.TagText()+"/")
 }
+
+var tagged = regexp.MustCompile(`/(objects|hls)/[0-9a-f]{16}/`)
+
+// AsksForAny reports whether a request is for some stream's. A server that has yet to learn all its tags must not say that there is none.
+func AsksForAny(r *http.Request) bool { return tagged.MatchString(r.URL.Path) }

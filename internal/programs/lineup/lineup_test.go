@@ -100,6 +100,21 @@ func TestACarrierTakesUpOnlyItsBroadcastersPresentChannels(t *testing.T) {
 	})
 }
 
+// A television gives up at a 404, and a cache keeps it.
+func TestACarrierThatHasJustStartedDeniesNoChannelsVideo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := carry(t, linkOf(Main, "final"))
+		own, other := linkOf(Main, "final").HLSPath(), linkOf("b", "x").HLSPath()
+		if got := ask(c, own, nil) + ask(c, other, nil); !strings.HasPrefix(got, "200 final "+own+"503") {
+			t.Errorf("before any invitation, it answers %q", got)
+		}
+		time.Sleep(replaceAfter)
+		if got := ask(c, other, nil); !strings.HasPrefix(got, "200 final") {
+			t.Errorf("when one would have come, it answers %q", got)
+		}
+	})
+}
+
 func TestACarrierRefusesLinksThatCannotGoTogether(t *testing.T) {
 	other := linkOf("b", "x")
 	other.Stream.Key = make([]byte, ed25519.PublicKeySize)

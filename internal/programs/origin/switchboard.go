@@ -44,7 +44,11 @@ func (s *Server) serveViewer(w http.ResponseWriter, r *http.Request) {
 	}
 	if sl == nil {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		http.Error(w, "this origin has no such channel", http.StatusNotFound)
+		if name == "" && lineup.AsksForAny(r) {
+			fresh.Unavailable(w, notRunning)
+		} else {
+			http.Error(w, "this origin has no such channel", http.StatusNotFound)
+		}
 		return
 	} else if lineup.AddSlash(w, r, name) {
 		return
@@ -60,6 +64,9 @@ func (s *Server) serveViewer(w http.ResponseWriter, r *http.Request) {
 // unnamed returns the slot for a request that names no channel, or nil.
 func (s *Server) unnamed(r *http.Request) *slot {
 	tagged := s.find(func(sl *slot) bool { return sl.isLinked() && lineup.Asks(r, sl.link()) })
+	if len(s.slots) > 1 && lineup.AsksForAny(r) && s.find(func(sl *slot) bool { return !sl.isLinked() }) != nil { // it may be for that one
+		return tagged
+	}
 	if sl := cmp.Or(tagged, s.named(lineup.Main)); sl != nil || r.URL.Path == streamlink.TrackerPath {
 		return sl
 	}
