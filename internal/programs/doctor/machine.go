@@ -84,17 +84,29 @@ func formatOf(cfg settings.Config, saved origin.Saved) stream.Format {
 func checkArchive(cfg settings.Config, saved origin.Saved, free func(dir string) (float64, error)) Finding {
 	root, spare := library.Place(cfg)
 	space, err := free(nearest(root))
-	rate := formatOf(cfg, saved).Rate(stream.MaxLayers)
+	rate, sharers := formatOf(cfg, saved).Rate(stream.MaxLayers), archivesBeside(cfg, root)
 	const remedy = "Free %.1f GB more there, or set archive_gb = 0 to keep no video."
-	switch lacking := (spare + rate*longMatch.Seconds() - space) / 1e9; {
+	switch lacking := (spare + sharers*rate*longMatch.Seconds() - space) / 1e9; {
 	case err != nil:
 		return warn("cannot tell how much room the archive has: %v", err).so("Run this with sudo.")
 	case space <= spare:
 		return fail("%s has only %.1f GB free, so no video would be kept", root, space/1e9).so(remedy, lacking)
 	case lacking > 0:
-		return warn("%s has room for only %.0f more minutes of video", root, (space-spare)/rate/60).so(remedy, lacking)
+		return warn("%s has room for only %.0f more minutes of video", root, (space-spare)/sharers/rate/60).so(remedy, lacking)
 	}
-	return judgeArchiveLimit(root, cfg.ArchiveGB, space-spare, rate)
+	return judgeArchiveLimit(root, cfg.ArchiveGB, (space-spare)/sharers, rate)
+}
+
+// archivesBeside returns how many channels keep their video on the same disk as this one, itself included.
+func archivesBeside(cfg settings.Config, root string) float64 {
+	sharers := 1.0
+	all, _ := cfg.Origin().Channels() // they have been checked
+	for _, other := range all {
+		if its, _ := library.Place(other); its != "" && its != root && store.SameDisk(nearest(its), nearest(root)) {
+			sharers++
+		}
+	}
+	return sharers
 }
 
 // judgeArchiveLimit says how much video is kept, on a disk with so many bytes of room.

@@ -140,6 +140,15 @@ func TestTheArchivesDiskMustHaveRoomForAMatch(t *testing.T) {
 	}
 }
 
+func TestChannelsShareTheArchivesDisk(t *testing.T) {
+	cfg := settings.Default()
+	cfg.Data = t.TempDir()
+	cfg.Tables = []map[string]any{{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "none", "archive_gb": 0}}
+	own, _ := cfg.Channel("a")
+	want(t, checkArchive(own, origin.Saved{}, func(string) (float64, error) { return 28e9, nil }), OK, "5.0 more hours")
+	want(t, checkArchive(own, origin.Saved{}, func(string) (float64, error) { return 10e9, nil }), Warn, "100 more minutes")
+}
+
 func TestTheArchiveIsPromisedNoMoreThanItsLimitKeeps(t *testing.T) {
 	cfg := settings.Default()
 	cfg.Data = t.TempDir()

@@ -4,14 +4,21 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"layermesh/internal/lab/memnet"
+	"layermesh/internal/network/objects"
+	"layermesh/internal/network/ports"
+	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/shelf"
+	"layermesh/internal/programs/watch"
 )
 
 // What keeps one channel's numbers and link from another.
@@ -45,6 +52,9 @@ func TestACopyOfAChannelsFolderSignsNothing(t *testing.T) {
 			s := start(t, cfg, false)
 			if err := s.named("south").failure(); err == nil || !strings.Contains(err.Error(), "--new --channel south") {
 				t.Fatalf("the copy's failure is %v", err)
+			}
+			if _, err := Check(must(cfg.Channel("south"))); err == nil {
+				t.Error("the doctor finds nothing wrong")
 			}
 			s.stop()
 			s = startWith(t, cfg, Options{New: true, Channel: "south"})
@@ -87,6 +97,9 @@ func TestNoChannelGivesAwayAnothersUnlistedLink(t *testing.T) {
 		start(t, cfg, true).stop()
 		cfg.Name, cfg.Tables = "", []table{{"name": "south", "unlisted": false}}
 		refused(t, cfg, false, "could guess its link")
+		if _, err := Check(must(cfg.Channel("main"))); err == nil {
+			t.Error("the doctor finds nothing wrong")
+		}
 		startWith(t, cfg, Options{New: true, Channel: "main"}).stop()
 		s := start(t, cfg, false)
 		for _, channel := range cfg.ChannelNames() {
@@ -110,4 +123,42 @@ func TestTheMainChannelsSecrecyHidesAnotherOnlyIfThatWouldGiveItAway(t *testing.
 			}
 		})
 	}
+}
+
+// A CDN would keep a 404, and ask no other member.
+func TestAChannelThatHasNotStartedHasNoVideoDeniedByAnother(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := withChannels(t, "main", "south")
+		s := start(t, cfg, false).on(t, "south")
+		path := shelf.CDNPath(s.broadcast.Key) + s.shelf.Folder() + objects.NowName
+		s.stop()
+		must(0, os.WriteFile(filepath.Join(folderOf(cfg, "south"), folder.CurrentFile), []byte("../"), 0o600))
+		s = start(t, cfg, false)
+		if status, body := get(http.DefaultClient, s.public.URL+path); status != http.StatusServiceUnavailable {
+			t.Errorf("the CDN is answered %d %s", status, body)
+		}
+	})
+}
+
+func TestEveryChannelsViewersKeepTheirConnectionsThroughARestart(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := withChannels(t, "main", "north", "south")
+		cfg.Listen, cfg.UDP, cfg.Synthetic = "127.0.0.1:0", ports.Loopback(), true // the trackers move, so there is no other way back
+		s, played := start(t, cfg, false), map[string]pictures{}
+		var viewers sync.WaitGroup
+		t.Cleanup(viewers.Wait)
+		for _, name := range cfg.ChannelNames() {
+			played[name] = make(pictures, 1000)
+			viewer := watch.Config{Link: s.on(t, name).tender.Link(), Network: rtc.Config{Listen: "127.0.0.1:0"}, Outputs: []watch.Output{played[name]}}
+			viewer.Link.Direct = nil
+			viewers.Go(func() { watch.Run(t.Context(), viewer) })
+			played[name].after(t, 0)
+		}
+		s.stop()
+		slices.Reverse(cfg.Tables)
+		s = start(t, cfg, false)
+		for name, pictures := range played {
+			pictures.after(t, s.on(t, name).judge.Now().Seq)
+		}
+	})
 }

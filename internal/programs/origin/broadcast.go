@@ -68,7 +68,7 @@ func (c *Channel) choose(o Options) (err error) {
 	if err := c.folder.Claim(c.cfg, &c.broadcast, o.New); err != nil {
 		return err
 	}
-	return folder.CheckSole(c.house.whole, c.cfg.ChannelName(), c.broadcast)
+	return folder.CheckSole(c.cfg, c.broadcast)
 }
 
 // holdBroadcast takes the broadcast's folder. One that it makes goes again unless a ledger opens there, since each try may draw another name.

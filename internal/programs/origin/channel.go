@@ -38,9 +38,8 @@ import (
 
 // house is what the server lends a channel.
 type house struct {
-	url     string          // of the public port, for viewers
-	whole   settings.Config // the origin's
-	home    folder.Folder   // likewise, which it holds
+	url     string        // of the public port, for viewers
+	home    folder.Folder // the origin's, which it holds
 	page    http.Handler
 	members *group.Port // or nil
 	udp     direct.Own
@@ -106,7 +105,7 @@ func (c *Channel) openLedger(o Options) (err error) {
 		return err
 	}
 	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
-	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) && folder.IsGuessable(c.house.whole) {
+	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) && folder.IsGuessable(c.cfg.Origin()) {
 		c.log.Warn("this channel is unlisted too, since its link would give away the main one's", "file", filepath.Join(c.house.home.Path, folder.UnlistedFile))
 		c.cfg.Unlisted = true
 	}

@@ -19,13 +19,16 @@ import (
 // Check says why [Start] would refuse a channel with these settings, with its folder as it is. It changes
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
 func Check(cfg settings.Config) (saved Saved, err error) {
-	if err := cfg.Validate(); err != nil {
+	if err := cmp.Or(cfg.Validate(), checkSecret(cfg, false)); err != nil {
 		return saved, err
 	}
 	c := &Channel{cfg: cfg.Resolved(), folder: folder.Peek(cfg.Data)}
 	if len(cfg.Members) < 2 && folder.AwaitsKey(cfg) {
 		c.broadcast = ledger.Config{Name: "new", New: true, Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))} // any will do
 	} else if c.broadcast, err = c.folder.Choose(cfg, false); err != nil {
+		return saved, err
+	}
+	if err := folder.CheckSole(cfg, c.broadcast); err != nil {
 		return saved, err
 	}
 	c.saved = folder.Peek(filepath.Join(cfg.Data, folder.BroadcastsDir, c.broadcast.Name))
@@ -42,6 +45,18 @@ func Check(cfg settings.Config) (saved Saved, err error) {
 		}
 	}
 	return saved, nil
+}
+
+var errGuessable = errors.New("the main channel is unlisted, but you named its broadcast, so another channel's viewers could guess its link; " +
+	"give it tickets, or take out any name and begin it again with --new --channel main")
+
+// checkSecret refuses to give away the link of a main channel that is unlisted.
+func checkSecret(cfg settings.Config, begin bool) error {
+	redrawn := begin && cfg.Name == ""
+	if cfg.IsMain() && cfg.HasOthers() && cfg.Unlisted && !redrawn && folder.IsGuessable(cfg.Origin()) {
+		return errGuessable
+	}
+	return nil
 }
 
 // peek reads the broadcast's folder.

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -23,7 +22,6 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
-	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/port"
@@ -120,33 +118,17 @@ func (s *Server) openFolder(o *Options) (err error) {
 	if err := o.aim(s.cfg.ChannelNames()); err != nil {
 		return err
 	}
-	if err := s.checkSecret(channels, *o); err != nil {
-		return err
-	}
 	upload := budget.New(s.cfg.Upload())
 	for _, cfg := range channels {
+		if err := checkSecret(cfg, o.New && o.Channel == cfg.ChannelName()); err != nil {
+			return err
+		}
 		s.slots = append(s.slots, newSlot(cfg, upload.Join(cfg.UploadShare), s.lent.Join(), s.log))
 	}
 	if s.hasNamedChannels() && (len(s.cfg.Members) < 2 || o.New) {
 		o.newKey, err = s.home.Provide(s.cfg)
 	}
 	return err
-}
-
-var errGuessable = errors.New("the main channel is unlisted, but you named its broadcast, so another channel's viewers could guess its link; " +
-	"give it tickets, or take out any name and begin it again with --new --channel main")
-
-// checkSecret refuses to give away the link of a main channel that is unlisted.
-func (s *Server) checkSecret(channels []settings.Config, o Options) error {
-	i := slices.IndexFunc(channels, settings.Config.IsMain)
-	if i < 0 || len(channels) == 1 || !channels[i].Unlisted {
-		return nil
-	}
-	redrawn := o.New && o.Channel == lineup.Main && channels[i].Name == ""
-	if !redrawn && folder.IsGuessable(s.cfg) {
-		return errGuessable
-	}
-	return nil
 }
 
 // aim says which channel is to be begun.
@@ -165,7 +147,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
-	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), whole: s.cfg, home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
+	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())

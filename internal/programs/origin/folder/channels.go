@@ -75,7 +75,8 @@ func IsGuessable(origin settings.Config) bool {
 
 // CheckSole refuses a channel a broadcast that is another's, as in a folder that has been copied, since its numbers would be signed twice.
 // A folder that has been moved leaves no other that has the broadcast.
-func CheckSole(origin settings.Config, channel string, b ledger.Config) error {
+func CheckSole(own settings.Config, b ledger.Config) error {
+	origin, channel := own.Origin(), own.ChannelName()
 	home := Peek(origin.Data)
 	all := slices.Concat(origin.ChannelNames(), home.Channels(), []string{lineup.Main})
 	if settings.Owner(b.Name, all) == channel {

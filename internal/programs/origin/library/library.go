@@ -34,7 +34,7 @@ const (
 	leastReserve = 32 << 20
 	mostReserve  = 1 << 30
 	reserveEvery = time.Second
-	// A member that is catching up may ask the others for catchUpShare of its own upload.
+	// A member that is catching up may ask the others for catchUpShare of its own upload, for all its channels together.
 	catchUpShare = 1.0 / 6
 )
 
@@ -83,7 +83,7 @@ func (l *Library) Owes() func(seq uint32) bool {
 func (l *Library) Follow(at *seat.Seat) {
 	l.seat, l.members = at, &archive.Members{Now: l.others}
 	l.kept = archive.NewArchivist(l.archive, archive.Sources{
-		Ledgers: lazy(sync.OnceValue(l.ledgers)), Movable: l.movable, Members: l.members, Rate: catchUpShare * l.cfg.Upload(), Lines: func() archive.Lines { return linesOf(at.Status()) },
+		Ledgers: lazy(sync.OnceValue(l.ledgers)), Movable: l.movable, Members: l.members, Rate: catchUpShare * l.cfg.Part(), Lines: func() archive.Lines { return linesOf(at.Status()) },
 	})
 	if l.limits.Limit > 0 {
 		_ = l.saved.Mkdir(string(l.limits.Current)) // which tells the key, if the archive has no folder that does; the ledger reports its disk

@@ -41,8 +41,21 @@ func (c Config) IsMain() bool { return c.ChannelName() == lineup.Main }
 // HasOthers reports whether the origin has any other.
 func (c Config) HasOthers() bool { return c.several }
 
+// Origin returns the settings that a channel's were made from.
+func (c Config) Origin() Config { return *cmp.Or(c.origin, &c) }
+
+// Part returns the upload that the channel is sure of, in bytes a second.
+func (c Config) Part() float64 {
+	all, _ := c.Origin().Channels() // they have been checked
+	var weight float64
+	for _, other := range all {
+		weight += other.UploadShare
+	}
+	return c.Upload() * c.UploadShare / max(weight, c.UploadShare)
+}
+
 // Home returns the origin's own data folder, which has the key and the tokens. Data is the channel's.
-func (c Config) Home() string { return cmp.Or(c.home, c.Data) }
+func (c Config) Home() string { return c.Origin().Data }
 
 // AdminPath returns where the channel is, under the admin address.
 func (c Config) AdminPath() string {
@@ -115,7 +128,7 @@ func (c Config) Channel(name string) (Config, error) {
 		return c, err
 	}
 	own := c
-	own.Tables, own.channel, own.home = nil, name, c.Data
+	own.Tables, own.channel, own.origin = nil, name, &c
 	own.several = slices.ContainsFunc(c.ChannelNames(), func(other string) bool { return other != name })
 	own.CDNMbps = c.cdnPart()
 	if !own.IsMain() {
@@ -187,15 +200,13 @@ func (c Config) checkChannels() error {
 	if err != nil {
 		return err
 	}
-	var weight float64
 	for _, own := range all {
 		if err := cmp.Or(own.Validate(), c.checkOwner(own)); err != nil {
 			return fmt.Errorf("channel %q: %w", own.channel, err)
 		}
-		weight += own.UploadShare
 	}
 	for _, own := range all {
-		part, need := c.UploadMbps*own.UploadShare/weight, ledger.WithLadder(own.Format()).Rate(stream.MaxLayers)/mesh.Mbps
+		part, need := own.Part()/mesh.Mbps, ledger.WithLadder(own.Format()).Rate(stream.MaxLayers)/mesh.Mbps
 		if part < need {
 			return fmt.Errorf("channel %q is sure of only %.3g Mbps, and one copy of its stream takes %v; raise upload_mbps or its upload_share", own.channel, part, need)
 		}

@@ -31,12 +31,12 @@ off = true
 	all, err := c.Channels()
 	var got []string
 	for _, own := range all {
-		got = append(got, fmt.Sprintln(filepath.ToSlash(own.Data), own.Name, own.DelayMs, own.LayersKbps, own.CDNMbps, own.Relays, own.AdminPath()))
+		got = append(got, fmt.Sprintln(filepath.ToSlash(own.Data), own.Name, own.DelayMs, own.LayersKbps, own.CDNMbps, own.Relays, own.AdminPath(), own.Part()))
 	}
 	want := []string{
-		"d/channels/a  5000 [300] 45 [https://r.example/channels/a/] /channels/a\n",
-		"d/channels/b b._abcdefgh 5000 [100 200] 45 [https://r.example/channels/b/] /channels/b\n",
-		"d/channels/c  5000 [100 200] 5 [] /channels/c\n",
+		"d/channels/a  5000 [300] 45 [https://r.example/channels/a/] /channels/a 2.5e+06\n",
+		"d/channels/b b._abcdefgh 5000 [100 200] 45 [https://r.example/channels/b/] /channels/b 2.5e+06\n",
+		"d/channels/c  5000 [100 200] 5 [] /channels/c 2.5e+06\n",
 	}
 	if !slices.Equal(got, want) || err != nil {
 		t.Errorf("got %q, %v", got, err)

@@ -126,9 +126,9 @@ type Config struct {
 
 	// These are set in the settings of one channel: see [Config.Channel].
 	channel string
-	home    string // the origin's data folder
-	several bool   // it is not the only one
-	byName  bool   // a command has named it
+	origin  *Config // what they were made from
+	several bool    // it is not the only one
+	byName  bool    // a command has named it
 }
 
 // Default returns the settings of an origin that is told nothing.
