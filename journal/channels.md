@@ -64,4 +64,4 @@ Turns that had been put off filled the door, and were not put off again. Each ea
 
 A reservation does name its stream. If that stream's own clock is 3 s or more before the quote, the door books that earlier turn and answers, and the viewer knocks once more to hear it. The crowd's reservations go unanswered, so it costs them nothing.
 
-A door for each stream was not built. Every waiting viewer would have had to knock twice, which doubles what a queue costs the port. Sockets are refused before they can name a stream, and still share one queue.
+A door for each stream was not built. Every waiting viewer would have had to knock twice, which doubles what a queue costs the port. A call by TCP is refused before it can name a stream. One that is let in to be told its turn has named it by then, so that turn is favoured too. Which calls are told is still the same for every channel.

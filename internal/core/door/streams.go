@@ -45,6 +45,21 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 	return true
 }
 
+// AskFor is [Door.Ask] at a port that has several streams, for a call that has been let in far enough to name its own.
+func (d *Door) AskFor(now mesh.Time, from mesh.Source, stream uint64) (wait time.Duration, ok bool) {
+	d.forget(now)
+	s := d.sources[from]
+	if s == nil || s.unasked == 0 || s.putOff > 0 {
+		return d.Ask(now, from)
+	}
+	_, quoted, _ := d.book.place(now, d.firstFree(now), s, d.pace.each())
+	if !d.Favour(now, from, quoted, stream) {
+		return d.Ask(now, from)
+	}
+	s.unasked--
+	return max(s.turns[0]-now, 0), true
+}
+
 // clockOf returns a stream's, and forgets those that have no queue.
 func (d *Door) clockOf(now mesh.Time, stream uint64) *clock {
 	d.clocks = slices.DeleteFunc(d.clocks, func(c clock) bool { return c.next < now })

@@ -3,6 +3,7 @@ package httpd
 // A tracker's gate has a door in front of it: see package door. A call that the door refuses is reset before any TLS.
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -65,12 +66,25 @@ func Postponed(r *http.Request) func() time.Duration {
 		return nil
 	}
 	source := fair.SourceOf(c.client)
+	tag, named := r.Context().Value(streamKey{}).(uint64)
 	return func() time.Duration {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		wait, _ := g.door.Ask(node.Now(), source) // if it has been forgotten, it had better call again
+		var wait time.Duration // if it has been forgotten, it had better call again
+		if named {
+			wait, _ = g.door.AskFor(node.Now(), source, tag)
+		} else {
+			wait, _ = g.door.Ask(node.Now(), source)
+		}
 		return wait
 	}
+}
+
+type streamKey struct{}
+
+// ForStream returns a request that says which of a port's several streams it is for, so that its turn is not behind another's crowd.
+func ForStream(r *http.Request, tag uint64) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), streamKey{}, tag))
 }
 
 // Untold is [Postponed] for a request that is not for a visit, and so costs the door nothing if it comes by a proxy.

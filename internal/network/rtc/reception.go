@@ -63,7 +63,6 @@ type Reception struct {
 
 	mu      sync.Mutex
 	desks   map[deskName]*desk
-	hosted  uint64 // how many desks there have been
 	guests  map[netip.AddrPort]*guest
 	pending fair.Table[*guest]
 	talk    fair.Bucket
@@ -73,7 +72,7 @@ type Reception struct {
 type desk struct {
 	options []dtls.ClientOption
 	board   *transport.SignalServer
-	stream  uint64 // tells its tracker from the port's others
+	stream  uint64 // its tag
 }
 
 func newReception(socket *udp.Socket, door Door) *Reception {
@@ -112,21 +111,19 @@ func (r *Reception) Addr() netip.AddrPort { return r.socket.Addr() }
 // Close frees a port that [Receive] has opened.
 func (r *Reception) Close() error { return r.socket.Close() }
 
-// Host leads the visits for a secret's certificate to a tracker, until that is dismissed.
-func (r *Reception) Host(secret []byte, board *transport.SignalServer) {
+// Host leads the visits for a secret's certificate to a stream's tracker, until that is dismissed.
+func (r *Reception) Host(tag uint64, secret []byte, board *transport.SignalServer) {
 	certificate := trackerCertificate(secret)
-	d := &desk{board: board}
+	d := &desk{board: board, stream: tag}
 	for _, option := range visitOptions(certificate) {
 		d.options = append(d.options, option)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.hosted++
-	d.stream = r.hosted
 	own := 0
 	for _, other := range r.desks {
 		if other.board == board {
-			own, d.stream = own+1, other.stream
+			own++
 		}
 	}
 	if own < mostDesks {

@@ -95,7 +95,7 @@ func newLobby(t testing.TB, address string, upload float64) *lobby {
 		l.machine.net = l.board
 		l.board.Serve(&l.machine)
 	})
-	l.reception.Host([]byte("secret"), l.board)
+	l.reception.Host(1, []byte("secret"), l.board)
 	l.publish(Fingerprint([]byte("secret")), l.port)
 	go httpd.Serve(t.Context(), l.gate, Handler(l.board), log)
 	t.Cleanup(func() {
@@ -398,7 +398,7 @@ func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
 		if alone := wait(&Caller{Local: "127.0.0.1:0"}); alone < 30*time.Second {
 			t.Errorf("with one stream, it waits only %v", alone)
 		}
-		l.reception.Host([]byte("another"), new(transport.SignalServer))
+		l.reception.Host(2, []byte("another"), new(transport.SignalServer))
 		time.Sleep(time.Second)
 		if beside := wait(&Caller{Local: "127.0.0.1:0"}); beside > time.Second {
 			t.Errorf("beside another, it waits %v", beside)

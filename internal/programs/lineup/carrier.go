@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/metrics"
@@ -186,7 +187,10 @@ func (c *Carrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		http.Error(w, fmt.Sprintf("this %s has not been told of that channel", c.kind), http.StatusServiceUnavailable)
-	case !AddSlash(w, r, name):
+	case AddSlash(w, r, name):
+	case len(c.all()) > 1:
+		ch.ServeHTTP(w, httpd.ForStream(inner, ch.link.Stream.Tag()))
+	default:
 		ch.ServeHTTP(w, inner)
 	}
 }

@@ -2,18 +2,23 @@ package origin
 
 import (
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/lab/memnet"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
@@ -161,4 +166,37 @@ func TestEveryChannelsViewersKeepTheirConnectionsThroughARestart(t *testing.T) {
 			pictures.after(t, s.on(t, name).judge.Now().Seq)
 		}
 	})
+}
+
+func TestThePageOfOneChannelIsNotGivenATurnBehindAnothersCrowd(t *testing.T) {
+	for channel, waits := range map[string]bool{"north": true, "south": false} {
+		memnet.Run(t, channel, func(t *testing.T) {
+			cfg := withChannels(t, "north", "south")
+			cfg.UploadMbps = 4
+			s := start(t, cfg, false).on(t, "north")
+			for i, gate := 0, s.public.Gate; i < 3000; i++ {
+				ip := netip.AddrFrom4([4]byte{192, 0, byte(i >> 8), byte(i)})
+				wait, _ := gate.Queue()
+				if !gate.Come(ip) && !gate.Favour(ip, node.Now()+wait, s.broadcast.Identity().Tag()) {
+					gate.Reserve(ip, node.Now()+wait)
+				}
+			}
+			open := func() (status int, refresh time.Duration) {
+				request := must(http.NewRequest(http.MethodGet, s.public.URL+lineup.Path(channel)+"/", nil))
+				request.Header.Set("Accept", "text/html")
+				reply := must(http.DefaultClient.Do(request))
+				defer reply.Body.Close()
+				refresh, _ = time.ParseDuration(reply.Header.Get("Refresh") + "s")
+				return reply.StatusCode, refresh
+			}
+			_, wait := open()
+			if wait > door.LeastGain != waits {
+				t.Errorf("it is told to wait %v", wait)
+			}
+			time.Sleep(wait + time.Second)
+			if status, again := open(); status != http.StatusOK {
+				t.Errorf("after %v it is answered %d, and told to wait %v", wait, status, again)
+			}
+		})
+	}
 }

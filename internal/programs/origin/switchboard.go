@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/lineup"
@@ -54,11 +55,15 @@ func (s *Server) serveViewer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	sl.house.port.Visited(1)
-	if c := sl.channel.Load(); c != nil {
-		shelf.Discreet(c.forViewers).ServeHTTP(w, inner)
-	} else {
+	c := sl.channel.Load()
+	if c == nil {
 		sl.servePage(w, inner)
+		return
 	}
+	if len(s.slots) > 1 {
+		inner = httpd.ForStream(inner, c.broadcast.Identity().Tag())
+	}
+	shelf.Discreet(c.forViewers).ServeHTTP(w, inner)
 }
 
 // unnamed returns the slot for a request that names no channel, or nil.

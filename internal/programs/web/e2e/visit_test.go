@@ -68,7 +68,7 @@ func newParlour(t *testing.T, ip string) *parlour {
 		board = transport.NewSite(loop, streamlink.Link{Stream: p.id}).SignalServer(0)
 		board.Serve(parrot{board})
 	})
-	reception.Host(secret, board)
+	reception.Host(1, secret, board)
 	p.port, p.reception = reception.Addr(), reception
 	p.visitors = func() (n int) {
 		loop.Do(func(mesh.Time) { n = board.Visitors() })
@@ -198,7 +198,7 @@ func TestVisitTakesAnEarlierTurnForItsOwnStream(t *testing.T) {
 	t.Parallel()
 	p := newParlour(t, serverIP).onlyByUDP()
 	p.wait = 10 * time.Minute
-	p.reception.Host([]byte("another"), new(transport.SignalServer))
+	p.reception.Host(2, []byte("another"), new(transport.SignalServer))
 	if n := p.visit(0, 44); !n.Direct || n.Waited > 1000 {
 		t.Error("it did not")
 	}
