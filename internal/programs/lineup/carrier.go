@@ -131,6 +131,13 @@ func (c *Carrier) accept(link streamlink.Link, signed time.Time) error {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	next := &carried{name: NameOf(link), link: link, signed: signed, invited: time.Now()}
+	// A channel that has been renamed is the same broadcast, whose requests must not go to its old self.
+	former := c.find(func(ch *carried) bool { return ch.name != next.name && ch.link.Stream.Tag() == link.Stream.Tag() })
+	if former != nil && !signed.After(former.signed) {
+		return nil
+	} else if former != nil {
+		c.remove(former)
+	}
 	switch was := c.named(next.name); {
 	case c.start == nil:
 		return errors.New("this server is stopping")

@@ -115,6 +115,20 @@ func TestACarrierThatHasJustStartedDeniesNoChannelsVideo(t *testing.T) {
 	})
 }
 
+func TestACarrierFollowsAChannelThatIsRenamed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, _ := carry(t, linkOf("old", "x"))
+		before := sign(key, linkOf("old", "x"), time.Now())
+		time.Sleep(time.Second)
+		for _, invitation := range [][]byte{sign(key, linkOf("new", "x"), time.Now()), before} {
+			ask(c, InvitationPath, invitation)
+			if all := c.all(); len(all) != 1 || all[0].name != "new" {
+				t.Fatalf("it carries %d, and its HLS is that of %q", len(all), all[0].name)
+			}
+		}
+	})
+}
+
 func TestACarrierRefusesLinksThatCannotGoTogether(t *testing.T) {
 	other := linkOf("b", "x")
 	other.Stream.Key = make([]byte, ed25519.PublicKeySize)
