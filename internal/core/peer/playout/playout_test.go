@@ -205,3 +205,15 @@ func TestOnlyAFirstPictureIsHandedOverNearlyASegmentEarly(t *testing.T) {
 		t.Errorf("as long before the second was due, it had reported %q", v.reported)
 	}
 }
+
+func TestANewcomerWithNoManifestIsWokenWhenItsPatienceEnds(t *testing.T) {
+	var c clock.Clock
+	o := playout.New(script.Start, &c, timetable.New(script.Start, &c), new(buffer))
+	o.Poll(script.Start+time.Second, roomy)
+	if e, _ := o.Poll(min(o.NextWake(), script.Start+time.Hour), roomy); e != status.Stalled || o.NextWake() != mesh.Never {
+		t.Errorf("it is still left to think that it is joining")
+	}
+	if o.Poll(script.Start, roomy); o.NextWake() > script.Start+4100*time.Millisecond {
+		t.Errorf("it sleeps for %v", o.NextWake()-script.Start)
+	}
+}
