@@ -14,6 +14,7 @@ func TestAQueuedViewerLooksFurtherIfOnlyOneOfItsParentsHasAnyVideo(t *testing.T)
 		v := newViewer(t)
 		v.add(ann, trickle, 1)
 		v.wait(4 * time.Second)
+		v.offer(ann, first)
 		for _, addr := range []mesh.Addr{bob, script.Crowd, script.Crowd + 1} {
 			v.add(addr, trickle, 0)
 			v.offer(addr, held)
@@ -30,5 +31,14 @@ func TestAViewerThatHasJustBeenLetInDoesNotBlameTheParentsThatItAskedForNothing(
 	v.wait(6 * time.Second)
 	if v.Dry(v.Now, 1, v.Now-time.Second) || !v.Dry(v.Now, 1, v.Now-4*time.Second) {
 		t.Error("it should be dry 4 s after it was let in, and not 1 s after")
+	}
+}
+
+func TestAQueuedViewerLooksFurtherIfItsOneParentThatServedOffersNoMore(t *testing.T) {
+	v := newViewer(t)
+	v.add(ann, trickle, 1)
+	v.add(bob, trickle, 0)
+	if v.wait(6 * time.Second); !v.Dry(v.Now, 0, 0) {
+		t.Error("it takes that for a parent that serves")
 	}
 }

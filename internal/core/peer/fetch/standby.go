@@ -44,7 +44,7 @@ func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Po
 	case p.Aim == 0 && f.Server.Watching() < queuedChildren:
 		quota = 0
 	}
-	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && (oldest || p.Aim > 0 && p.Room < 1) && f.Parents.Serving(now) == 0 {
+	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && (oldest || p.Aim > 0 && p.Room < 1) && !f.supplied(now) {
 		quota = 1 // one of its parents must show that it is in the mesh, or it would not believe that there is no room
 	}
 	if (base & coming).Len() >= quota {
@@ -57,4 +57,14 @@ func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Po
 		}
 	}
 	return rarest
+}
+
+// supplied reports whether a parent that has served the viewer still offers blocks. One that sent a single block, and no more, is no witness.
+func (f *Fetcher) supplied(now mesh.Time) bool {
+	for i := range f.Parents.Serving(now).All() {
+		if !f.Parents.At(i).Hollow() {
+			return true
+		}
+	}
+	return false
 }
