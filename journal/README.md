@@ -65,6 +65,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [full-parents](full-parents.md) | A viewer with upload to spare does not turn away one that needs it. |
 | [whose-link-is-narrow](whose-link-is-narrow.md) | A sender tells its children's narrow links from its own. |
 | [a-narrow-download-knows-it](a-narrow-download-knows-it.md) | A queue that all parents meet is the viewer's own, so it looks for no more of them. |
+| [dropping-a-backlog](dropping-a-backlog.md) | A tight mesh gives up a backlog that it could not repay, and a refused request gains priority. |
 | [blocks-perish](blocks-perish.md) | A transport gives up a slice after 1.5 s, so a fallen uplink is not filled with resends. |
 
 ## The origin, and the time

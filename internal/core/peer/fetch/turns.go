@@ -23,10 +23,10 @@ func (f *Fetcher) letDown(r *request) (first bool) {
 
 // takeTurns tells the scheduler what has come of the earlier requests for a want.
 func takeTurns(w *schedule.Want, in *window.Window) {
-	if failures, untried := in.Failures(w.Seq, w.Piece); failures > 0 {
-		w.Tried, w.ByLot = ^untried, failures >= drawAfter && w.Layer == 0
-	} else {
-		w.Tried, w.ByLot = 0, false
+	failures, untried := in.Failures(w.Seq, w.Piece)
+	w.Failures, w.Tried, w.ByLot = failures, 0, failures >= drawAfter && w.Layer == 0
+	if failures > 0 {
+		w.Tried = ^untried
 	}
 }
 

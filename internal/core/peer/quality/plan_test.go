@@ -164,3 +164,61 @@ func TestANewcomerWhoseDownloadWasMisjudgedIsNotHeldDown(t *testing.T) {
 		t.Errorf("it aims for %d layers", v.Layers())
 	}
 }
+
+func TestANewcomerInATightMeshDropsABacklogThatTheMeshIsBehindWith(t *testing.T) {
+	tight := quality.Viewer{Room: admission.TightCover}
+	for _, c := range []struct {
+		name     string
+		standing quality.Viewer
+		holders  int
+		after    time.Duration
+		want     string
+	}{
+		{"it gives up an old base that it has not begun, and all before", tight, 1, 1500 * time.Millisecond, "00000111"},
+		{"but not before it has tried", tight, 1, time.Second, "11111111"},
+		{"or if its parents have it", tight, 3, 1500 * time.Millisecond, "11111111"},
+		{"or with room", quality.Viewer{Room: admission.RoomyCover}, 1, 1500 * time.Millisecond, "11111111"},
+		{"or on the word of parents that there is too little upload", quality.Viewer{Room: 0.5}, 1, 1500 * time.Millisecond, "11111111"},
+		{"or with a picture to lose", quality.Viewer{Room: admission.TightCover, Watching: true}, 1, 1500 * time.Millisecond, "11111111"},
+	} {
+		v := arrive(longAgo, quality.Viewer{Room: 10})
+		v.Room, v.Watching = c.standing.Room, c.standing.Watching
+		for slot := range v.window.All() {
+			for parent := range c.holders {
+				v.window.Offer(parent, slot.Seq, slot.Upto(1))
+			}
+		}
+		first := v.window.Slot(show.First)
+		first.Have |= first.Upto(1)
+		v.Follow(now+c.after, v.Viewer, quality.Means{Tight: true, Layers: 1})
+		got := ""
+		for slot := range v.window.All() {
+			got += string(rune('0' + v.window.Aim(slot.Seq)))
+		}
+		if got != c.want {
+			t.Errorf("%s: it aims for %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAfterALongOutageASegmentIsLeftIfItHasLessTimeThanTheMeshNeeds(t *testing.T) {
+	for _, c := range []struct {
+		lateness float64
+		away     time.Duration
+		want     string
+	}{{0.2, 10 * time.Second, "00011111"}, {0.3, 10 * time.Second, "00001111"}, {0.9, 10 * time.Second, "00000111"}, {0.9, 5 * time.Second, "11111"}} {
+		v := arrive(longAgo, quality.Viewer{Room: admission.TightCover, Started: true, Watching: true})
+		last := show.Live(now)
+		v.Starved(now, c.lateness)
+		v.CutOff = now + c.away
+		got := ""
+		for seq := max(last+1, show.Live(v.CutOff)-inFlight+1); seq <= show.Live(v.CutOff); seq++ {
+			m := show.Segment(seq).Manifest
+			v.window.MoveTo(seq)
+			got += string(rune('0' + min(v.AimFor(v.CutOff, v.Viewer, m), 1)))
+		}
+		if got != c.want {
+			t.Errorf("after %v, at a lateness of %v, it aims for %s, want %s", c.away, c.lateness, got, c.want)
+		}
+	}
+}
