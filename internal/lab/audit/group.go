@@ -165,15 +165,20 @@ func (g originGroup) blackOut(members ...int) {
 	}
 }
 
-// survey notes which segments are on a majority of some members' disks.
+// survey notes which segments are on a majority of some members' disks. It is judged by all that has been acknowledged
+// when it ends, so it begins again if a segment was acknowledged meanwhile.
 func (g originGroup) survey(members ...int) {
-	e, copies := event{Kind: surveyed}, map[string]int{}
+	e, copies, newest := event{Kind: surveyed}, map[string]int{}, g.encoder.newest()
 	for _, m := range members {
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(g.encoder.segmentsIn(memberDisk(m) + "/data")))) {
 			if copies[id]++; copies[id] == len(members)/2+1 {
 				e.IDs = append(e.IDs, id)
 			}
 		}
+	}
+	if g.encoder.newest() != newest {
+		g.survey(members...)
+		return
 	}
 	g.note(e)
 }

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,6 +21,8 @@ import (
 
 // televisions asks two relays for every segment that either lists, while each in turn loses the mesh or restarts.
 var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, settings: []string{twoRelays}, tests: append(slices.Clip(usual), hlsTrue), write: func(s *script) {
+	var began int64
+	s.at(0, func() { began = time.Now().UnixMilli() })
 	s.begin(4, s.startEncoder)
 	s.at(0, func() { s.startRelay(relayHost) }, func() { s.startRelay(otherRelayHost) })
 	sets := []*television{{world: s.world, variant: 0}, {world: s.world, variant: 2}}
@@ -29,7 +33,7 @@ var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, setting
 	for host, away := range map[int]span{relayHost: {70, 75}, otherRelayHost: {35, 47}} {
 		tv := &television{world: s.world, variant: 1, only: host}
 		s.at(20, func() { go tv.watch(s.hlsPath()) })
-		s.at(125, func() { tv.judgeAlone(away) })
+		s.at(125, func() { tv.judgeAlone(span{began + 1000*away.from, began + 1000*away.to}, sets[0].groupEnds()) })
 	}
 	s.at(35, func() { s.strand(stranded, otherRelayHost) })
 	s.at(47, func() { s.strand(rescued, otherRelayHost) })
@@ -54,13 +58,36 @@ func askRelay(host int, path string) (int, []byte) {
 	return outcome(client.Get("http://" + address(host) + ":8083" + path))
 }
 
-// listed returns the addresses in a playlist, or none if it is refused.
-func listed(host int, path string) []string {
+// entry is an address in a playlist. One of video holds as many segments as its duration says: a group is listed as one.
+type entry struct {
+	name     string
+	segments int
+}
+
+// listed returns the entries of a playlist, or none if it is refused.
+func listed(host int, path string) (entries []entry) {
 	status, body := askRelay(host, path)
 	if status != http.StatusOK {
 		return nil
 	}
-	return slices.DeleteFunc(strings.Split(string(body), "\n"), func(line string) bool { return line == "" || line[0] == '#' })
+	var seconds float64
+	for _, line := range strings.Split(string(body), "\n") {
+		fmt.Sscanf(line, "#EXTINF:%g", &seconds)
+		if line != "" && line[0] != '#' {
+			entries = append(entries, entry{line, int(math.Round(seconds * 1000 / segmentMs))})
+		}
+	}
+	return entries
+}
+
+// latest returns the entries that hold the last so many segments.
+func latest(entries []entry, segments int) []entry {
+	first := len(entries)
+	for first > 0 && segments > 0 {
+		first--
+		segments -= entries[first].segments
+	}
+	return entries[first:]
 }
 
 // television reads one variant as a cache in front of both relays would, or as a player at one of them.
@@ -71,6 +98,7 @@ type television struct {
 
 	mu      sync.Mutex
 	numbers []int // of which it got the pictures
+	ends    []int // of the entries that held them
 }
 
 var segmentName = regexp.MustCompile(`(\d)/(\d+)[^/]*$`)
@@ -90,8 +118,8 @@ func (tv *television) watch(folder string) {
 			if len(variants) <= tv.variant {
 				continue
 			}
-			names := listed(host, folder+variants[tv.variant])
-			for _, name := range names[max(0, len(names)-4):] {
+			for _, e := range latest(listed(host, folder+variants[tv.variant].name), 4) {
+				name := e.name
 				if done[fetch{host, name}] {
 					continue
 				}
@@ -99,6 +127,7 @@ func (tv *television) watch(folder string) {
 				must(err)
 				if tv.only == 0 {
 					request.Header.Set("Via", "1.1 audit")
+					request.Header.Set("Layermesh-Last-Resort", "0")
 				}
 				response, err := client.Do(request)
 				status, stream := outcome(response, err)
@@ -114,15 +143,15 @@ func (tv *television) watch(folder string) {
 					tv.observe(hlsTrue, before == sum, "%s was asked for twice, and its bytes compared", got)
 				}
 				sums[got] = sum
-				tv.check(got, stream)
+				tv.check(got, e.segments, stream)
 			}
 		}
 	}
 }
 
-// check looks in a transport stream for pieces of the pictures that the encoder made under its number.
-func (tv *television) check(name string, stream []byte) {
-	const packetLen, pieceLen = 188, 24
+// check looks in a transport stream for pieces of the pictures that the encoder made under its number, and the next ones if it holds several.
+func (tv *television) check(name string, segments int, stream []byte) {
+	const packetLen = 188
 	var payload []byte
 	for packet := range slices.Chunk(stream[:len(stream)/packetLen*packetLen], packetLen) {
 		header := 4
@@ -141,6 +170,17 @@ func (tv *television) check(name string, stream []byte) {
 		tv.observe(hlsTrue, tv.only != 0, "%s is a blank, which only a player may be given", name)
 		return
 	}
+	for i := range segments {
+		tv.find(name, seq+i, layer, payload)
+	}
+	tv.mu.Lock()
+	defer tv.mu.Unlock()
+	tv.ends = append(tv.ends, seq+segments-1)
+}
+
+// find looks for the pictures of one segment.
+func (tv *television) find(name string, seq, layer int, payload []byte) {
+	const pieceLen = 24
 	if made := tv.encoder.layer(seq, layer); made != nil {
 		_, pictures, _ := bytes.Cut(made, []byte("mdat"))
 		pictures, _, _ = bytes.Cut(pictures, []byte("ftyp"))
@@ -150,7 +190,7 @@ func (tv *television) check(name string, stream []byte) {
 				found++
 			}
 		}
-		tv.observe(hlsTrue, found >= 5, "%s had %d of 8 pieces of the encoder's pictures", name, found)
+		tv.observe(hlsTrue, found >= 5, "%s had %d of 8 pieces of the encoder's pictures of %d", name, found, seq)
 	}
 	tv.mu.Lock()
 	defer tv.mu.Unlock()
@@ -165,14 +205,23 @@ func (tv *television) judge() {
 	tv.observe(hlsTrue, len(got) >= owed && got[len(got)-1]-got[0] == len(got)-1, "with one relay always well, a television got %v", got)
 }
 
+// groupEnds returns the last number of each entry, in order.
+func (tv *television) groupEnds() []int {
+	tv.mu.Lock()
+	defer tv.mu.Unlock()
+	return slices.Sorted(slices.Values(tv.ends))
+}
+
 // judgeAlone lets a player at one relay lack only what was on its way while that relay was away.
-// The span is in seconds, and so in segments.
-func (tv *television) judgeAlone(away span) {
-	const first, last = 15, 112
+// An entry is listed a quarter of a second after its last segment is due, and the player asks only once a second.
+func (tv *television) judgeAlone(away span, ends []int) {
+	const first, last, fetchedMs = 15, 112, 250 + segmentMs + 100
+	dues := tv.encoder.dueTimes()
 	tv.mu.Lock()
 	defer tv.mu.Unlock()
 	for seq := first; seq <= last; seq++ {
-		excused := away.from-1-delayMs/segmentMs <= int64(seq) && int64(seq) <= away.to // it asks only once a second
+		i, _ := slices.BinarySearch(ends, seq)
+		excused := i < len(ends) && away.from < dues[ends[i]]+fetchedMs && dues[seq]-delayMs <= away.to+segmentMs/2
 		tv.observe(hlsTrue, excused || slices.Contains(tv.numbers, seq), "a player at %s was owed the pictures of %d", address(tv.only), seq)
 	}
 }
