@@ -101,6 +101,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [young-blocks-first](young-blocks-first.md) | In a tight mesh, a common block gains priority only from 0.4 of the delay, so an overloaded mesh no longer falls behind. Stricter admission lost. |
 | [kick-off](kick-off.md) | In a surge a tracker names as few as three contacts, and borrows the origin's upload. |
 | [lone-trackers](lone-trackers.md) | Newcomers go to one standalone tracker each. It keeps a sample of older visitors, or the mesh would grow as a chain. |
+| [a-visit-by-udp](a-visit-by-udp.md) | A viewer visits a tracker by a data channel to its UDP port, for a third of the bytes. |
 | [the-door](the-door.md) | A tracker admits only what it can finish, and gives everyone else a turn. |
 | [cost-of-an-arrival](cost-of-an-arrival.md) | Where a tracker's bytes and CPU time go, and what cut them. |
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |

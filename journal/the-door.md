@@ -3,6 +3,8 @@
 **Decided.** A tracker admits only what its upload and CPU can finish. It resets the other calls before TLS, and tells each caller when to come, in one STUN exchange.
 While there is a queue it names three contacts. Returns and the census shrink with its upload. This replaces the brisk gate of [lone-trackers](lone-trackers.md).
 
+[A visit by UDP](a-visit-by-udp.md) now knocks first, and a caller for the page is told its turn. What follows still holds for WebSockets.
+
 ## The problem
 
 A visit costs about 5 kB, so a 60 Mbps origin can finish about 1,100 a second. Offered more, it finished far fewer. Those outside retried, and their failed sockets,

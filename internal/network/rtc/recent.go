@@ -22,24 +22,39 @@ const (
 type census struct {
 	seed   maphash.Seed
 	second mesh.Time
-	counts [1 << 16]uint16
+	counts [1 << 16]tally
 }
 
-// count adds one, and returns the total.
-func (c *census) count(now mesh.Time, source mesh.Source) int {
+// tally is one source's.
+type tally struct {
+	recent uint8 // in this second
+	run    uint8 // since it was last quiet for a second, modulo skipEvery
+}
+
+// count adds one, and returns the totals.
+func (c *census) count(now mesh.Time, source mesh.Source) tally {
 	if second := now / time.Second; second != c.second {
-		c.second = second
-		clear(c.counts[:])
+		c.turn(second)
 	}
-	n := &c.counts[uint16(maphash.Comparable(c.seed, source))]
-	*n = min(*n, mostBySource) + 1
-	return int(*n)
+	t := &c.counts[uint16(maphash.Comparable(c.seed, source))]
+	t.recent, t.run = min(t.recent, mostBySource)+1, (t.run+1)%skipEvery
+	return *t
 }
 
-// mayAnswer counts a knock. However many are forged in its name, a source is sent no more than they took.
+func (c *census) turn(second mesh.Time) {
+	for i, t := range c.counts {
+		if t.recent == 0 || second > c.second+1 {
+			t.run = 0
+		}
+		c.counts[i] = tally{run: t.run}
+	}
+	c.second = second
+}
+
+// mayAnswer counts a knock. A stream of them that is forged in a source's name brings it no more than they took.
 func (c *census) mayAnswer(now mesh.Time, source mesh.Source) bool {
-	n := c.count(now, source)
-	return n <= mostBySource && n%skipEvery != 0
+	t := c.count(now, source)
+	return t.recent <= mostBySource && t.run != 0
 }
 
 // recent is the calls and reservations that have been acted on, by their sources and user names.

@@ -201,7 +201,7 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 	now, ip := node.Now(), from.Far.Addr()
 	source := fair.SourceOf(ip)
 	turn, genuine := r.verify(now, source, c)
-	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source) > mostBySource {
+	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source).recent > mostBySource {
 		return
 	}
 	r.seen.add(source, username)

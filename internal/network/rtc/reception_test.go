@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -483,4 +484,16 @@ func TestAViewerIsGivenNoTurnWhereThereIsNoQueue(t *testing.T) {
 		callerAt(1).Reserve(l.direct(), func(wait time.Duration) { t.Errorf("it was told to wait %v", wait) })
 		time.Sleep(time.Second)
 	})
+}
+
+func TestASlowStreamOfKnocksDrawsNoMoreThanItTook(t *testing.T) {
+	c, answered := census{seed: maphash.MakeSeed()}, 0
+	for i := range 100 {
+		if c.mayAnswer(time.Duration(i)*300*time.Millisecond, 1) {
+			answered++
+		}
+	}
+	if answered != 80 {
+		t.Errorf("%d of 100 were answered", answered)
+	}
 }
