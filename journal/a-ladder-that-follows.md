@@ -69,6 +69,22 @@ Each built-in scenario with this ladder, and with the old one, for 500 viewers. 
 
 Only `rtc-narrow` lost any base: 22 viewers were short of it, against 4. On three more seeds, with 300 viewers, it was 1, 0 and 2, against 5, 1 and 1, and 8, 2 and 5 with five fixed layers. The first run was not explained.
 
+## Phones on mobile data
+
+The page keeps to 1,600 kbit/s there. By the geometric mean alone, up to a third of the audience was left with the base, and the upload that they saved made the top larger.
+Letting phones take the top cost them up to 1.8 GB an hour. So each viewer who is left out, beyond 14% of the audience, now counts against a ladder. It is a loss by the mean, made on purpose.
+
+This is `rtc-following` with 400 viewers, an origin of 12 Mbps and no halftime, with `most_kbps = 1600` on some of the mobile class. Each is one simulated run. With no phones, nothing changed.
+
+| phones | the ladder by the mean alone | now | `picture_kbps` | its worst tenth |
+| --- | --- | --- | --- | --- |
+| 20% | 400 + 3,070 | 400 + 500 + 2,500 | 2,319, now 2,126 | 386, now 550 |
+| 30% | 400 + 3,600 | 400 + 1,000 + 2,000 | 2,065, now 1,969 | 386, now 1,169 |
+
+- **One viewer of five is no share.** Counting it cost `ladder/handful` 6% of its picture, so one viewer may always be left out.
+- **A cap was a trap.** Once the ladder had come down to fit it, no step of 15% was a gain, so with 12% of phones or more it stayed at 1,480 in all whatever the supply.
+  It now heads for the best ladder that the supply allows, through steps that are worse, and turns back if the tide has not followed in 45 s.
+
 ## On real processes
 
 The real origin with 8 Mbps, the real encoder, and 16 `watch` processes behind links that the kernel shaped, in two runs. Four had uplinks of 8 to 11 Mbps, and the rest 1.1 to 2.

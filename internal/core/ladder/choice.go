@@ -1,6 +1,9 @@
 package ladder
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 const (
 	// A top rendition of under leastTop would look no better than the base.
@@ -15,6 +18,10 @@ const (
 	reshapeGain = 0.05
 	// New rates leave a download that they count on spareDownload times what they need.
 	spareDownload = 1.08
+	// Up to fewLeftOut of the audience, or one viewer, may be left with the base, though they could take more. Each further
+	// hundredth costs leftOutCost hundredths of the picture, so a fifth get a rendition, as phones on mobile data must.
+	fewLeftOut  = 0.14
+	leftOutCost = 6
 )
 
 // middles are the rates that a middle rendition may have.
@@ -44,7 +51,14 @@ func (a *audience) served(r Rates, spare float64, in room) float64 {
 // a difference of 0.01 is one of 1%. So a few viewers who are left with the base outweigh a little more for the rest.
 func (a *audience) worth(r Rates, spare float64, in room) float64 {
 	_, gain := a.load(r, spare)
-	return gain * min(a.served(r, spare, in), 1)
+	few := max(fewLeftOut, 1/float64(max(a.voices, 1)))
+	return gain*min(a.served(r, spare, in), 1) - leftOutCost*max(a.leftOut(r, spare)-few, 0)
+}
+
+// leftOut returns the part of the audience that can take no rendition above the base, but could take the least middle.
+func (a *audience) leftOut(r Rates, spare float64) float64 {
+	second := cmp.Or(r.Middle, r.Top)
+	return a.under(spare*float64(r.Base+second)) - a.under(spareDownload*float64(r.Base+middles[1]))
 }
 
 // best returns the rates to have in place of the present ones, within a total. If no top fits that, it has the least.

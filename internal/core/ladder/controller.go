@@ -186,10 +186,8 @@ func (c *Controller) fall(now mesh.Time, a *audience, most int) bool {
 
 // improve changes rates that the mesh carries, once others have looked better for long enough.
 func (c *Controller) improve(now mesh.Time, a *audience, most int, elapsed time.Duration) {
-	present, in := c.status.Advice, c.past.least()
-	reach := float64(min(present.Total(), c.status.Made.Total())) * (1 + riseStep)
-	next := a.best(present, c.caution.most(now, min(most, int(reach))), in.times(aimUse))
-	gain := a.worth(next, spareDownload, in.times(aimUse)) - a.worth(present, 1, in.times(edgeUse))
+	present := c.status.Advice
+	next, gain := c.step(now, a, c.caution.most(now, most))
 	rises := next.Total() > present.Total() || next.Middle > present.Middle
 	needed := leastGain
 	if c.caution.resting(now) && (!rises || next.Middle != present.Middle) {

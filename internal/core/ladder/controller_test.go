@@ -31,7 +31,8 @@ type match struct {
 	others         []ladder.Voice
 }
 
-const wide = 100_000
+// A phone's download is a cap, which it tells of even when the top fits.
+const wide, phone = 100_000, 1600
 
 func newMatch(t *testing.T, viewers int, supply float64) *match {
 	m := &match{T: t, now: time.Hour, rng: rand.New(rand.NewPCG(1, 1)), supply: supply, usable: 1, upload: 60_000}
@@ -77,7 +78,7 @@ func (m *match) voices() (all []ladder.Voice) {
 	}
 	for i, download := range m.downloads {
 		v := ladder.Voice{Means: wire.Means{Supply: supply * mesh.Kbps, Tide: tide * mesh.Kbps}, Source: uint32(i)}
-		if download < total {
+		if download < total || download == phone {
 			v.Most = download * mesh.Kbps
 		}
 		all = append(all, v)

@@ -107,6 +107,7 @@ type Class struct {
 	UploadMbps          Range     `toml:"upload_mbps"`
 	DownloadMbps        Range     `toml:"download_mbps"`
 	DownloadLossPercent float64   `toml:"download_loss_percent,omitempty"` // on the WebRTC wire
+	MostKbps            int       `toml:"most_kbps,omitempty"`             // the viewer's own cap, as on mobile data
 	Behaviour           Behaviour `toml:"behaviour"`
 	NAT                 NAT       `toml:"nat,omitempty"` // OpenNAT if empty
 	// KeepsUpload is an honest viewer's choice to share nothing.

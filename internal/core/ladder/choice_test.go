@@ -1,0 +1,53 @@
+package ladder_test
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAUsualShareOfPhonesGetsMoreThanTheBase(t *testing.T) {
+	for _, supply := range []float64{2200, 3100, 8000} {
+		for phones, served := range map[int]bool{12: false, 20: true, 30: true} {
+			m := newMatch(t, 100-phones, supply)
+			m.noise = 0.012
+			m.join(phones, phone)
+			m.run(5 * time.Minute)
+			changes := m.run(5 * time.Minute)
+			fits := m.made.Total() <= phone || m.made.Middle > 0 && m.made.Base+m.made.Middle <= phone
+			if fits != served || changes > 0 {
+				t.Errorf("with %d%% of phones and a supply of %.0f, it makes %+v after %d more changes", phones, supply, m.made, changes)
+			}
+		}
+	}
+}
+
+func TestItRisesPastThePhonesCapOnceTheSupplyIsBack(t *testing.T) {
+	for _, phones := range []int{12, 20, 30, 50} {
+		m := newMatch(t, 100-phones, 1600)
+		m.join(phones, phone)
+		m.run(time.Minute)
+		m.supply = 4000
+		m.run(3 * time.Minute)
+		if m.made.Total() < 3700 || phones >= 20 && m.made.Middle == 0 {
+			t.Errorf("with %d%% of phones: %+v", phones, m.Status())
+		}
+	}
+}
+
+func TestItTurnsBackIfTheTideEndsJustPastThePhonesCap(t *testing.T) {
+	m := newMatch(t, 70, 1500)
+	m.join(30, phone)
+	m.run(time.Minute)
+	m.supply, m.usable = 4000, 0.39
+	m.run(15 * time.Minute)
+	over, changes := 0, 0
+	for range 1800 {
+		changes += m.run(time.Second)
+		if m.made.Total() > phone {
+			over++
+		}
+	}
+	if changes > 8 || over > 180 {
+		t.Errorf("in half an hour it changed %d times, and was over the cap for %d s", changes, over)
+	}
+}
