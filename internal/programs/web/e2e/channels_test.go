@@ -165,8 +165,12 @@ func TestABrowsersChannelsOutlastTheNativeProcess(t *testing.T) {
 	stack := must(rtc.Listen(rtc.Config{Listen: serverIP + ":0"}))
 	c := meetEchoPage(t, stack, false)
 	for _, outage := range []time.Duration{0, 7 * time.Second, time.Second} {
+		c.echo(t) // which takes seconds, and would leave what was kept too old to be taken up
 		kept := c.Conn.(transport.Keepable).Keep()
-		c.echo(t)
+		for range 100 { // records whose numbers the next process cannot know
+			c.Send(transport.Control, make([]byte, 1156))
+			receive(t, "an echo", c.echoes[transport.Control])
+		}
 		c.Conn.(transport.Keepable).Leave()
 		c.Close()
 		stack.Close()
