@@ -41,6 +41,8 @@ type TimedLine struct {
 	Type     timed.Kind `json:"type"`
 	OffsetMs int64      `json:"offset_ms"` // from the segment's first picture
 	Data     []byte     `json:"data"`
+	// ElapsedMs is set only for a break whose start was missed. It is how long before the segment that was.
+	ElapsedMs int64 `json:"elapsed_ms,omitempty"`
 }
 
 // MissedLine is a deadline that came with no word of whether a segment was made for it.
@@ -85,6 +87,7 @@ func JSON(w io.Writer) Output { return &jsonLines{Encoder: json.NewEncoder(w)} }
 type jsonLines struct {
 	*json.Encoder
 	teller explain.Teller
+	late   timed.Latecomer
 }
 
 func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
@@ -97,8 +100,12 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 				line.Bytes += len(block)
 			}
 		}
-		for _, e := range timed.Events(bytes.Join(p.Segment.Layer(0), nil)) {
-			line.Timed = append(line.Timed, TimedLine{e.Kind, e.At.Milliseconds(), e.Data})
+		base := bytes.Join(p.Segment.Layer(0), nil)
+		for _, e := range j.late.Missed(base, p.Segment.Format.Segment) {
+			line.Timed = append(line.Timed, TimedLine{Type: e.Kind, Data: e.Data, ElapsedMs: max(-e.At.Milliseconds(), 1)})
+		}
+		for _, e := range timed.Events(base) {
+			line.Timed = append(line.Timed, TimedLine{Type: e.Kind, OffsetMs: e.At.Milliseconds(), Data: e.Data})
 		}
 		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
 	}

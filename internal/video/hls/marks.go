@@ -49,7 +49,7 @@ func (m *Marks) Read(h stream.Heading, base []byte) {
 	e := entryOf(h, h.Run.Count)
 	m.dates = append(m.dates[max(len(m.dates)+1-reach(h.Format), 0):], e.date)
 	var found []mark
-	for age, event := range reminders(base) {
+	for age, event := range timed.Reminders(base) {
 		date := e.date - time.Duration(age)*e.length
 		if age >= h.Run.Count {
 			m.older = append(m.older, mark{firstOf(h), date, event})

@@ -2,20 +2,15 @@ package hls
 
 import (
 	"encoding/binary"
-	"iter"
 	"log/slog"
 	"slices"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/video/timed"
 )
 
-// A reminder is a box at the end of a base. It has the number of segments since an event, and then that event's own box.
-const (
-	reminderType = "past"
-	boxHeadLen   = 8
-	ageLen       = 4
-)
+const boxHeadLen = 8
 
 // Reminder is an encoder's way to repeat each splice and date range for as long as any server might list it. Its zero value is ready to use.
 type Reminder struct {
@@ -31,12 +26,14 @@ func (m *Reminder) Append(base []byte, length time.Duration) []byte {
 		m.ranges.add(mark{m.last.seq, m.last.date, event})
 	}
 	since := m.last.date - time.Duration(listedOf(length))*length
-	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool { return r.Seq == m.last.seq || r.longest < since })
+	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool {
+		return r.Seq == m.last.seq || r.longest < since && !m.ranges.endsAnother(r, since)
+	})
 	for be, room := binary.BigEndian, timed.MostBytes-len(boxes(events...)); ; open.makeRoom() {
 		var b []byte
 		for _, r := range open {
 			box := boxes(r.Event)
-			b = append(be.AppendUint32(b, uint32(boxHeadLen+ageLen+len(box))), reminderType...)
+			b = append(be.AppendUint32(b, uint32(boxHeadLen+timed.AgeLen+len(box))), timed.ReminderType...)
 			b = append(be.AppendUint32(b, m.last.seq-r.Seq), box...)
 		}
 		if len(b) <= room {
@@ -45,25 +42,15 @@ func (m *Reminder) Append(base []byte, length time.Duration) []byte {
 	}
 }
 
+// endsAnother reports whether a tag ends a break of another ID, which is still repeated. Without it, a newcomer would be told of that break.
+func (all ranges) endsAnother(end dateRange, since mesh.Time) bool {
+	starts := slices.DeleteFunc(slices.Clone(all), func(r dateRange) bool { return r.attributes.Get("SCTE35-OUT") == "" })
+	return end.attributes.Get("SCTE35-IN") != "" &&
+		!slices.ContainsFunc(starts, func(r dateRange) bool { return r.id == end.id }) &&
+		slices.ContainsFunc(starts, func(r dateRange) bool { return r.start <= end.start && r.longest >= since })
+}
+
 // boxes returns those of events that have already fitted in a segment.
 func boxes(events ...timed.Event) []byte {
 	return timed.Append(nil, events, slog.New(slog.DiscardHandler))
-}
-
-// reminders yields the events that a base repeats, each with its age in segments.
-func reminders(base []byte) iter.Seq2[uint32, timed.Event] {
-	return func(yield func(uint32, timed.Event) bool) {
-		room := timed.MostBytes
-		for kind, body := range timed.Boxes(base) {
-			if kind != reminderType || len(body) < ageLen || len(body) > room {
-				continue
-			}
-			room -= len(body)
-			for _, event := range timed.Events(body[ageLen:]) {
-				if !yield(binary.BigEndian.Uint32(body), event) {
-					return
-				}
-			}
-		}
-	}
 }

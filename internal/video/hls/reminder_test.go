@@ -73,7 +73,7 @@ func TestRemindersKeepWithinASegmentsRoomAndKeepTheBreak(t *testing.T) {
 		base = m.Append(boxes(timed.Event{Kind: timed.DateRange, Data: fmt.Appendf(nil, `ID="%d",X-A="%01000d"`, i, 0)}), time.Second)
 	}
 	var ages []uint32
-	for age := range reminders(base) {
+	for age := range timed.Reminders(base) {
 		ages = append(ages, age)
 	}
 	if len(base) > timed.MostBytes || !slices.Equal(ages, []uint32{10, 2, 1}) || len(timed.Events(base)) != 1 {

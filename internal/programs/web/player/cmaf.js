@@ -150,15 +150,20 @@ export function choose({ base, top, added, continues = false }) {
  */
 export const baseOf = (segment) => ({ ...segment, layers: 1, top: segment.base, added: undefined, rendition: 0, continues: false });
 
-// messages returns a base's emsg boxes of version 0, with their times in seconds.
-/** @param {Bytes} base */
-export function messages(base) {
+/**
+ * messages returns a base's emsg boxes of version 0, with their times in seconds. Those that it repeats have an age, in segments.
+ * @param {Bytes} base
+ * @returns {{ scheme: string, value: string, id: number, age: number, offset: number, duration: number | null, data: Bytes }[]}
+ */
+export function messages(base, age = 0) {
   const view = new DataView(base.buffer, base.byteOffset, base.length), FIELDS = 16, UNKNOWN = 0xffffffff;
   return [...boxes(view, 0, base.length)].flatMap(({ type, start, end }) => {
+    const since = type === "past" && !age && start + 4 < end && view.getUint32(start);
+    if (since) return messages(base.subarray(start + 4, end), since);
     const at = type === "emsg" && !base[start] ? base.indexOf(0, base.indexOf(0, start + 4) + 1) + 1 : 0;
     if (at < start || at + FIELDS >= end) return [];
     const [scheme, value] = new TextDecoder().decode(base.subarray(start + 4, at)).split("\0");
     const [scale, delta, length, id] = [0, 4, 8, 12].map((field) => view.getUint32(at + field));
-    return scale ? [{ scheme, value, id, offset: delta / scale, duration: length === UNKNOWN ? null : length / scale, data: base.slice(at + FIELDS, end) }] : [];
+    return scale ? [{ scheme, value, id, age, offset: delta / scale, duration: length === UNKNOWN ? null : length / scale, data: base.slice(at + FIELDS, end) }] : [];
   });
 }

@@ -67,7 +67,11 @@ export interface TimedData {
   /** A splice_info_section, an ID3v2 tag, or a date range's attributes as text. */
   data: Uint8Array;
   /** What a splice_insert says, or a date range's SCTE35-OUT or SCTE35-IN. A break begins with "out", and `duration` is the seconds that it is planned to last. */
-  splice?: { way: "out" | "in"; id: number; duration: number | null };
+  splice?: {
+    way: "out" | "in"; id: number; duration: number | null;
+    /** Only if the viewer missed the break's start: the seconds from that to this segment's first picture. */
+    elapsed?: number;
+  };
   /** A date range's, without their quotes. */
   attributes?: Record<string, string>;
 }

@@ -1,5 +1,6 @@
 // Tells the site of a segment's timed data, each piece as its picture is shown. docs/timed-data.md gives the format.
 
+import { Latecomer } from "./breaks.js";
 import { messages } from "./cmaf.js";
 import { clearTimeout, setTimeout } from "./timers.js";
 
@@ -19,8 +20,26 @@ const SLACK = 0.1;
 /** @param {Bytes} data */
 const attributes = (data) => Object.fromEntries([...new TextDecoder().decode(data).matchAll(/([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))/g)].map(([, name, quoted, bare]) => [name, quoted ?? bare]));
 
+/**
+ * historyOf returns a segment's events in order. Those that it repeats come first, and have negative offsets.
+ * @param {{ seq: number, base: Bytes }} segment
+ * @param {number} length
+ */
+function historyOf({ seq, base }, length) {
+  return messages(base).flatMap(({ scheme, value, age, offset, duration, id, data }) => {
+    const type = TYPES[scheme];
+    if (!type || (age && offset >= age * length)) return [];
+    /** @type {TimedData} */
+    const detail = { type, seq, offset: offset - age * length, data };
+    if (type === "daterange") detail.attributes = attributes(data);
+    if (type !== "id3" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
+    return detail;
+  }).sort((a, b) => a.offset - b.offset);
+}
+
 export class Timed {
   #video; #tell;
+  #late = new Latecomer();
   /** @type {{ at: number, index: number, detail: TimedData }[]} In order, with their times in the video and their places in their segments. */
   #waiting = [];
   /** @type {{ seq: number, index: number } | null} The last that was told, unless the viewer has jumped since. */
@@ -35,7 +54,7 @@ export class Timed {
    */
   constructor(video, tell) {
     this.#video = video;
-    this.#tell = tell;
+    this.#tell = (/** @type {TimedData} */ detail) => (this.#late.told(detail), tell(detail));
     video.addEventListener("emptied", () => (this.#waiting = []));
     for (const type of ["emptied", "pause"]) video.addEventListener(type, () => ([this.#whole, this.#interrupted] = [false, true]));
   }
@@ -45,21 +64,23 @@ export class Timed {
     this.#told = null;
   }
 
+  // clear forgets the broadcast.
+  clear() {
+    [this.#told, this.#late] = [null, new Latecomer()];
+  }
+
   /**
    * add takes a segment that has come on the screen, and where it starts in the video.
    * @param {{ seq: number, base: Bytes, start: number }} segment
+   * @param {number} length its seconds if it is live, and otherwise 0: a replay tells only of what it shows
    */
-  add({ seq, base, start }) {
+  add(segment, length = 0) {
+    const { seq, start } = segment, history = historyOf(segment, length);
     this.#pass(Infinity);
     [this.#whole, this.#interrupted] = [!this.#interrupted, this.#video.paused];
-    for (const [index, { scheme, value, offset, duration, id, data }] of messages(base).sort((a, b) => a.offset - b.offset).entries()) {
-      const type = TYPES[scheme];
-      if (!type || (seq === this.#told?.seq && index <= this.#told.index)) continue;
-      /** @type {TimedData} */
-      const detail = { type, seq, offset, data };
-      if (type === "daterange") detail.attributes = attributes(data);
-      if (type !== "id3" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
-      this.#waiting.push({ at: start + offset, index, detail });
+    if (length && !this.#video.paused) this.#late.missed(history, length).forEach(this.#tell);
+    for (const [index, detail] of history.filter(({ offset }) => offset >= 0).entries()) {
+      if (seq !== this.#told?.seq || index > this.#told.index) this.#waiting.push({ at: start + detail.offset, index, detail });
     }
     this.#look();
   }

@@ -1,0 +1,77 @@
+package hls
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/video/media/mediatest"
+	"layermesh/internal/video/timed"
+)
+
+// basesOf returns 80 bases of a second each, as the encoder sends them. Each event is 250 ms into its segment.
+func basesOf(events map[int]timed.Event) (bases [][]byte) {
+	var m Reminder
+	for n := range 80 {
+		var base []byte
+		if e, has := events[n]; has {
+			e.At = 250 * time.Millisecond
+			base = boxes(e)
+		}
+		bases = append(bases, m.Append(base, time.Second))
+	}
+	return bases
+}
+
+func TestALatecomerIsToldOnceOfABreakThatIsStillOn(t *testing.T) {
+	tag := func(list string) timed.Event { return timed.Event{Kind: timed.DateRange, Data: []byte(list)} }
+	otherIn := timed.Event{Kind: timed.SCTE35, Data: mediatest.Splice(2, false, 0)}
+	endless := tag(`ID="a",SCTE35-OUT=0xFC`)
+	// Each break begins in segment 2, and ends in the one that is given.
+	for name, c := range map[string]struct {
+		events map[int]timed.Event
+		ends   int
+	}{
+		"it ends early":            {map[int]timed.Event{2: spliceOut, 9: spliceIn}, 9},
+		"its time runs out":        {map[int]timed.Event{2: spliceOut}, 32},
+		"its end has another ID":   {map[int]timed.Event{2: spliceOut, 5: otherIn}, 5},
+		"a range is closed":        {map[int]timed.Event{2: endless, 50: tag(`ID="a",SCTE35-IN=0xFC,DURATION=48`)}, 50},
+		"its end repeats its out":  {map[int]timed.Event{2: endless, 50: tag(`ID="a",SCTE35-OUT=0xFC,SCTE35-IN=0xFC,DURATION=48`)}, 50},
+		"a range is given its end": {map[int]timed.Event{2: endless, 4: tag(`ID="a",DURATION=16`)}, 18},
+		"other ranges pass by":     {map[int]timed.Event{2: endless, 4: tag(`ID="b",DURATION=1`)}, 80},
+	} {
+		bases := basesOf(c.events)
+		for joins := range bases {
+			var late timed.Latecomer
+			var got, want []string
+			for n := joins; n < len(bases); n++ {
+				for _, e := range late.Missed(bases[n], time.Second) {
+					got = append(got, fmt.Sprint(n, e.At, e.Data))
+				}
+			}
+			if joins > 2 && joins < c.ends {
+				want = []string{fmt.Sprint(joins, time.Duration(2-joins)*time.Second+250*time.Millisecond, c.events[2].Data)}
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("%s: one who joins at %d is told %q, want %q", name, joins, got, want)
+			}
+		}
+	}
+}
+
+func TestAViewerWhoSkipsTheStartOfABreakLikeTheLastIsToldOfIt(t *testing.T) {
+	var late timed.Latecomer
+	var told []int
+	for n, base := range basesOf(map[int]timed.Event{2: spliceOut, 6: spliceIn, 10: spliceOut}) {
+		if n == 15 {
+			base = nil // its own events have left no room for reminders
+		}
+		if n != 10 && len(late.Missed(base, time.Second)) > 0 {
+			told = append(told, n)
+		}
+	}
+	if !slices.Equal(told, []int{11}) {
+		t.Errorf("it is told at %v", told)
+	}
+}
