@@ -3,6 +3,7 @@
 // The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, have a
 // timeline of only what is in the video, and fill the screen with the video alone, where no message can be shown.
 
+import { readable } from "./captions.js";
 import { recall, remember } from "./storage.js";
 import { STEP } from "./timeline.js";
 import { draw, write } from "./view.js";
@@ -194,7 +195,7 @@ export class Controls {
   }
 
   #showButtons() {
-    const ui = this.#ui, { video } = ui, { paused } = this.#player, tracks = [...video.textTracks];
+    const ui = this.#ui, { video } = ui, { paused } = this.#player, tracks = readable(video);
     ui.frame.classList.toggle("paused", paused);
     draw(ui.pause, paused ? "Play" : "Pause");
     draw(ui.mute, video.muted ? "Unmute" : "Mute");

@@ -1,9 +1,9 @@
 /**
  * The last five come with an `error` event. `low_limit` lasts until the upload limit changes. While `stats` is not null the player is still
- * trying, and may yet play. `hls` follows `unsupported` if the viewer takes the offer of a relay's HLS.
+ * trying, and may yet play. `hls` follows `unsupported` if the viewer takes the offer of a relay's HLS. `fallback` is the site's own HLS, from `fallbackSrc`.
  */
 export type State =
-  | "idle" | "joining" | "queued" | "base_only" | "playing" | "replay" | "waiting" | "off_air" | "no_video" | "no_ticket" | "hls"
+  | "idle" | "joining" | "queued" | "base_only" | "playing" | "replay" | "waiting" | "off_air" | "no_video" | "no_ticket" | "hls" | "fallback"
   | "low_limit" | "blocked" | "bad_link" | "unsupported" | "failed";
 
 /** Counts are from when the player joined. */
@@ -124,6 +124,8 @@ export interface LayermeshPlayer extends Pick<HTMLVideoElement,
 export class LayermeshPlayer extends HTMLElement {
   /** The channel's whole link, or its origin's bare address. Changing it leaves one channel for another. */
   src: string;
+  /** The attribute `fallback-src`: ordinary HLS, to play while the mesh cannot be reached. It is not signed, and is never shared. */
+  fallbackSrc: string;
   /** The whole link that it last joined, or "". */
   readonly currentSrc: string;
   /** Join at once. Otherwise nothing is fetched until `play()`, or the viewer's click. */

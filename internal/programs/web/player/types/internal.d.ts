@@ -98,6 +98,15 @@ declare module "go:wasm_exec" {
 // ../../static/hint.js may leave this.
 declare var layermeshHint: { socket: WebSocket; heard: unknown[] } | undefined;
 
+// A site may have loaded hls.js.
+declare var Hls: undefined | {
+  isSupported(): boolean;
+  new (): {
+    on(type: "hlsError", listener: (type: string, error: { fatal: boolean }) => unknown): void;
+    loadSource(address: string): void; attachMedia(video: HTMLVideoElement): void; destroy(): void;
+  };
+};
+
 // Only some browsers have these.
 declare var ManagedMediaSource: typeof MediaSource | undefined;
 declare var trustedTypes: { createPolicy(name: string, rules: { createScriptURL(): string }): { createScriptURL(input: string): string } };
