@@ -66,7 +66,7 @@ func TestOnlyTheFirstOfACrowdAreGivenMoreThanOneContact(t *testing.T) {
 			several++
 		}
 	}
-	if several < founders-fewContacts || several > founders+founderRate {
+	if several < mostFounders-fewContacts || several > mostFounders+founderRate {
 		t.Errorf("%d were", several)
 	}
 }
