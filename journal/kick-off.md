@@ -2,7 +2,7 @@
 
 **Decided.** Arrivals may borrow all of the origin's upload but three copies of the stream, and in a rush a tracker names three contacts, not twelve.
 Each contact becomes a handshake that the tracker relays, and those were nearly half of a visit. A visit now costs 4.5 kB, and 1,100 a second fit in
-45 Mbps.
+45 Mbps. [One greeter](one-greeter.md) has since replaced the three.
 
 ## Where a visit goes
 

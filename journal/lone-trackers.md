@@ -1,6 +1,6 @@
 # Arrivals that scale with trackers
 
-**Decided.** A newcomer goes to one lone tracker, and stays with it in a surge. A busy tracker keeps a sample of older visitors. One that is full refuses at once, which [its door](the-door.md) now does.
+**Decided.** A newcomer goes to one lone tracker, and stays with it in a surge. A busy tracker keeps a sample of older visitors, which is [now its panel](one-greeter.md). One that is full refuses at once, which [its door](the-door.md) now does.
 
 ## The origin's share
 

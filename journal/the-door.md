@@ -1,7 +1,7 @@
 # A door that gives turns
 
 **Decided.** A tracker admits only what its upload and CPU can finish. It resets the other calls before TLS, and tells each caller when to come, in one STUN exchange.
-While there is a queue it names three contacts. Returns and the census shrink with its upload. This replaces the brisk gate of [lone-trackers](lone-trackers.md).
+While there is a queue it names three contacts, which [has since become one](one-greeter.md). Returns and the census shrink with its upload. This replaces the brisk gate of [lone-trackers](lone-trackers.md).
 
 [A visit by UDP](a-visit-by-udp.md) now knocks first, and a caller for the page is told its turn. What follows still holds for WebSockets.
 
@@ -47,6 +47,16 @@ Simulated, on seeds 101 to 103, which were not tuned on: b7246d74 against 077e25
 | 3,000 of `rtc-tight` in 8 s, at 24 Mbps | 0.54 to 0.55; **0.59 to 0.63** | 656 to 730; **100 to 226** | |
 | `rtc-stampede` | 0.40; 0.36 | 2 to 4; 0 or 1 | The median wait rose from 20 s to 24. See below. |
 | `rtc-cup-final` at 800, and `rtc-tight` at 1,000 | 0.84 and 0.73, both times | 0 | |
+
+`rtc-kick-off` with 100,000 in 60 s, cut to 100 s, on seeds 301 to 303: 4a69810d against d3d9c289.
+
+| | before | with the door |
+| --- | --- | --- |
+| efficiency | 0.113, 0.108, 0.093 | 0.700, 0.717, 0.717 |
+| under 99% of the base | 53,000 to 57,000 | 16,700 to 17,300 |
+| watchers short | | 0, 8, 4 |
+| the longest wait | | 33 s |
+| the tracker's part of the upload | | 71% |
 
 The slack costs a small origin a little. In `rush/small-origin`, the last newcomer waits 20 s, not 19, and the base missed rose from 3.6% to 6.1%.
 When a 6 Mbps origin came back to 2,500 viewers after 20 s, efficiency was 0.91, against 0.84. That was one simulated run.
