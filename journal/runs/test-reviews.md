@@ -802,3 +802,19 @@ On the real programs, eight viewers skipped nothing when the origin was frozen, 
 | `TestLiarsCannotKeepAnOutagesBacklogFromTheAudience` | New, and fails without the mend. **Its origin is never silent**, so it missed sec-62. |
 | `TestOneLongQueueIsNotTakenForManyInPinnedRuns`, `TestLiarsWhoComeFirstCannotTakeTheOriginsPlacesInPinnedRuns` | New, and both fail with the commit's mends taken out. |
 | The tests of `downlink` and `fetch` after 25baa9f | Exactly as before c946344, with base-61's test besides, which must now pass. |
+
+## Blocks that perish (fd3d388b), a narrow download (f686acc8) and a parent that sent one block (dfdc79cc)
+
+| test | verdict |
+| --- | --- |
+| `TestLossCostsTimeAndBytesButNeverOrder`, from bulk to control | As strict about control, but **nothing then held bulk**. `TestLostBlocksAreRepairedInOrderUntilTheyAreTooOld` has the old workload again, and allows 5% to perish (at most 1.5% do). |
+| The tests of `sctp` | **All passed with a sender that never repairs a block**, or that keeps a quarter of the lifetime. `TestLossAndAShortCutAreRepairedWithinALifetime` fails with either. |
+| `TestAConnectionInUseCanAffordToRepairACut`, from 64 slices to 48 control messages | **It passes even if sending earns nothing.** It was already weak: in d3d9c289 it passes with savings of 128 KiB. `TestAConnectionSavesUpAsMuchAsItHasSent` fails if nothing is earned. |
+| The browser's echo, with bulk sent singly and again | **Weaker**: a retry hid a missing repair, and one message has no order. In `TestABrowserAndTheNativeStackEachRepairBlocksInOrder` every burst meets the loss. It passes in Chromium and Firefox, and both take a skip after the native end has restarted. |
+| `TestAQueuedViewerLooksFurtherIfOnlyOneOfItsParentsHasAnyVideo`, whose serving parent now advertises | As strict. It still fails without its rule, and the old workload is now a test of its own, with the opposite answer. |
+| `TestAStallOfTheOnlySourceCutsTheLayersButNotTheWindow`, deleted | It tested only the rule that went with it. |
+
+A first draft of the browser's test cut the path for 0.3 s, and then lost one packet in seven. The native sender repaired three slices in time. Chromium did not in 40 s of tries, on a busy machine.
+
+On a simulated link with a buffer of 1 s, half used, slices of one or two packets all arrived at 4 kbit/s. Of slices of four packets, all arrived at 96 kbit/s, and 1% at 24.
+A link that is handed 1.3 times its rate may deliver only 12%, since slices are given up when partly sent. So the pacer must cut both its rate and its slices, as it does on a thin uplink.

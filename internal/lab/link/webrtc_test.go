@@ -205,6 +205,36 @@ func TestLossCostsTimeAndBytesButNeverOrder(t *testing.T) {
 	}
 }
 
+// A pair is missing only if it is lost so often that its lifetime ends.
+func TestLostBlocksAreRepairedInOrderUntilTheyAreTooOld(t *testing.T) {
+	for seed := range uint64(10) {
+		w := linked(Config{Upload: fast, Seed: seed})
+		w.links[ann].up.loss = 1 << 32 / 5
+		spent, repaired, missing := w.tab(ann), int64(0), 0
+		for i := range 200 {
+			began := w.now
+			w.send(slice(1000+i%100), slice(20))
+			for w.diary = nil; len(w.diary) < 2 && w.now < began+2*mesh.BulkLifetime; {
+				w.run(5 * ms)
+			}
+			if len(w.diary) < 2 {
+				missing++
+				continue
+			}
+			var at, first int
+			fmt.Sscanf(w.diary[0], "%d bob %d", &at, &first)
+			if took := w.now - began; first != 1000+i%100 || took > oneWay+5*ms && took < oneWay+4*oneWay+105*ms {
+				t.Fatalf("seed %d: after %v: %v", seed, took, w.diary)
+			} else if took > oneWay+5*ms {
+				repaired++
+			}
+		}
+		if repaired < 30 || missing > 10 || spent(Resends) < repaired*(20+97) {
+			t.Errorf("seed %d: %d repairs cost %d bytes, and %d pairs are missing", seed, repaired, spent(Resends), missing)
+		}
+	}
+}
+
 func TestTheWindowGrowsWithUseAndIsHalvedByAFullDownlink(t *testing.T) {
 	w := linked(Config{Upload: fast})
 	window := func() int32 { return leastWindow + w.links[ann].wire.(*webrtc).conns[bob].grown }

@@ -150,10 +150,31 @@ func TestAConnectionInUseCanAffordToRepairACut(t *testing.T) {
 		for range aSecond {
 			bob.want("frame", ann.addr)
 		}
-		if took := time.Since(mended); took > 5*time.Second { // unearned, it would take 8
+		if took := time.Since(mended); took > 5*time.Second {
 			t.Errorf("it took %v", took)
 		}
 		ann.chat(bob) // which brings the acknowledgements, or the lane would still be too full for the next
+	}
+}
+
+// The test above passes on grants alone, so this one looks at the account.
+func TestAConnectionSavesUpAsMuchAsItHasSent(t *testing.T) {
+	const messages, size = 100, 4400
+	w := newWorld(t)
+	ann, bob := w.viewer(), w.viewer()
+	ann.meet(bob, w.tracker.addr)
+	for range messages {
+		ann.send(bob.addr, wire.Split(append([]byte{byte(wire.KindAdvert)}, make([]byte, size)...)))
+		bob.want("frame", ann.addr)
+	}
+	ann.stack.budget.mu.Lock()
+	defer ann.stack.budget.mu.Unlock()
+	saved := 0
+	for a := range ann.stack.budget.holders {
+		saved += a.credit
+	}
+	if saved < messages*size/2 {
+		t.Errorf("having sent %d bytes, it could send %d again", messages*size, saved)
 	}
 }
 

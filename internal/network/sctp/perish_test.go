@@ -62,3 +62,45 @@ func TestTheRestOfAMessageThatWasSkippedIsDropped(t *testing.T) {
 		t.Errorf("it took %v, with the error %v", messages, err)
 	}
 }
+
+// Nothing may be given up before its time, so here every slice must come, in order.
+func TestLossAndAShortCutAreRepairedWithinALifetime(t *testing.T) {
+	for name, lost := range map[string]func(packet int, since time.Duration) bool{
+		"one packet in seven": func(packet int, _ time.Duration) bool { return packet%7 == 3 },
+		"a cut":               func(_ int, since time.Duration) bool { return since < mesh.BulkLifetime/3 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := connected(t)
+			w.ends[0].Lifetime = mesh.BulkLifetime
+			for range 20 {
+				began := w.now
+				w.fate = func(from int, packet []byte) []time.Duration {
+					if lost(w.packets[from], w.now-began) {
+						return nil
+					}
+					return safely(from, packet)
+				}
+				w.send(0, perishable, slice)
+				w.send(0, perishable, slice)
+				w.pass(2 * mesh.BulkLifetime)
+			}
+			if missing := w.passedOver + len(w.owed[1][perishable]); missing > 0 {
+				t.Errorf("%d of 40 slices never came", missing)
+			}
+		})
+	}
+}
+
+// It is given up before it is acknowledged, but word of that must not undo it.
+func TestASliceThatTakesLongerThanItsLifetimeOnASlowLinkStillArrives(t *testing.T) {
+	w := connected(t)
+	w.ends[0].Lifetime = mesh.BulkLifetime
+	w.throttle(500, time.Minute)
+	for range 10 {
+		w.send(0, perishable, 1000)
+		if took := w.await(1, perishable); took < mesh.BulkLifetime {
+			t.Fatalf("it took only %v", took)
+		}
+		w.pass(20 * time.Second)
+	}
+}

@@ -26,6 +26,8 @@ type world struct {
 	packets  [2]int
 	owed     [2][Streams][][]byte // by the end that is to get them
 	serial   byte
+
+	passedOver int // messages that were given up, and have been followed by another
 }
 
 type transit struct {
@@ -113,6 +115,7 @@ func (w *world) step(limit mesh.Time) bool {
 			owed := &w.owed[p.to][m.Stream]
 			for w.mayPerish(p.to, m.Stream) && len(*owed) > 1 && !bytes.Equal((*owed)[0], m.Data) {
 				*owed = (*owed)[1:]
+				w.passedOver++
 			}
 			if len(*owed) == 0 || !bytes.Equal((*owed)[0], m.Data) {
 				w.t.Fatalf("a wrong message of %d bytes came on stream %d", len(m.Data), m.Stream)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,16 @@ func (e *echoer) echoBulk(t *testing.T, msg []byte) {
 	}
 }
 
+// giveUp has a block lost for good on one way, and checks that the next message passes it.
+func (e *echoer) giveUp(t *testing.T, stack *rtc.Stack, way string) {
+	t.Helper()
+	// Only its short last packet gets through, ever.
+	runScript(t, `nft 'add table ip long%[1]d; add chain ip long%[1]d in { type filter hook input priority 0; }
+		add rule ip long%[1]d in udp %[2]s %[1]d udp length > 1000 drop'`, stack.Addr().Port(), way)
+	e.Send(transport.Bulk, make([]byte, 4700))
+	e.echoBulk(t, []byte{3, 3, 3})
+}
+
 // Firefox takes a skip, but ignores a lifetime: see docs/known-issues.md.
 func TestABrowserAndTheNativeStackEachGiveUpAnOldBlockAndGoOn(t *testing.T) {
 	t.Parallel()
@@ -131,11 +142,59 @@ func TestABrowserAndTheNativeStackEachGiveUpAnOldBlockAndGoOn(t *testing.T) {
 			c := meetEchoPage(t, stack, true)
 			defer c.Close()
 			c.echoBulk(t, []byte{1})
-			// Only its short last packet gets through, ever.
-			runScript(t, `nft 'add table ip long%[1]d; add chain ip long%[1]d in { type filter hook input priority 0; }
-				add rule ip long%[1]d in udp %[2]s %[1]d udp length > 1000 drop'`, stack.Addr().Port(), way)
-			c.Send(transport.Bulk, make([]byte, 4700))
-			c.echoBulk(t, []byte{3, 3, 3})
+			c.giveUp(t, stack, way)
+		})
+	}
+}
+
+// burst sends slices together on the bulk lane, and reports whether all came back. Those that do must be whole and in order.
+func (e *echoer) burst(t *testing.T) bool {
+	t.Helper()
+	var owed [][]byte
+	for i := range 3 {
+		owed = append(owed, make([]byte, 4624))
+		rand.Read(owed[i])
+		e.Send(transport.Bulk, owed[i])
+	}
+	for all := true; ; {
+		select {
+		case got := <-e.echoes[transport.Bulk]:
+			i := slices.IndexFunc(owed, func(msg []byte) bool { return bytes.Equal(msg, got) })
+			if i < 0 {
+				t.Fatalf("%d bytes came changed, twice or out of order", len(got))
+			}
+			all, owed = all && i == 0, owed[i+1:]
+			if len(owed) == 0 {
+				return all
+			}
+		case <-time.After(4 * mesh.BulkLifetime):
+			return false
+		}
+	}
+}
+
+// A busy machine may make any one burst too old. But each meets the fault, so none comes back whole unless it is repaired.
+func TestABrowserAndTheNativeStackEachRepairBlocksInOrder(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"sport", "dport"} {
+		t.Run(way, func(t *testing.T) {
+			stack := must(rtc.Listen(rtc.Config{Listen: serverIP + ":0"}))
+			defer stack.Close()
+			c, port := meetEchoPage(t, stack, true), stack.Addr().Port()
+			defer c.Close()
+			runScript(t, `nft 'add table ip repair%[1]d; add chain ip repair%[1]d in { type filter hook input priority 0; }'`, port)
+			drop := func(which string) {
+				runScript(t, `nft 'flush chain ip repair%[1]d in; add rule ip repair%[1]d in udp %[2]s %[1]d udp length > 1000 %[3]s drop'`, port, way, which)
+			}
+			// A cut is measured in packets, so that it is short on any machine: it takes all of a slice.
+			for _, which := range []string{"numgen inc mod 7 == 2", "numgen inc mod 1000 < 4"} {
+				deadline := time.Now().Add(patience)
+				for drop(which); !c.burst(t); drop(which) {
+					if time.Now().After(deadline) {
+						t.Fatalf("the loss of packets by %q was never repaired", which)
+					}
+				}
+			}
 		})
 	}
 }
@@ -184,6 +243,7 @@ func TestABrowsersChannelsOutlastTheNativeProcess(t *testing.T) {
 		t.Logf("after %v away, the first echo took %v", outage, time.Since(began))
 	}
 	c.echo(t)
+	c.giveUp(t, stack, "sport") // which the browser must have agreed to afresh
 	c.Close()
 	stack.Close()
 }
