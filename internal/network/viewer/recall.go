@@ -132,12 +132,15 @@ type Recalled struct {
 	Held   int // that came, or were not fetched only because they could not have been shown
 }
 
-// Segment returns one with up to so many of its layers, for a decoder that has got to a playhead.
-func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int, last stream.Playhead) (Recalled, error) {
+// Wish is the most that is wanted of a segment. Kbps is a cap as [stream.Format.Within] takes it, since each segment has rates of its own.
+type Wish struct{ Layers, Kbps int }
+
+// Segment returns one for a decoder that has got to a playhead.
+func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, wish Wish, last stream.Playhead) (Recalled, error) {
 	all, listed := r.servers()
 	var failures []error
 	for _, s := range all {
-		found, err := r.segmentFrom(stop, s, seq, most, last)
+		found, err := r.segmentFrom(stop, s, seq, wish, last)
 		select {
 		case <-stop: // which says nothing of the server
 			return found, ErrUnavailable
@@ -152,7 +155,7 @@ func (r *Recaller) Segment(stop <-chan struct{}, seq uint32, most int, last stre
 	return Recalled{}, verdict(failures, listed)
 }
 
-func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most int, last stream.Playhead) (seg Recalled, err error) {
+func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, wish Wish, last stream.Playhead) (seg Recalled, err error) {
 	if r.lot < s.allowance.NoReplays {
 		return seg, errBusy
 	}
@@ -168,6 +171,7 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, most 
 	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
 		return seg, ErrDamaged
 	}
+	most := min(wish.Layers, seg.Format.Within(wish.Kbps))
 	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
 		most--
 	}

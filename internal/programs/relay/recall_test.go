@@ -54,7 +54,7 @@ func testAViewerWhoseTicketHasExpiredReplaysNothingByItsOldPasses(t *testing.T) 
 	})
 	past := v.Recaller(func(wire.Carrier, int) {})
 	replays := func() bool {
-		_, err := past.Segment(nil, 1, 1, stream.Playhead{})
+		_, err := past.Segment(nil, 1, viewer.Wish{Layers: 1}, stream.Playhead{})
 		return err == nil
 	}
 	await(t, "a replay", replays)

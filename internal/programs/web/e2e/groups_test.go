@@ -179,3 +179,22 @@ func TestAPhoneOnMobileDataTakesTheBestThatFitsItsCap(t *testing.T) {
 	advised.Store(&[]int{400, 1, 1090, 100})
 	b.await("a top that fits", func(v view) bool { return v.lately(3, 4, 4) })
 }
+
+func TestAReplayKeepsToTheCapAtTheRatesOfItsOwnTime(t *testing.T) {
+	t.Parallel()
+	const before = 14
+	feed, o := changing(t), startBehindACDN(t, nil, "all", func(string, []byte) int { return 0 })
+	o.feed(func(n int) ingest.Segment {
+		if n < before {
+			return ingest.Segment{Layers: feed[n%12].Layers, Ladder: []int{400, 1000, 2400, 200}}
+		}
+		return ingest.Segment{Layers: feed[12+n%12].Layers, Ladder: []int{400, 1, 1000, 100}}
+	})
+	o.awaitMade(before + 8)
+	b := newTab(t)
+	b.before(fmt.Sprintf(onNetwork, "cellular"))
+	rewinder(b, o.link).until("reported.some((s) => s.layers == 4) && player.rewindable > handed.length + 10")
+	eval[any](b, "player.behind = Infinity, 0")
+	b.until("replayed.length >= 8")
+	b.insist("Math.max(...replayed.slice(0, 8).map((s) => s.layers)) == 2")
+}

@@ -32,7 +32,7 @@ function ask(start, signal) {
 
 export class Past {
   length = 1; // of a segment, in seconds
-  #peer; #mostLayers; #changed;
+  #peer; #mostKbps; #changed;
   #recent = new Recent();
   /** @type {{ seq: number, due: number, peer: Peer | null } | null} The last that is known to have fallen due, and who said so. */
   #newest = null;
@@ -48,12 +48,12 @@ export class Past {
 
   /**
    * @param {() => Peer | null} peer
-   * @param {() => number} mostLayers that the viewer wants
+   * @param {() => number} mostKbps that the viewer wants, or 0 for no cap
    * @param {() => void} changed is called when the servers have said how far back they go
    */
-  constructor(peer, mostLayers, changed) {
+  constructor(peer, mostKbps, changed) {
     this.#peer = peer;
-    this.#mostLayers = mostLayers;
+    this.#mostKbps = mostKbps;
     this.#changed = changed;
   }
 
@@ -175,9 +175,9 @@ export class Past {
     if (this.#isAhead(seq)) return "ahead";
     if (!peer || signal.aborted) return undefined;
 
-    const began = now(), layers = wary ? 1 : Math.min(this.#layers, this.#mostLayers()), settled = this.#isSettled(seq);
+    const began = now(), layers = wary ? 1 : this.#layers, settled = this.#isSettled(seq);
     /** @type {Recalled | null | false | undefined} */
-    const found = await ask((done) => peer.recall.segment(done, seq, layers, last?.seq ?? 0, last?.rendition ?? 0), signal);
+    const found = await ask((done) => peer.recall.segment(done, seq, layers, this.#mostKbps(), last?.seq ?? 0, last?.rendition ?? 0), signal);
     const took = (now() - began) / this.length / (inHand > AMPLE * this.length ? 2 : 1);
     const held = found ? found.held : 0;
     if (found) this.#layers = Math.max(took < QUICK ? held + 1 : took > SLOW ? Math.ceil(held / Math.max(took, 1)) - 1 : held, 1);

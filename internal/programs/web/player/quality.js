@@ -61,9 +61,9 @@ export class Qualities {
     return isSparing() ? Math.max(Math.min(this.allowed, this.offered.length - 1), 1) : this.allowed;
   }
 
-  /** How many layers the cap allows. */
-  get layers() {
-    return this.offered[this.allowed - 1]?.layers ?? this.allowed;
+  /** The cap as the peer takes it, where 0 is none. */
+  get mostKbps() {
+    return this.maxKbps < 2 ** 31 ? Math.max(Math.floor(this.maxKbps), 1) : 0;
   }
 
   /** How many layers the best has. */

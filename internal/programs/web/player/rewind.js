@@ -14,7 +14,7 @@ const LEAST_BEYOND = 5, MOST_BEYOND = 10;
 /**
  * @typedef {object} Owner What it needs of the element.
  * @property {() => Peer | null} peer
- * @property {() => number} mostLayers
+ * @property {() => number} mostKbps
  * @property {() => void} changed
  * @property {(segment: Replayed) => void} shown
  * @property {(seconds: number) => void} [lost] A replay has left out so much, which no server has.
@@ -36,7 +36,7 @@ export class Rewind {
   constructor(screen, owner) {
     this.#screen = screen;
     this.#owner = owner;
-    this.past = new Past(owner.peer, owner.mostLayers, owner.changed);
+    this.past = new Past(owner.peer, owner.mostKbps, owner.changed);
     const { video } = screen;
     video.addEventListener("pause", () => {
       if (this.#replay && !video.error) screen.autoplay = !video.paused;
@@ -123,8 +123,8 @@ export class Rewind {
   /** clear forgets the broadcast. The screen must be cleared too. */
   clear() {
     this.#replay?.stop();
-    const { peer, mostLayers, changed } = this.#owner;
-    [this.#replay, this.#paused, this.#orders, this.past] = [null, null, this.#orders + 1, new Past(peer, mostLayers, changed)];
+    const { peer, mostKbps, changed } = this.#owner;
+    [this.#replay, this.#paused, this.#orders, this.past] = [null, null, this.#orders + 1, new Past(peer, mostKbps, changed)];
   }
 
   /**

@@ -18,8 +18,8 @@ func recallers(r *viewer.Recaller) map[string]any {
 			return map[string]any{"first": reach.First, "last": reach.Last, "length": reach.Segment.Seconds()}, err
 		}),
 		"segment": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
-			seq, last := uint32(args[0].Int()), stream.Playhead{Seq: uint32(args[2].Int()), Decoded: stream.Layers(0).With(args[3].Int())}
-			found, err := r.Segment(stop, seq, args[1].Int(), last)
+			seq, last := uint32(args[0].Int()), stream.Playhead{Seq: uint32(args[3].Int()), Decoded: stream.Layers(0).With(args[4].Int())}
+			found, err := r.Segment(stop, seq, viewer.Wish{Layers: args[1].Int(), Kbps: args[2].Int()}, last)
 			segment := describe(seq, found.Segment, found.Layers)
 			segment["held"] = found.Held
 			return segment, err

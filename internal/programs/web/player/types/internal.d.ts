@@ -39,7 +39,7 @@ interface GoPeer {
   /** Each returns a way to give up. The result is null if there is no such thing, false if there are only wrong copies, and undefined if it cannot be had now. */
   recall: {
     reach(done: (reach: Reach | null | false | undefined) => void): () => void;
-    segment(done: (segment: Recalled | null | false | undefined) => void, seq: number, mostLayers: number, lastSeq: number, lastRendition: number): () => void;
+    segment(done: (segment: Recalled | null | false | undefined) => void, seq: number, mostLayers: number, mostKbps: number, lastSeq: number, lastRendition: number): () => void;
   };
   diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
   hls(): string;
