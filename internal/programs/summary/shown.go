@@ -1,6 +1,6 @@
 package summary
 
-// The rates of the pictures that were shown, which change during a match if the ladder follows the audience.
+// The rates of the pictures that were shown, which change from segment to segment.
 
 import (
 	"slices"
@@ -26,16 +26,28 @@ type layout struct {
 
 // Signed takes each new segment's manifest. It never waits for the disk.
 func (c *Clerk) Signed(m *stream.Manifest) {
-	l, next := &c.layouts, layout{ladder.LayoutOf(m), m.Due}
+	l, next := &c.layouts, layout{madeLayout(m), m.Due}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if n := len(l.all); n > 0 && (next.from <= l.all[n-1].from || l.all[n-1].Adds == next.Adds && slices.Equal(l.all[n-1].Kbps, next.Kbps)) {
+	if n := len(l.all); n > 0 && next.from <= l.all[n-1].from {
 		return
 	}
 	for len(l.all) > 1 && l.all[1].from < next.from-openFor {
 		l.all = l.all[1:]
 	}
 	l.all = append(l.all, next)
+}
+
+// madeLayout returns a segment's at the rates that it really has. A still picture takes far less than the ladder allows.
+func madeLayout(m *stream.Manifest) ladder.Layout {
+	const least = 2 // or the layer would pass for omitted
+	l := ladder.Layout{Kbps: slices.Clone(m.Format.Ladder), Adds: m.Run.Adds}
+	for j, size := range m.Sizes {
+		if !l.Omits(j) {
+			l.Kbps[j] = max(int(float64(size)/m.Length().Seconds())/bytesPerKbit, least)
+		}
+	}
+	return l
 }
 
 // shown returns the bytes of the pictures that were watched in a span. Before any segment that it has seen, it goes by the first, or else by the format.
@@ -54,6 +66,9 @@ func (l *layouts) shown(f figures, during span, format stream.Format) (bytes flo
 		part := left.within(span{one.from, left.to})
 		bytes += f.shownBy(one.Layout) * part.seconds() / during.seconds()
 		left.to = min(left.to, one.from)
+		if left.to <= left.from {
+			break
+		}
 	}
 	return bytes
 }

@@ -15,6 +15,10 @@ func TestTheRateThatWasShownFollowsTheLadder(t *testing.T) {
 	sign := func(at time.Duration, adds stream.Layers, ladder ...int) {
 		var signed stream.Manifest
 		signed.Due, signed.Format.Ladder, signed.Run.Adds = kickOff+at, ladder, adds
+		signed.Format.Segment = s
+		for _, kbps := range ladder {
+			signed.Sizes = append(signed.Sizes, 125*kbps)
+		}
 		clerk.Signed(&signed)
 	}
 	sign(0, 0, 400, 1, 3000)
@@ -32,6 +36,21 @@ func TestTheRateThatWasShownFollowsTheLadder(t *testing.T) {
 	if said := strings.Join(got.Sentences(), " "); !strings.Contains(said, "averaged 1.50 Mbps, and 2.00 Mbps was carried") {
 		t.Error(said)
 	}
+}
+
+func TestAStillPictureIsShownAtItsOwnRateAndNotTheLadders(t *testing.T) {
+	m := match(1, 0, time.Minute)
+	clerk := clerkOf(t.TempDir(), m)
+	var signed stream.Manifest
+	signed.Due, signed.Sizes = kickOff, []int{125 * 100, 0, 125 * 200}
+	signed.Format = stream.Format{Segment: s, Ladder: []int{400, 1, 3600}}
+	clerk.Signed(&signed)
+	seen := watched(10*s, 0, 10*s)
+	seen.Bytes[wire.ByViewers] = 10 * 125 * 300
+	clerk.Hear(seen)
+	got := must(clerk.Sum(m))
+	near(t, "shown", got.ShownKbps, 200, 0.001)
+	near(t, "saved", got.BytesSaved, 10*125*200, 0.001)
 }
 
 func TestAMinuteFromBeforeRatesCouldChangeIsShownAtItsLadder(t *testing.T) {
