@@ -30,7 +30,8 @@ func (c *encodeCmd) chooseLadder(ctx context.Context, cfg *encode.Config, log *s
 	if err != nil || len(c.LayersKbps) > 0 {
 		return client, err
 	}
-	if len(cfg.Ladder) == 0 && !c.Follow && wasChosen(client.LastLadder) {
+	inForce := len(cfg.Ladder) > 0
+	if !inForce && !c.Follow && wasChosen(client.LastLadder) {
 		log.Info("keeping the last match's rates; to have them follow the audience, add --follow", "layers_kbps", client.LastLadder)
 		cfg.Ladder = client.LastLadder
 	}
@@ -41,6 +42,9 @@ func (c *encodeCmd) chooseLadder(ctx context.Context, cfg *encode.Config, log *s
 	if len(cfg.Ladder) == 0 {
 		cfg.Ladder = encode.Following(rates)
 	} else if _, follows := encode.RatesOf(cfg.Ladder); !follows || !advised {
+		if inForce && advised {
+			log.Info("keeping the broadcast's fixed rates; to have them follow the audience, end the match, and restart the encoder with --follow once viewers have seen its end", "layers_kbps", cfg.Ladder)
+		}
 		return client, nil
 	}
 	cfg.Advice = client.Advice

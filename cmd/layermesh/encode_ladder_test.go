@@ -144,3 +144,12 @@ func TestEverySegmentHasKeyFramesUntilTheOriginWantsOne(t *testing.T) {
 		return nil
 	}})
 }
+
+func TestAnEncoderSaysWhyItDoesNotFollow(t *testing.T) {
+	origin := &adviser{status: ledger.Status{Format: stream.Format{Ladder: formerDefault}}, advice: ladder.First()}
+	var said strings.Builder
+	_, err := origin.encoder(t).chooseLadder(t.Context(), new(encode.Config), slog.New(slog.NewTextHandler(&said, nil)))
+	if err != nil || !strings.Contains(said.String(), "end the match") {
+		t.Errorf("it said %q, %v", &said, err)
+	}
+}
