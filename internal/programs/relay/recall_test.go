@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/ticket"
+	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/origin/settings"
 )
