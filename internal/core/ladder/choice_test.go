@@ -51,3 +51,13 @@ func TestItTurnsBackIfTheTideEndsJustPastThePhonesCap(t *testing.T) {
 		t.Errorf("in half an hour it changed %d times, and was over the cap for %d s", changes, over)
 	}
 }
+
+func TestARestartInMidChangeDoesNotEchoIt(t *testing.T) {
+	m := newMatch(t, 100, 3100)
+	m.run(2 * time.Minute)
+	m.coming[1].Top -= 100 // the encoder has this advice, and has yet to make it
+	m.restart()
+	if changes := m.run(time.Minute); changes > 2 {
+		t.Errorf("the rates changed %d times", changes)
+	}
+}

@@ -131,6 +131,7 @@ func (c *Controller) Review(now mesh.Time, s Situation) {
 }
 
 // track notes what is being made. Advice that has not been taken lapses, since the encoder may be heeding another member.
+// It adopts only rates that have lasted, or the encoder would follow its own echo for ever.
 func (c *Controller) track(now mesh.Time, s Situation) {
 	if now-c.reviewed > s.Segment+longBreak {
 		c.settled = now + settling
@@ -141,7 +142,8 @@ func (c *Controller) track(now mesh.Time, s Situation) {
 	if s.Made != c.status.Made {
 		c.changed, c.unheeded = now, 0
 	}
-	if now-c.advised > lapse+2*s.Segment && !s.Made.near(c.status.Advice) {
+	steady := now-c.changed > takesEffect+s.Segment || c.status.Advice == Rates{}
+	if steady && now-c.advised > lapse+2*s.Segment && !s.Made.near(c.status.Advice) {
 		if c.advised >= c.changed {
 			c.unheeded++
 		}
