@@ -82,6 +82,8 @@ This is `rtc-following` with 400 viewers, an origin of 12 Mbps and no halftime, 
 | 30% | 400 + 3,600 | 400 + 1,000 + 2,000 | 2,065, now 1,969 | 386, now 1,169 |
 
 - **One viewer of five is no share.** Counting it cost `ladder/handful` 6% of its picture, so one viewer may always be left out.
+- **A middle that the mesh could not carry** looked better than leaving viewers out, and on real processes was withdrawn 2 s after it came. A middle must now fit whole.
+  So where the supply is about 2 Mbps, the top comes down to fit the narrow fifth: from 1,550 to 920 in one real run. The `ladder` cause lost 1% of its picture, 0.449 to 0.444, and its baseline was saved.
 - **A cap was a trap.** Once the ladder had come down to fit it, no step of 15% was a gain, so with 12% of phones or more it stayed at 1,480 in all whatever the supply.
   It now heads for the best ladder that the supply allows, through steps that are worse, and turns back if the tide has not followed in 45 s.
 

@@ -61,7 +61,7 @@ func (a *audience) leftOut(r Rates, spare float64) float64 {
 	return a.under(spare*float64(r.Base+second)) - a.under(spareDownload*float64(r.Base+middles[1]))
 }
 
-// best returns the rates to have in place of the present ones, within a total. If no top fits that, it has the least.
+// best returns the rates to have in place of the present ones, within a total. If no top fits that, it has the least. It has a middle only if there is room for all of it.
 func (a *audience) best(present Rates, most int, in room) Rates {
 	best, highest := Rates{Base: present.Base, Top: leastTop}, math.Inf(-1)
 	for _, middle := range middles {
@@ -71,6 +71,9 @@ func (a *audience) best(present Rates, most int, in room) Rates {
 		}
 		for top := float64(most - r.Base - middle); top >= max(leastTop, leastGap*float64(middle)); top /= topStep {
 			r.Top = int(top) / 10 * 10
+			if middle > 0 && a.served(r, spareDownload, in) < 1 {
+				continue
+			}
 			if worth := a.worth(r, spareDownload, in) - cost; worth > highest {
 				best, highest = r, worth
 			}

@@ -61,3 +61,16 @@ func TestARestartInMidChangeDoesNotEchoIt(t *testing.T) {
 		t.Errorf("the rates changed %d times", changes)
 	}
 }
+
+func TestItAddsNoMiddleThatTheMeshCannotCarry(t *testing.T) {
+	for supply := 1500.0; supply <= 2000; supply += 50 {
+		m := newMatch(t, 78, supply)
+		m.join(22, 1300)
+		for range 120 {
+			m.run(time.Second)
+			if r := m.made; r.Middle > 0 && float64(r.Base+r.Middle+r.Top*78/100) > supply {
+				t.Fatalf("from a supply of %.0f it makes %+v", supply, r)
+			}
+		}
+	}
+}
