@@ -74,3 +74,5 @@ Never interrupting a block that has been begun, and keeping a hurried mesh to th
 - After an outage the origin spends 40% of its first second on manifests, and then up to 38% on visits that viewers began while it was away.
 - `rtc-tight-two-seconds` is not mended. With 200 viewers it settles after about 30 s, with a tenth of the upload to spare, and with 1,000 it never does. Knowing that every download is wide changed nothing there.
 - In about one rush of three, some viewer waits for about 30 s.
+
+The switches with which these trials were made are in commit 4ac738ae, which is in the history but not in the code.
