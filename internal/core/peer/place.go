@@ -82,7 +82,7 @@ func (p *Peer) waited(now mesh.Time) float64 {
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	held, all := p.lanes.Held()
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Lacking: all - held, Room: p.lanes.Room(), InHand: p.plan.InHand(now), Watching: p.playout.Watching(),
+		Delay: p.window.Format().Delay, Lacking: all - held, Late: p.lanes.Late(p.plan.InHand(now)), Room: p.lanes.Room(), InHand: p.plan.InHand(now), Watching: p.playout.Watching(),
 		Brings: p.budget.Goodput() / p.window.Format().Rate(1), Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Served:  p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 		Excused: p.parents.Alive(now) < parents.Few && p.playout.Watching() || p.congestion.Choked(now) || p.plan.CatchingUp(now),

@@ -154,6 +154,7 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
+	slot.Backlog = float64(seg.Due-now) < (1-serving.BacklogAge)*float64(seg.Format.Delay)
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
 	s.chooseRoots(now)

@@ -32,6 +32,7 @@ type lanes struct {
 	turn      uint8
 	whole     bool
 	placed    bool
+	firm      stream.Stripes
 	held      stream.Stripes
 	before    stream.Stripes // that it held before the changes
 	changes   []change       // the latest, oldest first
@@ -143,7 +144,7 @@ func (s *Server) leastValued(evenPlaced bool) (child *Child, stripe int) {
 	for _, c := range s.children {
 		for k := range c.lanes.held.All() {
 			value := int(c.lanes.feeds[k])
-			if c.lanes.placed {
+			if !c.lanes.yields(k) {
 				value += math.MaxUint8
 			}
 			if value <= least && (evenPlaced || c.lanes.yields(k)) {
@@ -155,7 +156,7 @@ func (s *Server) leastValued(evenPlaced bool) (child *Child, stripe int) {
 }
 
 // yields reports whether a lane may be taken for a child with a place.
-func (l *lanes) yields(stripe int) bool { return !l.placed && l.feeds[stripe] < 2 }
+func (l *lanes) yields(stripe int) bool { return !l.placed && !l.firm.Has(stripe) }
 
 // room returns how many more lanes a child could have.
 func (s *Server) room(c *Child) int {
@@ -180,7 +181,7 @@ func (s *Server) room(c *Child) int {
 func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	l := &c.lanes
 	l.turn, l.placed, l.feeds = m.Turn, m.Placed, m.Feeds
-	l.whole = m.Whole
+	l.whole, l.firm = m.Whole, m.Firm
 	added, given := m.Stripes&^l.held, (l.held &^ m.Stripes).Len()
 	s.release(c, l.held&^m.Stripes, m.From)
 	for k := range added.All() {

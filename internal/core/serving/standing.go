@@ -4,7 +4,6 @@ package serving
 // Any child may have one for manifests. One for blocks is a lane, and must be granted (grants.go).
 
 import (
-	"math"
 	"slices"
 
 	"layermesh/internal/core/knob"
@@ -13,6 +12,9 @@ import (
 	"layermesh/internal/core/wire"
 )
 
+var kLast = knob.F("yield", 8)
+var kCap = knob.F("cap", 4)
+var BacklogAge = knob.F("backlog", 0.45)
 var kLead = knob.F("lead", 0.8)
 
 // stand replaces a child's standing requests by those in a message.
@@ -50,6 +52,7 @@ func (s *Server) pass(now mesh.Time, c *Child, slot *Slot, piece int) {
 		if c.manifests != 0 && c.manifests <= slot.Seq && c.Offered == nil {
 			s.accept(now, c, slot, wire.Want{Ref: ref})
 		}
+	case slot.Backlog:
 	case c.lanes.carries(slot.StripeOf(piece), slot.Seq) && !slices.Contains(c.lanes.cancelled[:], ref) && s.queued(c, ref) < 0:
 		s.queue = append(s.queue, request{Ref: ref, child: c, slot: slot, size: slot.Len(piece), since: now, expiry: mesh.Never, lane: true})
 	}
@@ -76,13 +79,19 @@ func (s *Server) leaveOut(c *Child, ref wire.Ref) {
 func (r *request) turn() float64 {
 	turn := float64(r.Seq)
 	if r.held() {
-		turn -= kLead * math.Log2(1+float64(r.child.lanes.feeds[r.slot.StripeOf(r.Piece)]))
+		reach := float64(r.child.lanes.feeds[r.slot.StripeOf(r.Piece)])
+		turn -= kCap * reach / (reach + 3)
+	}
+	if r.yields() {
+		turn += kLast
 	}
 	if r.sent > 0 {
 		turn -= kLead / 2
 	}
 	return turn
 }
+
+func (r *request) yields() bool { return r.held() && r.child.lanes.yields(r.slot.StripeOf(r.Piece)) }
 
 // firstOfBase returns the place of the request to serve while any lane has a block waiting, or else -1.
 // Repairs take their turns among the lanes, unless those are behind.
@@ -95,13 +104,13 @@ func (s *Server) firstOfBase(now mesh.Time) int {
 			if lane < 0 || r.turn() < s.queue[lane].turn() {
 				lane = i
 			}
-		case !r.standby && r.held() && r.slot.LayerOf(r.Piece) == 0 && r.child.lanes.placed && s.Greed(r.child) <= fairGreed:
+		case !r.standby && r.held() && r.slot.LayerOf(r.Piece) == 0 && !r.yields() && s.Greed(r.child) <= fairGreed:
 			if repair < 0 || r.turn() < s.queue[repair].turn() {
 				repair = i
 			}
 		}
 	}
-	if lane >= 0 && repair >= 0 && s.queue[repair].turn() < s.queue[lane].turn() && (s.queue[repair].sent > 0 || s.grants.spare > 0) {
+	if lane >= 0 && repair >= 0 && s.queue[repair].turn() < s.queue[lane].turn() && (s.queue[repair].sent > 0 || s.grants.spare > 0 || s.queue[lane].yields()) {
 		return repair
 	}
 	return lane
@@ -110,7 +119,7 @@ func (s *Server) firstOfBase(now mesh.Time) int {
 // backlog returns how long the lanes have had blocks waiting, in segments.
 func (s *Server) backlog(now mesh.Time) float64 {
 	for i := range s.queue {
-		if r := &s.queue[i]; r.lane && r.child.pace == 0 {
+		if r := &s.queue[i]; r.lane && r.child.pace == 0 && !r.yields() {
 			return float64(now-r.since) / float64(s.newest.Format.Segment)
 		}
 	}

@@ -15,18 +15,19 @@ type Lanes struct {
 	Placed  bool  // the child has a place, so it may take lanes from those that have none
 	Whole   bool  // all its base is on lanes and on time, so it is in no hurry for adverts
 	Stripes stream.Stripes
+	Firm    stream.Stripes           // those that others count on, so that they are not to be taken even if it has no place
 	From    uint32                   // the first segment for which the change holds
 	Feeds   [stream.MaxStripes]uint8 // how many children it feeds with each stripe
 }
 
 func (m *Lanes) append(b []byte) []byte {
 	b = be.AppendUint16(append(b, m.Turn, flagByte(m.Placed), flagByte(m.Whole)), uint16(m.Stripes))
-	b = binary.AppendUvarint(b, uint64(m.From))
+	b = binary.AppendUvarint(be.AppendUint16(b, uint16(m.Firm)), uint64(m.From))
 	return appendEach(b, m.Feeds)
 }
 
 func (r *reader) lanes() Lanes {
-	m := Lanes{Turn: r.u8(), Placed: r.flag(), Whole: r.flag(), Stripes: stream.Stripes(r.u16()), From: r.seq()}
+	m := Lanes{Turn: r.u8(), Placed: r.flag(), Whole: r.flag(), Stripes: stream.Stripes(r.u16()), Firm: stream.Stripes(r.u16()), From: r.seq()}
 	m.Feeds = r.each()
 	return m
 }

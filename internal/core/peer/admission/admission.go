@@ -28,13 +28,16 @@ const (
 )
 
 var (
-	kAll = knob.F("all", 0)
+	kLoose = knob.F("loose", 0)
+	kHand  = knob.F("hand", 0.3)
+	kRoom  = int(knob.F("room", 6))
+	kAll   = knob.F("all", 0)
 	// A newcomer gives up when it has gained no lane for about patience.
 	patience = time.Duration(knob.F("patience", 4) * float64(time.Second))
 	// One with a place gives it up when it has lacked a lane for about forbearance, and has under bareHand of the base.
 	forbearance = time.Duration(knob.F("forbear", 8) * float64(time.Second))
 	bareHand    = knob.F("bare", 0.25)
-	kSteady     = time.Duration(knob.F("steady", 1) * float64(time.Second))
+	kSteady     = knob.F("steady", 0.3)
 )
 
 // State is where a viewer stands.
@@ -51,6 +54,7 @@ const (
 type Reading struct {
 	Delay    time.Duration
 	Lacking  int     // stripes for which it has no lane
+	Late     bool    // some come too late to be counted on
 	Room     int     // lanes that its parents would grant it
 	Brings   float64 // the video that the viewer can send
 	Measured bool    // which is more than a guess
@@ -95,7 +99,7 @@ func (g *Gate) Introduced(at mesh.Time) { g.since = at }
 func (g *Gate) EverQueued() bool { return g.waits > 0 }
 
 // Full reports whether a picture might not last.
-func (g *Gate) Full() bool { return !g.secure }
+func (g *Gate) Full() bool { return g.state != Placed }
 
 // Review takes a reading, about twice a second and at each skip. It reports whether the viewer has joined or left the queue.
 func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
@@ -104,13 +108,13 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	g.brings = max(g.brings+smoothing*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
 	g.inHand += smoothing * (r.InHand - g.inHand)
-	if r.Lacking > 0 {
+	if r.Lacking > r.Room || r.Late {
 		g.lacked = now
 	}
-	if r.Lacking < g.fewest && g.state == Standby || r.Lacking == 0 || r.Excused || !r.Served {
+	if r.Lacking < g.fewest && g.state == Standby || r.Lacking == 0 && (!r.Late || g.state == Placed) || r.Excused || !r.Served {
 		g.fewest, g.gained = r.Lacking, now
 	}
-	g.secure = now-g.lacked >= kSteady || now-g.since > r.Delay && g.inHand >= ampleHand
+	g.secure = g.state == Placed && r.Lacking <= 1 && !r.Late && g.lacked < g.since+3*r.Delay && kLoose > 0 || now-g.lacked >= time.Duration(kSteady*float64(r.Delay)) || now-g.since > r.Delay && g.inHand >= ampleHand
 
 	next := g.next(now, r)
 	if kAll > 0 {
@@ -139,7 +143,7 @@ func (g *Gate) next(now mesh.Time, r Reading) State {
 		return Placed
 	case g.state == Queued && (now > g.until || r.Room >= r.Lacking):
 		return Standby
-	case g.state == Standby && (g.secure || r.Lacking == 0):
+	case g.state == Standby && (g.secure || r.Lacking == 0 && r.Room >= kRoom):
 		return Placed
 	case g.state == Standby && stuck > float64(patience) && g.inHand < ampleHand:
 		return Queued

@@ -100,6 +100,9 @@ func (f *Fetcher) forgetSlices(i int) {
 // Expect takes in the slices that have waited for a new manifest. It returns the address of any parent that sent a bad one.
 func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) (culprit mesh.Addr) {
 	f.manifestAt[m.Seq%stream.MaxWindow] = now
+	if slot := f.Window.Slot(m.Seq); slot != nil && f.Clock.Known() {
+		slot.Backlog = f.Clock.Age(now, m) > serving.BacklogAge+float64(manifestAge)/float64(m.Format.Delay)
+	}
 	for k := 0; k < len(f.early) && f.Window.Slot(m.Seq) != nil; k++ {
 		if e := f.early[k]; e.Seq == m.Seq {
 			if _, err := f.take(now, e.parent, &e.Piece, e.body, 0); err != nil {
@@ -118,11 +121,14 @@ func (f *Fetcher) travelled(now mesh.Time, m *stream.Manifest) float64 {
 
 // noteBase tells the router of a block of the base, and its lane's parent if it came from another.
 func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, unasked bool) {
-	if slot.LayerOf(piece) > 0 || !f.Clock.Known() {
+	if slot.LayerOf(piece) > 0 || slot.Backlog || !f.Clock.Known() {
 		return
 	}
 	b := lanes.Block{Seq: slot.Seq, Stripe: slot.StripeOf(piece), Age: f.travelled(now, slot.Manifest)}
 	f.Lanes.Came(now, b, i, unasked)
+	if unasked {
+		f.Downlink.Reserve(slot.Len(piece))
+	}
 	if unasked && f.subscriptions[i].noteLane(now, f.queue) {
 		f.news = true
 	}
@@ -140,7 +146,7 @@ func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, 
 // takeOff has a block's lane leave it out, since it is being had from another parent.
 func (f *Fetcher) takeOff(other int, ref wire.Ref) {
 	slot := f.Window.Slot(ref.Seq)
-	if slot == nil || !slot.Base().Has(ref.Piece) || f.Window.OffLanes(ref.Seq).Has(ref.Piece) {
+	if slot == nil || slot.Backlog || !slot.Base().Has(ref.Piece) || f.Window.OffLanes(ref.Seq).Has(ref.Piece) {
 		return
 	}
 	carrier := f.Lanes.Carrier(slot.StripeOf(ref.Piece), ref.Seq)
@@ -153,6 +159,7 @@ func (f *Fetcher) takeOff(other int, ref wire.Ref) {
 }
 
 var kAny = knob.F("any", 0)
+var kQ = knob.F("q", 0.8)
 var kIdle = time.Duration(knob.F("idle", 150)) * time.Millisecond
 
 // Needed returns the parents that have granted more lanes than the fewest.
@@ -187,7 +194,7 @@ func (f *Fetcher) unhurried(now mesh.Time) (set parents.Set) {
 func (f *Fetcher) awaitLanes(now mesh.Time) {
 	for slot := range f.Window.All() {
 		missing := slot.Base() &^ slot.Have
-		if missing == 0 || !f.Window.Contains(slot.Seq) {
+		if missing == 0 || slot.Backlog || !f.Window.Contains(slot.Seq) {
 			continue
 		}
 		missing &^= f.Window.OffLanes(slot.Seq)
@@ -200,10 +207,16 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 				continue
 			}
 			begun := f.arriving(carrier, ref) >= 0
+			if !begun && f.Lanes.Doubts(b, carrier) {
+				if q := f.Parents.At(carrier); f.Window.Holders(slot.Seq, piece).Has(carrier) && !q.Unreliable() {
+					q.TimeOut()
+				}
+				continue
+			}
 			switch wait := f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)); {
 			case wait == lanes.OnTime:
 				f.outlook.await(ref)
-			case wait == lanes.Late || begun || f.Window.Holders(slot.Seq, piece).Has(carrier):
+			case wait == lanes.Late || (begun || f.Window.Holders(slot.Seq, piece).Has(carrier)) && f.Clock.Age(now, slot.Manifest) < kQ:
 				f.outlook.queue(ref)
 			}
 		}

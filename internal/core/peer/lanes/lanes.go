@@ -27,6 +27,7 @@ const (
 )
 
 var (
+	kLate     = knob.F("late", 0.15)
 	kWhole    = time.Duration(knob.F("whole", 2000)) * time.Millisecond
 	kHold     = time.Duration(knob.F("hold", 1000)) * time.Millisecond
 	kEarly    = knob.F("early", 0.1)
@@ -42,7 +43,7 @@ var (
 
 // Viewer is where the viewer stands.
 type Viewer struct {
-	Placed, Queued, Roomy bool
+	Placed, Queued, Starved, Cramped bool
 }
 
 // Block is one of the base. Its age is a part of the delay.
@@ -177,11 +178,21 @@ func (r *Router) blocks(slot *serving.Slot, k int) (set stream.Set) {
 // Held returns how many stripes have a lane, and how many there are.
 func (r *Router) Held() (held, all int) {
 	for k := range r.stripes {
-		if r.lanes[k].parent != none {
+		if r.lanes[k].parent != none || r.lanes[k].asked != none && r.lanes[k].askedFrom == r.lanes[k].from {
 			held++
 		}
 	}
 	return held, r.stripes
+}
+
+// Late reports whether any stripe has been coming too late to be repaired.
+func (r *Router) Late(inHand float64) bool { return 1-inHand > r.last()+kLate }
+
+func (r *Router) last() float64 { return min(0.4+kLast/r.window.Format().Delay.Seconds(), 0.8) }
+
+// Doubts reports whether a block's carrier has yet to deliver anything, and should have by now.
+func (r *Router) Doubts(b Block, i int) bool {
+	return !r.parents.At(i).Proven() && b.Age > r.lanes[b.Stripe].reckoned+kEarly+0.3/r.window.Format().Delay.Seconds()
 }
 
 // From returns how many lanes a parent has granted.
@@ -198,7 +209,7 @@ func (r *Router) Room() (n int) {
 // Owed returns the blocks of a segment that the viewer's children count on.
 func (r *Router) Owed(slot *serving.Slot) (blocks stream.Set) {
 	for k := range r.stripes {
-		if r.server.Fed(k) > 0 && slot.Seq >= r.lanes[k].fedFrom {
+		if r.server.Fed(k) > 0 && !slot.Backlog && slot.Seq >= r.lanes[k].fedFrom {
 			blocks |= r.blocks(slot, k)
 		}
 	}
@@ -354,6 +365,9 @@ func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 	for k := range r.stripes {
 		if l := &r.lanes[k]; l.parent == i || l.asked == i {
 			m.Stripes |= stream.Stripe(k)
+		}
+		if !m.Placed && r.server.Fed(k) >= 2 {
+			m.Firm |= stream.Stripe(k)
 		}
 		m.Feeds[k] = uint8(r.claim(k))
 	}

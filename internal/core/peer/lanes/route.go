@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	kCramp  = knob.F("cramp", 1)
 	kPot    = knob.F("pot", 2)
 	kReal   = knob.F("real", 0.3)
 	kSlack  = knob.F("slack", 0)
@@ -25,7 +26,7 @@ var (
 	kHyst   = knob.F("hyst", 0.05)
 	kEvery  = knob.F("every", 1)
 	kSettle = knob.F("settle", 2)
-	kLayer  = knob.F("layer", 0.02)
+	kLayer  = knob.F("layer", 0.04)
 	kOn     = knob.F("on", 1)
 )
 
@@ -100,7 +101,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 		r.change(l.asked, l.askedFrom)
 		l.asked = none
 	}
-	if l.parent != none && (!r.wants(k) || r.parents.At(l.parent).Quiet(now)) {
+	if l.parent != none && (!r.wants(k) || r.parents.At(l.parent).Quiet(now) || !r.parents.At(l.parent).Proven() && r.parents.At(l.parent).Unreliable()) {
 		r.leave(k, next)
 	}
 	switch {
@@ -118,7 +119,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 	} else if (r.viewer.Placed || r.homes.Has(k)) && (l.parent != none || r.server.Fed(k) > 0) {
 		r.ages[k] = l.reckoned
 	}
-	if l.parent != none && r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
+	if l.parent != none && (r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 || r.viewer.Placed != r.links[l.parent].told.Placed) {
 		r.change(l.parent, next)
 	}
 }
@@ -137,6 +138,10 @@ func (r *Router) claim(k int) int {
 func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), kRank) }
 
 func (r *Router) wants(k int) bool {
+	if r.viewer.Cramped && kCramp > 0 {
+		return false
+	}
+
 	return !r.viewer.Queued || r.homes.Has(k) || r.homes == 0 && r.homesWanted() > 0
 }
 
@@ -147,8 +152,11 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 		return math.Inf(1)
 	}
 	if i != l.parent && !q.IsOrigin() {
+		if r.viewer.Starved {
+			return math.Inf(1)
+		}
 		// Whoever has it later than the viewer may be having it from the viewer.
-		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+kSlack/r.window.Format().Delay.Seconds() && (l.parent != none || !r.ahead(i, k)) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
+		if r.feeds(k) > 0 && r.offered(i, k) > l.floor && l.parent != none || r.feeds(k) > 0 && l.parent == none && !r.ahead(i, k) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
 			return math.Inf(1)
 		}
 		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
