@@ -110,7 +110,10 @@ type Seeder struct {
 	shown      []*stream.Manifest
 	newest     uint32 // that has been announced
 	line       line
-	draws      [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
+	draws      [stream.MaxStripes]uint64 // that decide who has each stripe of the base
+	rooted     [stream.MaxStripes]uint32 // the segment after which each stripe's roots can be judged
+	ideal      float64
+	copies     int // of each stripe, on lanes
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog
@@ -152,8 +155,13 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
+	slot.Backlog = float64(seg.Due-now) < (1-serving.BacklogAge)*float64(seg.Format.Delay)
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
+	if serving.Laned(seg.Format) {
+		s.chooseRoots(now)
+	}
+	s.countLanes(now, &s.seeds[len(s.seeds)-1])
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
@@ -313,6 +321,9 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	}
 	if len(juniors) == 0 {
 		return false
+	}
+	if leaves := slices.DeleteFunc(slices.Clone(juniors), func(c *serving.Child) bool { return c.Roots != 0 }); len(leaves) > 0 {
+		juniors = leaves
 	}
 	oldest := slices.MinFunc(juniors, bySince)
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })

@@ -23,11 +23,12 @@ type Cache struct {
 
 // Slot is what a node holds of one segment.
 type Slot struct {
-	held  bool // this and seq spare a lookup the trip to the manifest
-	seq   uint32
-	Have  stream.Set
-	Asked [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
-	cache *Cache
+	held    bool // this and seq spare a lookup the trip to the manifest
+	seq     uint32
+	Backlog bool // it was old when its manifest came, so lanes do not carry it
+	Have    stream.Set
+	Asked   [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
+	cache   *Cache
 	stream.Segment
 	copies [stream.MaxPieces]uint8
 }

@@ -27,8 +27,6 @@ type request struct {
 	at, overdue mesh.Time
 	standby     bool
 	failed      bool // it has been counted against the parent
-	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
-	priority    uint8
 	slices      assembly
 }
 
@@ -48,7 +46,7 @@ type requests struct {
 }
 
 func (rs *requests) add(r request) {
-	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece && !r.standing {
+	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece {
 		rs.blocks[r.parent]++
 	}
 }
@@ -69,7 +67,7 @@ func (rs *requests) close(parent int, ref wire.Ref) (request, bool) {
 		return request{}, false
 	}
 	r := rs.all[i]
-	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece && !r.standing {
+	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece {
 		rs.blocks[parent]--
 	}
 	return r, true
@@ -93,6 +91,8 @@ func (rs *requests) askedOf(ref wire.Ref) (set parents.Set) {
 type pending struct {
 	open     stream.Set
 	expected stream.Set // those of them that should come in time
+	lanes    stream.Set // and those that should on lanes
+	queued   stream.Set // those that are late on lanes, in their parents' queues
 }
 
 // outlook is a ring of those, as long as the window, as of one round.
@@ -108,6 +108,15 @@ func (o outlook) add(ref wire.Ref, expected bool) {
 		p.expected |= stream.Only(ref.Piece)
 	}
 }
+
+// await notes a block that a lane should bring in time.
+func (o outlook) await(ref wire.Ref) {
+	p := &o[int(ref.Seq)&(len(o)-1)]
+	p.expected |= stream.Only(ref.Piece)
+	p.lanes |= stream.Only(ref.Piece)
+}
+
+func (o outlook) queue(ref wire.Ref) { o[int(ref.Seq)&(len(o)-1)].queued |= stream.Only(ref.Piece) }
 
 // lacks reports whether some of a holding could be asked for, and was not on its way at the last round.
 func (o outlook) lacks(h wire.Holding, slot *serving.Slot) bool {

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -16,6 +17,20 @@ const (
 	recency = 5 * time.Millisecond
 )
 
+var (
+	staleReceipt  = time.Duration(knob.F("stale", 100)) * time.Millisecond
+	laneReceipt   = time.Duration(knob.F("urgent", 100)) * time.Millisecond
+	laneKeepalive = time.Duration(knob.F("keep", 1400)) * time.Millisecond
+)
+
+// noteLane notes a block that no request will follow. Its parent measures its uplink by fresh receipts.
+func (s *subscription) noteLane(now mesh.Time, lag time.Duration) (owed bool) {
+	since := now - s.told
+	owed = since > laneKeepalive || since > urgentReceipt && s.receipt.Delay > laneReceipt+lag
+	s.changed = s.changed || owed
+	return owed
+}
+
 // subscription is the state of the conversation with one parent.
 type subscription struct {
 	since  mesh.Time // when the parent was last sent a Subscribe
@@ -23,7 +38,9 @@ type subscription struct {
 
 	told       mesh.Time // when it was last sent that or a Request
 	toldAim    int
-	standing   standing
+	manifests  uint32      // the first of the standing request for them, or 0
+	cancels    []wire.Want // of blocks that its lanes need not bring
+	changed    bool        // either of those, since it was told
 	hasReceipt bool
 	receipt    wire.Receipt
 
@@ -43,7 +60,14 @@ type subscription struct {
 // renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.
 func (s *subscription) renew(now mesh.Time, aim int) {
 	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
-	s.standing = standing{}
+	s.manifests, s.cancels = 0, nil
+}
+
+// cancel has the parent told that a block is no longer wanted, if there is room in the next message.
+func (s *subscription) cancel(ref wire.Ref) {
+	if len(s.cancels) < wire.MaxWants/4 {
+		s.cancels, s.changed = append(s.cancels, wire.Want{Ref: ref, Cancel: true}), true
+	}
 }
 
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
@@ -73,7 +97,7 @@ func (s *subscription) abandon(until mesh.Time) { s.earned, s.owing = s.earned-1
 
 // time keeps a slice's delay for the next receipt. The quickest met the least besides the parent's queue.
 func (s *subscription) time(r wire.Receipt) {
-	if s.stuck = 0; !s.hasReceipt || r.Delay <= s.receipt.Delay+recency {
+	if s.stuck = 0; !s.hasReceipt || r.Delay <= s.receipt.Delay+recency || r.Sent.Since(s.receipt.Sent) > staleReceipt {
 		s.hasReceipt, s.receipt = true, r
 	}
 }
@@ -84,7 +108,7 @@ func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration, conges
 	if congested { // a message that is lost would hold up the next request to that parent
 		return now-s.told > 2*keepalive
 	}
-	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
+	return s.toldAim != aim || s.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
 // owesReceipt reports whether one should go to the origin, which sends no more unasked while it waits for it.
@@ -95,6 +119,6 @@ func (s *subscription) owesReceipt(now mesh.Time) bool {
 // tell returns the receipt, if any, for a Request that is being sent.
 func (s *subscription) tell(now mesh.Time, aim int) (r wire.Receipt, ok bool) {
 	r, ok = s.receipt, s.hasReceipt
-	s.told, s.toldAim, s.hasReceipt = now, aim, false
+	s.told, s.toldAim, s.hasReceipt, s.changed, s.cancels = now, aim, false, false, s.cancels[:0]
 	return r, ok
 }
