@@ -1,7 +1,7 @@
 package seeder
 
-// Each stripe of the base enters the mesh on a few lanes. Whole trees hang from those, so they stay with the same children
-// for as long as the stripe spreads.
+// Where the delay is short, each stripe enters the mesh on a few lanes. Whole trees hang from those, so they stay with
+// the same children, its roots, for as long as the stripe spreads.
 
 import (
 	"cmp"
@@ -16,82 +16,113 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-var (
-	// Lanes take up to laneUse of the base's part of the upload. The rest is for what children need.
-	laneUse = knob.F("laneuse", 0.8)
+var upperRoots = int(knob.F("upperroots", 3))
+
+const (
+	// Lanes take about laneShare of the upload. The rest is for headers, manifests, the tracker, and what children need.
+	laneShare = 0.52
+	// Each segment has copiesGain of the say in how many roots that allows. The number changes only when it is out by copiesSlack of itself.
+	copiesGain  = 0.1
+	copiesSlack = 0.25
 	// A root gives way only to one that has incumbency times its claim.
-	incumbency = knob.F("incumb", 8)
-	// No claim of speed counts beyond rootBases.
-	rootBases = knob.F("rootbases", 6)
-	kLot      = knob.F("lot", 0.5)
+	incumbency = 8
+	// No claim of speed counts beyond rootSpeed times a stripe's layers.
+	rootSpeed = 6
+	// A root sends receipts all the time, so one that has sent none for rootSilence has probably gone.
+	rootSilence = 800 * time.Millisecond
+	// rootAge is how old a block is when the origin has it.
+	rootAge = 0.001
 )
 
-// rootAge is how old a block is when the origin has it.
-const rootAge = 0.001
+// roots is how the stripes are shared out.
+type roots struct {
+	draws  [stream.MaxStripes]uint64 // that decide the children's lots for each
+	judged [stream.MaxStripes]uint32 // the first segment by which its present roots can be
+	ideal  float64
+	copies int // of the base
+}
 
 // chooseRoots says which children may have each stripe's lanes.
 func (s *Seeder) chooseRoots(now mesh.Time) {
-	f, children := s.server.Newest().Format, slices.Clone(s.server.Children())
-	children = slices.DeleteFunc(children, func(c *serving.Child) bool {
-		return c.Throttled || c.Aim == 0 || c.Narrow && c.Roots == 0 || c.Roots != 0 && c.Testimony.Awaited != 0 && now-max(c.Heard(), c.Testimony.Awaited) > 800*time.Millisecond
-	})
+	m := s.server.Newest()
+	wanted := m.Stripes(s.line.layers())
 	for _, c := range s.server.Children() {
-		if !slices.Contains(children, c) {
-			c.Roots = 0
-		}
+		c.Roots &= wanted & s.mayRoot(now, c, m)
 	}
-	copies, ages, claims := s.laneCopies(f), [stream.MaxStripes]float64{}, map[*serving.Child]float64{}
-	for k := range f.Stripes() {
-		lost := s.lost(k)
-		if s.draws[k] == 0 || lost {
-			knob.Count("redraws")
-			s.draws[k] = s.rng.Uint64()
-		}
-		for _, c := range children {
-			claims[c] = s.rootClaim(now, c, k, !lost)
-		}
-		slices.SortStableFunc(children, func(a, b *serving.Child) int { return cmp.Compare(claims[b], claims[a]) })
-		for i, c := range children {
-			if c.Roots.Has(k) != (i < copies) {
-				knob.Count("reroots")
-			}
-			c.Roots &^= stream.Stripe(k)
-			if i < copies {
-				c.Roots |= stream.Stripe(k)
-			}
-		}
-		ages[k] = rootAge
+	s.countCopies(m.Format)
+	for k := range stream.MaxStripes {
+		s.server.OfferStripe(k, 0)
 	}
-	s.server.Offer(now, s.up.Goodput(), &ages)
+	for k := range wanted.All() {
+		s.root(now, m, k)
+		s.server.OfferStripe(k, rootAge)
+	}
+	s.server.ReviewGrants(now, s.up.Goodput())
 }
 
-// laneCopies returns how many lanes each stripe is to have. It keeps to the last number until that is well out.
-func (s *Seeder) laneCopies(f stream.Format) int {
-	upper := 0.0
+// mayRoot returns the stripes that a child is fit for.
+func (s *Seeder) mayRoot(now mesh.Time, c *serving.Child, m *stream.Manifest) stream.Stripes {
+	silent := c.Testimony.Awaited != 0 && now-max(c.Heard(), c.Testimony.Awaited) > rootSilence
+	if c.Throttled || silent || c.Narrow && c.Roots == 0 {
+		return 0
+	}
+	return m.Stripes(c.Aim)
+}
+
+// countCopies works out how many roots each stripe of the base is to have. The other layers have fewer.
+func (s *Seeder) countCopies(f stream.Format) {
+	r, upper := &s.roots, 0.0
 	for layer := 1; layer < s.line.layers(); layer++ {
 		upper += (f.Rate(layer+1) - f.Rate(layer)) * min(2*s.wanting[layer]/max(s.wanting[0], 1), 1)
 	}
-	ideal := laneUse * s.line.upload * originVideo * baseFavour / (baseFavour*f.Rate(1) + upper)
-	s.ideal += (ideal - s.ideal) * 0.1
-	if s.copies == 0 {
-		s.ideal = ideal
+	ideal := laneShare * s.line.upload / (f.Rate(1) + upper/baseFavour)
+	r.ideal += copiesGain * (ideal - r.ideal)
+	if r.copies == 0 || r.ideal > 2*ideal {
+		r.ideal = ideal
 	}
-	if math.Abs(s.ideal-float64(s.copies)) > max(0.75, 0.25*s.ideal) || s.copies == 0 {
-		s.copies = max(int(s.ideal+0.5), 1)
+	if r.copies == 0 || math.Abs(r.ideal-float64(r.copies)) > max(3*copiesSlack, copiesSlack*r.ideal) {
+		r.copies = max(int(r.ideal+0.5), 1)
 	}
-	return max(s.copies, 1)
 }
 
-// originVideo is about the part of the origin's upload that is left for blocks.
-const originVideo = 0.65
+// root gives a stripe to the children with the best claims.
+func (s *Seeder) root(now mesh.Time, m *stream.Manifest, stripe int) {
+	lost := s.lost(stripe)
+	if s.roots.draws[stripe] == 0 || lost {
+		s.roots.draws[stripe], s.roots.judged[stripe] = s.rng.Uint64(), m.Seq+1
+	}
+	type claimant struct {
+		*serving.Child
+		claim float64
+	}
+	var all []claimant
+	for _, c := range s.server.Children() {
+		rooted := c.Roots.Has(stripe) && !lost
+		c.Roots &^= stream.Stripe(stripe)
+		if s.mayRoot(now, c, m).Has(stripe) {
+			all = append(all, claimant{c, s.rootClaim(now, c, m, stripe, rooted)})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b claimant) int { return cmp.Compare(b.claim, a.claim) })
+	copies := s.roots.copies
+	if m.StripeLayer(stripe) > 0 {
+		copies = min((copies+1)/baseFavour, upperRoots)
+	}
+	for _, c := range all[:min(copies, len(all))] {
+		c.Roots |= stream.Stripe(stripe)
+	}
+}
 
-// lost reports, once for each segment, whether most children need a late block of a stripe: its roots have not passed it on.
+// lost reports whether most children need a late block of a stripe: its roots have not passed it on.
 func (s *Seeder) lost(stripe int) bool {
 	for i := range s.seeds {
 		sd := &s.seeds[i]
-		for piece := range sd.Base().All() {
-			if sd.late && !sd.held && sd.seq > s.rooted[stripe] && sd.StripeOf(piece) == stripe && 2*sd.block[piece].needy > s.wanting[0] {
-				s.rooted[stripe] = s.newest + 1
+		if !sd.late || sd.held || sd.seq < s.roots.judged[stripe] {
+			continue
+		}
+		for piece := range sd.Blocks(stream.Stripe(stripe)).All() {
+			if 2*sd.block[piece].needy > s.wanting[sd.LayerOf(piece)] {
+				knob.Count("redraws")
 				return true
 			}
 		}
@@ -99,15 +130,18 @@ func (s *Seeder) lost(stripe int) bool {
 	return false
 }
 
-// rootClaim returns a child's claim to a stripe: the upload that it has for it, by a lasting lot. One that has only just come may soon go.
-func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, stripe int, keep bool) float64 {
-	if c.Vouched {
+// rootClaim returns a child's claim to a stripe: the upload that it has for each of its stripes, by a lasting lot.
+// One that has only just come may soon go. The broadcaster's relays are roots of all the base.
+func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, stripe int, rooted bool) float64 {
+	layer := m.StripeLayer(stripe)
+	if c.Vouched && layer == 0 {
 		return math.Inf(1)
 	}
-	upload := min(c.Upload, rootBases*s.cfg.Format.Rate(1)) / float64(1+(c.Roots&^stream.Stripe(stripe)).Len())
+	upload := 1 + min(c.Upload, rootSpeed*m.Format.Rate(layer+1))
 	stay := min(float64(now-c.Since+time.Second)/float64(minStay), 1)
-	claim := (1 + upload) * stay * trust(c) * c.Weight / math.Pow(rand.New(rand.NewPCG(uint64(c.Addr), s.draws[stripe])).ExpFloat64(), kLot)
-	if keep && c.Roots.Has(stripe) {
+	lot := math.Sqrt(rand.New(rand.NewPCG(uint64(c.Addr), s.roots.draws[stripe])).ExpFloat64())
+	claim := upload / float64(1+c.Roots.Len()) * stay * trust(c) * c.Weight / lot
+	if rooted {
 		claim *= incumbency
 	}
 	return claim

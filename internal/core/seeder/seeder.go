@@ -110,10 +110,7 @@ type Seeder struct {
 	shown      []*stream.Manifest
 	newest     uint32 // that has been announced
 	line       line
-	draws      [stream.MaxStripes]uint64 // that decide who has each stripe of the base
-	rooted     [stream.MaxStripes]uint32 // the segment after which each stripe's roots can be judged
-	ideal      float64
-	copies     int // of each stripe, on lanes
+	roots      roots
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog
@@ -155,10 +152,11 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
+	slot.Came = now
 	slot.Backlog = float64(seg.Due-now) < (1-serving.BacklogAge)*float64(seg.Format.Delay)
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
-	if serving.Laned(seg.Format) {
+	if seg.Format.Hurried() {
 		s.chooseRoots(now)
 	}
 	s.countLanes(now, &s.seeds[len(s.seeds)-1])

@@ -87,6 +87,8 @@ type Advert struct {
 	Wait      time.Duration // how long a request arriving now would queue
 	HasReport bool
 	Report    Report
+	HasGrant  bool // only with a report
+	Grant     Grant
 	Holdings  []Holding // in increasing order of Seq
 }
 
@@ -97,7 +99,10 @@ func (m *Advert) Append(b []byte) []byte {
 	b = append(be.AppendUint16(append(b, byte(KindAdvert)), uint16(m.Sent)), waitByte(m.Wait))
 	if m.HasReport {
 		b[len(b)-1] |= reportFlag
-		b = m.Report.append(b)
+		b = append(m.Report.append(b), flagByte(m.HasGrant))
+	}
+	if m.HasReport && m.HasGrant {
+		b = m.Grant.append(b)
 	}
 	return appendHoldings(b, m.Holdings)
 }
@@ -108,8 +113,12 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	m.Sent = Stamp(r.u16())
 	wait := r.u8()
 	m.Wait, m.HasReport, m.Report = waitOf(wait), wait&reportFlag != 0, Report{}
+	m.HasGrant, m.Grant = false, Grant{}
 	if m.HasReport {
-		m.Report = r.report()
+		m.Report, m.HasGrant = r.report(), r.flag()
+	}
+	if m.HasGrant {
+		m.Grant = r.grant()
 	}
 	m.Holdings = r.holdings(m.Holdings)
 	return r.end()

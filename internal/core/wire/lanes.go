@@ -1,69 +1,76 @@
 package wire
 
-// A lane is a standing request for one stripe of the base, which the parent has granted out of its upload.
+// A lane is a standing request for one stripe, which the parent has granted out of its upload.
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"layermesh/internal/core/stream"
 )
 
-// Lanes is all the lanes that a child wants of a parent. It rides in a [Request].
-type Lanes struct {
-	Turn    uint8 // counts these messages, so that the child can tell which one a Grant answers
-	Placed  bool  // the child has a place, so it may take lanes from those that have none
-	Whole   bool  // all its base is on lanes and on time, so it is in no hurry for adverts
-	Stripes stream.Stripes
-	Firm    stream.Stripes           // those that others count on, so that they are not to be taken even if it has no place
-	From    uint32                   // the first segment for which the change holds
-	Feeds   [stream.MaxStripes]uint8 // how many children it feeds with each stripe
+// ByStripe is a number for each stripe. Only those that are not 0 take room in a message.
+type ByStripe [stream.MaxStripes]uint8
+
+// Stripes returns those.
+func (m *ByStripe) Stripes() (stripes stream.Stripes) {
+	for k, n := range m {
+		if n != 0 {
+			stripes |= stream.Stripe(k)
+		}
+	}
+	return stripes
 }
 
-func (m *Lanes) append(b []byte) []byte {
-	b = be.AppendUint16(append(b, m.Turn, flagByte(m.Placed), flagByte(m.Whole)), uint16(m.Stripes))
-	b = binary.AppendUvarint(be.AppendUint16(b, uint16(m.Firm)), uint64(m.From))
-	return appendEach(b, m.Feeds)
+func (m *ByStripe) append(b []byte) []byte {
+	stripes := m.Stripes()
+	b = binary.AppendUvarint(b, uint64(stripes))
+	for k := range stripes.All() {
+		b = append(b, m[k])
+	}
+	return b
 }
 
-func (r *reader) lanes() Lanes {
-	m := Lanes{Turn: r.u8(), Placed: r.flag(), Whole: r.flag(), Stripes: stream.Stripes(r.u16()), Firm: stream.Stripes(r.u16()), From: r.seq()}
-	m.Feeds = r.each()
+func (r *reader) byStripe() (m ByStripe) {
+	for k := range stream.Stripes(r.uvarint()).All() {
+		m[k] = r.u8()
+	}
 	return m
 }
 
-// The ages in a [Grant] are in parts of the delay.
-const (
-	AgeParts = 200
-	NoAge    = 0 // the stripe is not on offer
-)
+// Lanes is all the lanes that a child wants of a parent. It rides in a [Request].
+type Lanes struct {
+	Turn    uint8 // counts the changes, so that the child can tell which one a Grant answers
+	Stripes stream.Stripes
+	From    uint32   // the first segment for which the change holds
+	Reach   ByStripe // how many viewers have each stripe by way of the child, or could
+}
 
-// Grant is a parent's account of a child's lanes, and of what more it could have. It rides in a [Report].
+func (m *Lanes) append(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, m.Turn), uint64(m.Stripes))
+	return m.Reach.append(binary.AppendUvarint(b, uint64(m.From)))
+}
+
+func (r *reader) lanes() Lanes {
+	return Lanes{Turn: r.u8(), Stripes: stream.Stripes(r.uvarint()), From: r.seq(), Reach: r.byStripe()}
+}
+
+// AgeParts is how many parts of the delay the ages in a [Grant] are counted in.
+const AgeParts = 200
+
+// Grant is a parent's account of a child's lanes, and of what more it could have. It rides in an [Advert], with the report.
 type Grant struct {
 	Turn    uint8          // of the latest Lanes
 	Stripes stream.Stripes // that it has granted
-	Room    uint8          // how many more it would grant
-	Load    float64        // the part of its upload that it has granted to all children
-	// Ages is how old each stripe's blocks would be when they left for one more child.
-	Ages [stream.MaxStripes]uint8
+	Room    uint8          // how many more of the base's it would
+	Load    float64        // the part of its upload that it has granted to all its children
+	Ages    ByStripe       // how old the blocks of each stripe on offer are when they have left for this child
 }
 
 func (m *Grant) append(b []byte) []byte {
-	b = be.AppendUint16(append(b, m.Turn), uint16(m.Stripes))
-	return appendEach(append(b, m.Room, fractionByte(m.Load)), m.Ages)
+	b = binary.AppendUvarint(append(b, m.Turn), uint64(m.Stripes))
+	return m.Ages.append(append(b, m.Room, fractionByte(m.Load)))
 }
 
 func (r *reader) grant() Grant {
-	return Grant{Turn: r.u8(), Stripes: stream.Stripes(r.u16()), Room: r.u8(), Load: r.fraction(), Ages: r.each()}
-}
-
-// appendEach adds a byte for each stripe, up to the last that is not 0.
-func appendEach(b []byte, each [stream.MaxStripes]uint8) []byte {
-	used := bytes.TrimRight(each[:], "\x00")
-	return append(append(b, byte(len(used))), used...)
-}
-
-func (r *reader) each() (each [stream.MaxStripes]uint8) {
-	copy(each[:], r.take(r.upto(stream.MaxStripes)))
-	return each
+	return Grant{Turn: r.u8(), Stripes: stream.Stripes(r.uvarint()), Room: r.u8(), Load: r.fraction(), Ages: r.byStripe()}
 }

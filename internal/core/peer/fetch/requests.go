@@ -91,8 +91,8 @@ func (rs *requests) askedOf(ref wire.Ref) (set parents.Set) {
 type pending struct {
 	open     stream.Set
 	expected stream.Set // those of them that should come in time
-	lanes    stream.Set // and those that should on lanes
-	queued   stream.Set // those that are late on lanes, in their parents' queues
+	laned    stream.Set // the blocks that are left to lanes,
+	late     stream.Set // and those of them that an idle parent may be asked for
 }
 
 // outlook is a ring of those, as long as the window, as of one round.
@@ -113,10 +113,15 @@ func (o outlook) add(ref wire.Ref, expected bool) {
 func (o outlook) await(ref wire.Ref) {
 	p := &o[int(ref.Seq)&(len(o)-1)]
 	p.expected |= stream.Only(ref.Piece)
-	p.lanes |= stream.Only(ref.Piece)
+	p.laned |= stream.Only(ref.Piece)
 }
 
-func (o outlook) queue(ref wire.Ref) { o[int(ref.Seq)&(len(o)-1)].queued |= stream.Only(ref.Piece) }
+// delay notes one that is late on its lane.
+func (o outlook) delay(ref wire.Ref) {
+	p := &o[int(ref.Seq)&(len(o)-1)]
+	p.laned |= stream.Only(ref.Piece)
+	p.late |= stream.Only(ref.Piece)
+}
 
 // lacks reports whether some of a holding could be asked for, and was not on its way at the last round.
 func (o outlook) lacks(h wire.Holding, slot *serving.Slot) bool {

@@ -3,7 +3,6 @@ package fetch
 import (
 	"time"
 
-	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -15,21 +14,9 @@ const (
 	urgentReceipt = 300 * time.Millisecond
 	// recency is how much slower than the quickest a later slice may be, and still be the one reported.
 	recency = 5 * time.Millisecond
+	// One that is staleReceipt later is reported whatever its delay, or the quickest of many blocks would hide the parent's queue.
+	staleReceipt = 100 * time.Millisecond
 )
-
-var (
-	staleReceipt  = time.Duration(knob.F("stale", 100)) * time.Millisecond
-	laneReceipt   = time.Duration(knob.F("urgent", 100)) * time.Millisecond
-	laneKeepalive = time.Duration(knob.F("keep", 1400)) * time.Millisecond
-)
-
-// noteLane notes a block that no request will follow. Its parent measures its uplink by fresh receipts.
-func (s *subscription) noteLane(now mesh.Time, lag time.Duration) (owed bool) {
-	since := now - s.told
-	owed = since > laneKeepalive || since > urgentReceipt && s.receipt.Delay > laneReceipt+lag
-	s.changed = s.changed || owed
-	return owed
-}
 
 // subscription is the state of the conversation with one parent.
 type subscription struct {
@@ -41,6 +28,8 @@ type subscription struct {
 	manifests  uint32      // the first of the standing request for them, or 0
 	cancels    []wire.Want // of blocks that its lanes need not bring
 	changed    bool        // either of those, since it was told
+	arrivals   []arrival   // oldest first
+	early      []earlySlice
 	hasReceipt bool
 	receipt    wire.Receipt
 

@@ -9,263 +9,300 @@ import (
 	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/core/wire"
 )
 
 var (
-	kOldest = knob.F("oldest", 0.75)
-	kCramp  = knob.F("cramp", 1)
-	kPot    = knob.F("pot", 2)
-	kReal   = knob.F("real", 0.3)
-	kSlack  = knob.F("slack", 0)
-	kHome   = knob.F("home", 5)
-	kRetire = knob.F("retire", 0.3)
-	kRank   = knob.F("rank", 0.6)
-	kLoad   = knob.F("load", 0.2)
-	kSteep  = knob.F("steep", 2)
-	kKnee   = knob.F("knee", 0.4)
-	kHyst   = knob.F("hyst", 0.08)
-	kEvery  = knob.F("every", 1)
-	kSettle = knob.F("settle", 2)
-	kLayer  = knob.F("layer", 0.02)
-	kOn     = knob.F("on", 1)
+	upperAge = knob.F("upperage", 0.3)
+	kFast    = knob.F("fast", 0)
+	kSpare   = knob.F("pot", 2)
 )
 
-// Review seeks the lanes that are lacking, and better ones. It is to be called several times a second.
+// Ages and costs are parts of the delay.
+const (
+	// No lane of the base is taken that leaves its parent after oldestAge.
+	oldestAge = 0.75
+	// One of an upper layer is given up if it grows older than upperAge by upperSlack, or if others bring over half of its blocks.
+	upperSlack = 0.1
+	// answerWait is how long a parent has to answer.
+	answerWait = 1500 * time.Millisecond
+	// A better way is looked for about every improveEvery. A lane stays for settling, and moves only for leastGain.
+	improveEvery = time.Second
+	settling     = 2 * time.Second
+	leastGain    = 0.08
+	// A stripe's age counts for more by the power reachWeight of the viewers that it reaches, and steepness times more beyond kneeAge.
+	reachWeight = 0.6
+	kneeAge     = 0.4
+	steepness   = 2
+	// A parent costs up to missCost for its misses, which keep missMemory of their weight at each look, and retireCost if it is to go.
+	missCost   = 0.5
+	missMemory = 0.95
+	retireCost = 0.3
+	// A full one costs loadCost, since a block that is held up there never catches up.
+	loadCost = 0.2
+	// The origin's offers are always taken.
+	originGain = 1
+	// A stripe's reckoned age is at least realShare of the one that is measured, whatever its parent says.
+	realShare = 0.3
+	// Its floor rises by floorStep at each review. That is slower than news of an age spreads.
+	floorStep = 3 * time.Millisecond
+	// A home is a stripe of the base to which a viewer would give up to homeLanes of its lanes. Each that it has yet to grant
+	// counts as reaching a few, or a newcomer would stay at the bottom of every tree, where nobody wants what it has.
+	homeLanes = 5
+)
+
+// Viewer is where the viewer stands.
+type Viewer struct {
+	Layers  int     // that it can take on lanes
+	Goodput float64 // the video that it can send, in bytes a second
+	Starved bool    // manifests have stopped reaching it, so no age means anything
+}
+
+// Review seeks the lanes that are lacking, and better ones, and says what the viewer can grant.
+// It is to be called several times a second, once the window has had a manifest.
 func (r *Router) Review(now mesh.Time, v Viewer) {
-	if kOn == 0 {
+	if !r.Active() && v.Layers == 0 {
 		return
 	}
-	r.viewer, r.stripes = v, r.window.Format().Stripes()
+	if !r.Active() {
+		r.begin()
+	}
+	if v.Layers > 1 && v.Goodput < kFast*r.window.Format().Rate(v.Layers) {
+		v.Layers = 1
+	}
+	r.viewer, r.wanted = v, r.window.Newest().Stripes(v.Layers)
 	r.chooseHomes()
-	for k := range r.stripes {
+	var lacking stream.Stripes
+	for k := range r.lanes {
 		r.tend(now, k)
+		r.offer(now, k)
+		if l := &r.lanes[k]; l.parent == None && l.asked == None {
+			lacking |= stream.Stripe(k)
+		}
 	}
-	for more := true; more; {
-		more = r.seek(now)
-	}
+	r.server.ReviewGrants(now, v.Goodput)
+	r.seek(now, lacking&r.wanted)
 	if now >= r.next {
-		r.next = now + time.Duration(kEvery*(0.5+r.rng.Float64())*float64(time.Second))
+		r.next = now + time.Duration((0.5+r.rng.Float64())*float64(improveEvery))
 		r.improve(now)
 		for i := range r.parents.All() {
-			r.links[i].lag *= 0.95
+			r.links[i].misses *= missMemory
 		}
 	}
 }
 
-func (r *Router) asking() bool {
-	for k := range r.stripes {
-		if r.lanes[k].asked != none {
-			return true
-		}
-	}
-	return false
-}
-
-// homesWanted returns how many stripes the viewer's upload can pass on many times each.
-func (r *Router) homesWanted() int {
-	_, slots := r.server.Granted()
-	if slots < 3 {
-		return 0
-	}
-	return int(math.Ceil(slots / kHome))
-}
-
-// chooseHomes picks the stripes that a viewer without a place offers, and keeps if it is queued: those that feed most, or else are earliest.
+// chooseHomes picks those of the base's stripes that have most children, or else are earliest.
 func (r *Router) chooseHomes() {
+	granted, upload := r.server.Granted()
+	rate := r.window.Newest().StripeRate(0)
 	r.homes = 0
-	for range r.homesWanted() {
-		best, most := none, math.Inf(-1)
-		for k := range r.stripes {
-			l := &r.lanes[k]
-			if worth := float64(r.server.Fed(k)) - l.reckoned; !r.homes.Has(k) && (l.parent != none || r.server.Fed(k) > 1) && worth > most {
+	for range min(int(math.Round(upload/rate/homeLanes+0.4)), r.base().Len()) {
+		best, most := None, math.Inf(-1)
+		for k := range (r.base() &^ r.homes).All() {
+			if worth := float64(r.server.Fed(k)) - r.lanes[k].reckoned; r.lanes[k].parent != None && worth > most {
 				best, most = k, worth
 			}
 		}
-		if best != none {
+		if best != None {
 			r.homes |= stream.Stripe(best)
 		}
 	}
+	r.spare = int(kSpare*max(upload-granted, 0)/rate) / max(r.homes.Len(), 1)
 }
 
-// tend ends a stripe's lane if it is dead or needless, and decides whether to offer the stripe.
+// claim returns how many viewers have a stripe by way of this one, or could if that is a home.
+func (r *Router) claim(k int) int {
+	if r.homes.Has(k) {
+		return min(r.server.Reach(k)+r.spare, math.MaxUint8)
+	}
+	return r.server.Reach(k)
+}
+
+// tend ends a stripe's lane if it is dead or needless.
 func (r *Router) tend(now mesh.Time, k int) {
 	l, next := &r.lanes[k], r.window.Newest().Seq+1
-	l.reach = r.server.Reach(k)
-	if l.parent == none {
-		r.pulled = now
+	if l.asked != None && now-l.askedAt > answerWait {
+		r.change(l.asked, l.askedFrom)
+		l.asked = None
 	}
-	if l.reach == 0 {
+	if r.server.Fed(k) == 0 {
 		l.fedFrom = next - 1
 	}
-	if l.asked != none && now-l.askedAt > answerWait {
-		r.change(l.asked, l.askedFrom)
-		l.asked = none
+	if l.parent == None {
+		return
 	}
-	if l.parent != none && (!r.wants(k) || r.parents.At(l.parent).Quiet(now) || !r.parents.At(l.parent).Proven() && r.parents.At(l.parent).Unreliable()) {
-		r.leave(k, next)
-	}
+	q, link := r.parents.At(l.parent), &r.links[l.parent]
+	poor := !r.base().Has(k) && !q.IsOrigin() && (r.offered(l.parent, k) > upperAge+upperSlack || link.misses > 0.5)
 	switch {
-	case l.parent != none && r.offered(l.parent, k) > 0:
-		l.reckoned = max(r.promise(l.parent, k), kReal*l.age)
-	default:
-		l.reckoned = max(l.reckoned, l.age)
-	}
-	if l.floor = min(l.floor+kRelax/r.window.Format().Delay.Seconds(), l.reckoned); r.feeds(k) == 0 && l.parent != none {
-		l.floor = l.reckoned
-	}
-	r.ages[k] = 0
-	if now < l.heldDown && l.reach == 0 {
-		l.floor = 1
-	} else if (r.viewer.Placed) && (l.parent != none || r.server.Fed(k) > 0) {
-		r.ages[k] = l.reckoned
-	}
-	if l.parent != none && (r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1) {
+	case poor || !r.wanted.Has(k) || q.Quiet(now) || !q.Proven() && q.Unreliable():
+		r.leave(k, next)
+	case r.claim(k) > 2*int(link.told.Reach[k])+1:
 		r.change(l.parent, next)
 	}
 }
 
-func (r *Router) feeds(k int) int { return r.lanes[k].reach }
-
-// claim returns how many the viewer feeds with a stripe, or could if that is a home.
-func (r *Router) claim(k int) int {
-	if !r.homes.Has(k) {
-		return r.feeds(k)
+// offer reckons a stripe's age, and offers it to the children if it has a lane. Those of the base stay on offer while they look for one.
+func (r *Router) offer(now mesh.Time, k int) {
+	l, fed := &r.lanes[k], r.server.Fed(k) > 0
+	if l.parent != None && r.offered(l.parent, k) > 0 {
+		l.reckoned = max(r.promise(l.parent, k), realShare*l.age)
+	} else {
+		l.reckoned = max(l.reckoned, l.age)
 	}
-	granted, slots := r.server.Granted()
-	return min(r.feeds(k)+int(kPot*max(slots-float64(granted), 0))/r.homes.Len(), math.MaxUint8)
+	l.floor = min(l.floor+r.part(floorStep), l.reckoned)
+	if !fed && l.parent != None {
+		l.floor = l.reckoned
+	}
+	on := l.parent != None && now >= l.heldDown
+	if r.base().Has(k) {
+		on = on || fed
+	} else {
+		on = (on || l.asked != None) && (fed || l.reckoned < upperAge)
+	}
+	if on && r.wanted.Has(k) {
+		r.server.OfferStripe(k, l.reckoned)
+	} else {
+		r.server.OfferStripe(k, 0)
+	}
 }
 
-func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), kRank) }
-
-func (r *Router) wants(k int) bool { return r.viewer.Placed }
-
-// cost returns what it costs to have a stripe from a parent, or infinity if that will not do.
-func (r *Router) cost(now mesh.Time, i, k int) float64 {
+// suits reports whether a stripe that a parent offers may be moved there.
+func (r *Router) suits(now mesh.Time, i, k int) bool {
 	l, link, q := &r.lanes[k], &r.links[i], r.parents.At(i)
-	if link.grant.Ages[k] == wire.NoAge || q.Quiet(now) {
-		return math.Inf(1)
+	fed := r.server.Fed(k) > 0
+	switch {
+	case q.Quiet(now):
+		return false
+	case q.IsOrigin():
+		return true
+	case r.viewer.Starved || q.Unreliable() || r.server.Feeds(q.Addr(), k):
+		return false
+	case !r.base().Has(k) && (r.offered(i, k) > upperAge || link.misses > 0.25 || !q.Proven()):
+		return false
+	case !q.Proven():
+		return !fed && link.told.Stripes == 0 && !link.changed // it is tried with one lane, on which nobody else depends
+	case fed && l.parent == None:
+		return r.ahead(i, k)
 	}
-	if i != l.parent && !q.IsOrigin() {
-		if r.viewer.Starved {
-			return math.Inf(1)
-		}
-		// Whoever has it later than the viewer may be having it from the viewer.
-		if r.feeds(k) > 0 && r.offered(i, k) > l.floor && l.parent != none || r.feeds(k) > 0 && l.parent == none && !r.ahead(i, k) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
-			return math.Inf(1)
-		}
-		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
-			return math.Inf(1)
-		}
+	// Whoever has it later than the viewer may be having it from the viewer.
+	return r.offered(i, k) <= oldestAge && (!fed || r.offered(i, k) <= l.floor)
+}
+
+func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), reachWeight) }
+
+// cost returns what it costs to have a stripe from a parent.
+func (r *Router) cost(now mesh.Time, i, k int) float64 {
+	link, age := &r.links[i], r.promise(i, k)
+	cost := age*r.weight(k) + steepness*max(age-kneeAge, 0) + missCost*link.misses*link.misses
+	if r.parents.At(i).IsOrigin() {
+		return cost - originGain*r.weight(k)
 	}
-	age := r.promise(i, k)
-	cost := age*r.weight(k) + kSteep*max(age-kKnee, 0) + kMiss*link.lag*link.lag
 	if now < link.retired {
-		cost += kRetire
-	}
-	if q.IsOrigin() {
-		return cost - 1
+		cost += retireCost
 	}
 	return cost
 }
 
-// ahead reports whether a parent holds a recent block of a stripe that the viewer lacks.
-func (r *Router) ahead(i, k int) bool {
-	for slot := range r.window.All() {
-		for piece := range (slot.Base() &^ slot.Have).All() {
-			if slot.StripeOf(piece) == k && slot.Seq >= r.lanes[k].fedFrom && r.window.Contains(slot.Seq) && r.window.Holders(slot.Seq, piece).Has(i) {
-				return true
-			}
-		}
+// toll returns what a stripe's lane costs the mesh at a parent.
+func (r *Router) toll(i, k int) float64 {
+	load := r.links[i].grant.Load
+	if r.lanes[k].parent != i {
+		load += r.window.Newest().StripeRate(k) / max(r.parents.At(i).Report().Upload, 1)
 	}
-	return false
+	return loadCost * load * load * load * load
 }
 
-// toll returns what it costs the mesh to have a lane more, or fewer, with a parent.
-func (r *Router) toll(i int, more float64) float64 {
-	q := r.parents.At(i)
-	load := r.links[i].grant.Load + more*r.window.Format().StripeRate()/max(q.Report().Upload, 1)
-	return kLoad*math.Pow(load, 4) + kLayer*float64(min(q.Report().Aim-1, 1))*math.Log2(max(q.Report().Upload/r.window.Format().Rate(1), 1))
+// open returns the stripes for which a parent would grant one more lane.
+func (r *Router) open(i int) stream.Stripes {
+	link := &r.links[i]
+	if link.grant.Room == 0 {
+		return link.offered &^ r.base()
+	}
+	return link.offered
 }
 
-// seek asks for the cheapest lane of those that are lacking, and reports whether there was any.
-func (r *Router) seek(now mesh.Time) bool {
-	parent, stripe, least := none, 0, math.Inf(1)
-	for k := range r.stripes {
-		if l := &r.lanes[k]; l.parent != none || l.asked != none || !r.wants(k) {
-			continue
-		}
+// seek asks for the lanes that are lacking: first those that others depend on, and then the cheapest.
+func (r *Router) seek(now mesh.Time, lacking stream.Stripes) {
+	for {
+		parent, stripe, least := None, 0, math.Inf(1)
 		for i := range r.parents.All() {
-			if r.links[i].grant.Room == 0 || r.links[i].changed && r.links[i].from < r.firstAwaited(i, k) || r.offered(i, k) > kOldest {
-				continue
-			}
-			if cost := (r.cost(now, i, k) + r.toll(i, 1)) / float64(1+r.feeds(k)*r.feeds(k)); cost < least {
-				parent, stripe, least = i, k, cost
-			}
-		}
-	}
-	if parent != none {
-		knob.Count("seeks")
-		r.ask(now, parent, stripe, r.firstAwaited(parent, stripe))
-	}
-	return parent != none
-}
-
-// firstAwaited returns the first segment from which on the viewer lacks a stripe, and a parent has yet to have it.
-func (r *Router) firstAwaited(i, k int) uint32 {
-	from := r.window.Newest().Seq + 1
-	for slot := r.window.Slot(from - 1); slot != nil && r.lanes[k].bringer(from-1) == none && from+1 > r.window.Newest().Seq; slot = r.window.Slot(from - 1) {
-		if blocks := r.blocks(slot, k); blocks&(slot.Have|r.window.Offered(slot.Seq)) != 0 || r.window.Aim(slot.Seq) == 0 {
-			break
-		}
-		from--
-	}
-	return from
-}
-
-// improve moves a lane to another parent, or has two parents swap their stripes, if that gains enough.
-func (r *Router) improve(now mesh.Time) {
-	var movable stream.Stripes
-	for k := range r.stripes {
-		if l := &r.lanes[k]; l.parent != none && l.asked == none && (now-l.moved).Seconds() > kSettle && !r.links[l.parent].changed {
-			movable |= stream.Stripe(k)
-		}
-	}
-	most, stripe, to, other := 0.0, none, none, none
-	for k := range movable.All() {
-		from := r.lanes[k].parent
-		here := min(r.cost(now, from, k), 100)
-		for i := range r.parents.All() {
-			gain := here - r.cost(now, i, k) - kHyst*r.weight(k)
-			if i == from || math.IsInf(gain, -1) || r.links[i].changed {
-				continue
-			}
-			if moved := gain + r.toll(from, 0) - r.toll(i, 1); r.links[i].grant.Room > 0 && moved > most {
-				most, stripe, to, other = moved, k, i, none
-			}
-			for j := range (r.links[i].told.Stripes & movable).All() {
-				if swapped := gain + min(r.cost(now, i, j), 100) - r.cost(now, from, j) - kHyst*(r.weight(j)-1); swapped > most && r.lanes[j].parent == i {
-					most, stripe, to, other = swapped, k, i, j
+			link := &r.links[i]
+			for k := range (r.open(i) & lacking).All() {
+				if !r.suits(now, i, k) || link.changed && link.from < r.firstAwaited(k) {
+					continue
+				}
+				reach := float64(r.server.Reach(k))
+				if cost := (r.cost(now, i, k) + r.toll(i, k)) / (1 + reach*reach); cost < least {
+					parent, stripe, least = i, k, cost
 				}
 			}
 		}
+		if parent == None {
+			return
+		}
+		knob.Count("seeks")
+		r.ask(now, parent, stripe, r.firstAwaited(stripe))
+		lacking &^= stream.Stripe(stripe)
 	}
-	if stripe == none {
+}
+
+// step is a change: a stripe moves to a parent, in exchange for another unless that is [None].
+type step struct {
+	stripe, to, other int
+	gain              float64
+}
+
+// improve makes the step that gains most, if any gains enough.
+func (r *Router) improve(now mesh.Time) {
+	var movable stream.Stripes
+	for k := range r.wanted.All() {
+		if l := &r.lanes[k]; l.parent != None && l.asked == None && now-l.moved > settling && !r.links[l.parent].changed {
+			movable |= stream.Stripe(k)
+		}
+	}
+	best := step{stripe: None}
+	for i := range r.parents.All() {
+		for k := range (r.links[i].offered & movable &^ r.links[i].told.Stripes).All() {
+			if s := r.bestStep(now, k, i, movable); s.gain > best.gain {
+				best = s
+			}
+		}
+	}
+	if best.stripe == None {
 		return
 	}
-	next, from := r.window.Newest().Seq+1, r.lanes[stripe].parent
-	if most > 10 {
-		knob.Count("fled")
-	} else if most > 0.9 {
-		knob.Count("big")
+	next, from := r.window.Newest().Seq+1, r.lanes[best.stripe].parent
+	knob.Count("moves")
+	if best.other != None { // neither parent need have room for that
+		r.leave(best.stripe, next)
+		r.leave(best.other, next)
+		r.ask(now, from, best.other, next)
 	}
-	if other != none {
-		knob.Count("swaps")
-		r.leave(stripe, next)
-		r.leave(other, next)
-		r.ask(now, from, other, next)
-	} else {
-		knob.Count("moves")
+	r.ask(now, best.to, best.stripe, next)
+}
+
+// bestStep returns the best way to move a stripe to a parent that offers it.
+func (r *Router) bestStep(now mesh.Time, k, to int, movable stream.Stripes) (best step) {
+	from := r.lanes[k].parent
+	if r.links[to].changed || !r.suits(now, to, k) {
+		return best
 	}
-	r.ask(now, to, stripe, next)
+	gain := r.saving(now, k, to)
+	if r.open(to).Has(k) {
+		best = step{k, to, None, gain + r.toll(from, k) - r.toll(to, k)}
+	}
+	if !r.base().Has(k) {
+		return best
+	}
+	for other := range (r.links[to].told.Stripes & r.links[from].offered & movable & r.base()).All() {
+		both := gain + r.saving(now, other, from) + leastGain
+		if both > best.gain && r.lanes[other].parent == to && r.suits(now, from, other) {
+			best = step{k, to, other, both}
+		}
+	}
+	return best
+}
+
+// saving returns what a stripe gains by another parent, beyond the least that is worth a move.
+func (r *Router) saving(now mesh.Time, k, to int) float64 {
+	return r.cost(now, r.lanes[k].parent, k) - r.cost(now, to, k) - leastGain*r.weight(k)
 }
