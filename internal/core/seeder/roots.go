@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/stream"
 )
 
+var kPow = knob.F("pow", 1)
 var upperRoots = int(knob.F("upperroots", 3))
 
 const (
@@ -45,7 +46,7 @@ type roots struct {
 // chooseRoots says which children may have each stripe's lanes.
 func (s *Seeder) chooseRoots(now mesh.Time) {
 	m := s.server.Newest()
-	wanted := m.Stripes(s.line.layers())
+	wanted := m.Stripes(1)
 	for _, c := range s.server.Children() {
 		c.Roots &= wanted & s.mayRoot(now, c, m)
 	}
@@ -140,7 +141,7 @@ func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, 
 	upload := 1 + min(c.Upload, rootSpeed*m.Format.Rate(layer+1))
 	stay := min(float64(now-c.Since+time.Second)/float64(minStay), 1)
 	lot := math.Sqrt(rand.New(rand.NewPCG(uint64(c.Addr), s.roots.draws[stripe])).ExpFloat64())
-	claim := upload / float64(1+c.Roots.Len()) * stay * trust(c) * c.Weight / lot
+	claim := math.Pow(upload, kPow) / float64(1+c.Roots.Len()) * stay * trust(c) * c.Weight / lot
 	if rooted {
 		claim *= incumbency
 	}

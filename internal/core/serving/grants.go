@@ -13,6 +13,8 @@ import (
 )
 
 var upperLoad = knob.F("upperload", 0.7)
+var kAge = knob.F("upperage", 0.3)
+var kShare = knob.F("share", 0)
 var kAhead = knob.F("ahead", 0.6)
 
 const (
@@ -124,7 +126,16 @@ func (s *Server) offers(c *Child) stream.Stripes {
 func (s *Server) fits(c *Child, stripe int, granted float64) bool {
 	most := s.grants.upload
 	if s.newest.StripeLayer(stripe) > 0 {
-		most *= upperLoad
+		most *= upperLoad * min(2-1.5*float64(s.grants.ages[stripe])/kAge, 1)
+	}
+	if kShare > 0 && s.newest.StripeLayer(stripe) > 0 {
+		own := s.newest.StripeRate(stripe)
+		for k := range c.lanes.held.All() {
+			own += s.newest.StripeRate(k)
+		}
+		if own > kShare*s.grants.upload/float64(max(s.watching, 1))*(1+min(max(math.Log2(c.Upload/s.newest.Format.Rate(c.Aim)), 0), 2)) {
+			return false
+		}
 	}
 	return c.Offered != nil || granted+s.newest.StripeRate(stripe) <= most
 }
@@ -146,6 +157,9 @@ func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	for k := range (wanted & s.offers(c)).All() {
 		if base.Has(k) && added.Len() < given || s.fits(c, k, granted) {
 			added |= stream.Stripe(k)
+			if !base.Has(k) && kShare > 0 {
+				break
+			}
 			granted += s.newest.StripeRate(k)
 		}
 	}

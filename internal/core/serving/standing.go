@@ -12,6 +12,9 @@ import (
 	"layermesh/internal/core/wire"
 )
 
+var kWait = knob.F("wait", 0.6)
+var kBase = int(knob.F("baseprio", 20))
+var kUL = knob.F("ul", 40)
 var lanePriority = int(knob.F("prio", 170))
 
 const (
@@ -64,7 +67,10 @@ func (s *Server) forward(now mesh.Time, c *Child, slot *Slot, piece int) {
 		return
 	}
 	r := request{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, child: c, slot: slot, size: slot.Len(piece), since: now, lane: true}
-	r.priority = lanePriority + int(upperLead*r.lead())
+	r.priority = lanePriority + int(kUL*r.lead())
+	if r.base() {
+		r.priority -= kBase
+	}
 	s.queue = append(s.queue, r)
 }
 

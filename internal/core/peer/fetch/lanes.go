@@ -51,6 +51,7 @@ func (f *Fetcher) awaitLane(i int, slot *serving.Slot, piece int, age, travelled
 	begun := f.subscriptions[i].arriving(ref) >= 0
 	held := begun || f.Window.Holders(slot.Seq, piece).Has(i)
 	switch wait := f.Lanes.Awaits(slot, piece, age, travelled, begun); {
+	case !held && slot.LayerOf(piece) > 0 && float64(f.Window.Holders(slot.Seq, piece).Len()) > 0.3*float64(f.Parents.Len()):
 	case wait == lanes.OnTime:
 		f.outlook.await(ref)
 	case wait == lanes.Overdue && held && !q.Proven():

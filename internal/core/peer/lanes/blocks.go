@@ -12,7 +12,7 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-var kUpperLate = knob.F("upperlate", 0.1)
+var kUpperLate = knob.F("upperlate", 0.2)
 
 // Ages are parts of the delay.
 const (

@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	kNoBase  = knob.F("nobase", 0)
+	kLoose   = knob.F("loose", 0)
 	upperAge = knob.F("upperage", 0.3)
 	kFast    = knob.F("fast", 0)
 	kSpare   = knob.F("pot", 2)
@@ -70,6 +72,9 @@ func (r *Router) Review(now mesh.Time, v Viewer) {
 		v.Layers = 1
 	}
 	r.viewer, r.wanted = v, r.window.Newest().Stripes(v.Layers)
+	if kNoBase > 0 && v.Layers > 1 {
+		r.wanted &^= r.base()
+	}
 	r.chooseHomes()
 	var lacking stream.Stripes
 	for k := range r.lanes {
@@ -131,7 +136,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 		return
 	}
 	q, link := r.parents.At(l.parent), &r.links[l.parent]
-	poor := !r.base().Has(k) && !q.IsOrigin() && (r.offered(l.parent, k) > upperAge+upperSlack || link.misses > 0.5)
+	poor := !r.base().Has(k) && !q.IsOrigin() && (r.offered(l.parent, k) > upperAge+2*upperSlack || link.misses > 0.5)
 	switch {
 	case poor || !r.wanted.Has(k) || q.Quiet(now) || !q.Proven() && q.Unreliable():
 		r.leave(k, next)
@@ -143,7 +148,9 @@ func (r *Router) tend(now mesh.Time, k int) {
 // offer reckons a stripe's age, and offers it to the children if it has a lane. Those of the base stay on offer while they look for one.
 func (r *Router) offer(now mesh.Time, k int) {
 	l, fed := &r.lanes[k], r.server.Fed(k) > 0
-	if l.parent != None && r.offered(l.parent, k) > 0 {
+	if !r.base().Has(k) {
+		l.reckoned = l.age
+	} else if l.parent != None && r.offered(l.parent, k) > 0 {
 		l.reckoned = max(r.promise(l.parent, k), realShare*l.age)
 	} else {
 		l.reckoned = max(l.reckoned, l.age)
@@ -156,7 +163,7 @@ func (r *Router) offer(now mesh.Time, k int) {
 	if r.base().Has(k) {
 		on = on || fed
 	} else {
-		on = (on || l.asked != None) && (fed || l.reckoned < upperAge)
+		on = l.age < upperAge || fed && l.age < upperAge+upperSlack
 	}
 	if on && r.wanted.Has(k) {
 		r.server.OfferStripe(k, l.reckoned)
@@ -176,8 +183,10 @@ func (r *Router) suits(now mesh.Time, i, k int) bool {
 		return true
 	case r.viewer.Starved || q.Unreliable() || r.server.Feeds(q.Addr(), k):
 		return false
-	case !r.base().Has(k) && (r.offered(i, k) > upperAge || link.misses > 0.25 || !q.Proven()):
+	case !r.base().Has(k) && (r.promise(i, k) > min(l.age+kLoose, upperAge+upperSlack) || link.misses > 0.25 || !q.Proven()):
 		return false
+	case !r.base().Has(k):
+		return true
 	case !q.Proven():
 		return !fed && link.told.Stripes == 0 && !link.changed // it is tried with one lane, on which nobody else depends
 	case fed && l.parent == None:
