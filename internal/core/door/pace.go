@@ -28,8 +28,6 @@ var costs = [...]cost{Socket: {socketBytes, socketCPU}, Direct: {directBytes, di
 const (
 	socketBytes, socketCPU = 4700, 3 * time.Millisecond
 	directBytes, directCPU = 1650, 1200 * time.Microsecond
-	// A mesh is let grow by growth of its size a second, or by leastIntake.
-	growth, leastIntake = 0.08, 20
 	// The next visits are taken to come by the same ways as the last mixMemory.
 	mixMemory = 200
 	// A refusal and its answer take refusalBytes. If those take over lastingRefusals of the upload, that is a stampede,
@@ -52,7 +50,6 @@ const (
 // pace is how many visits a second the host can finish.
 type pace struct {
 	cores    int
-	admitted float64
 	offered  float64 // the upload, as it stands
 	upload   float64 // and on average
 	used     float64 // bytes a second that the port sends
@@ -77,7 +74,6 @@ func newPace(now mesh.Time, cfg Config) pace {
 // begin counts a visit.
 func (p *pace) begin(way Way) {
 	c := costs[way]
-	p.admitted++
 	p.visits += c.bytes
 	p.begun = min(p.begun+1, mixMemory)
 	p.usual.bytes += (c.bytes - p.usual.bytes) / float64(p.begun)
@@ -117,8 +113,7 @@ func (p *pace) each() time.Duration {
 	if p.cores > 0 {
 		each = max(each, p.usual.cpu/time.Duration(p.cores))
 	}
-	intake := max(leastIntake, growth*p.admitted)
-	return max(time.Duration(float64(each)/p.speed), time.Duration(float64(time.Second)/intake))
+	return time.Duration(float64(each) / p.speed)
 }
 
 // span returns how long the upload needs for some bytes.

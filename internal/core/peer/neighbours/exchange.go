@@ -20,6 +20,7 @@ const (
 type exchange struct {
 	*Config
 	book    *addressBook
+	heard   []mesh.Addr      // named by neighbours, and no neighbours themselves
 	answers [parents.Max]int // Contacts that each parent has sent, less those asked for
 }
 
@@ -76,6 +77,11 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 		}
 	}
 	m := wire.Contacts{Parents: suppliers[:min(len(suppliers), namedParents)], Children: audience}
+	e.heard = slices.DeleteFunc(e.heard, func(a mesh.Addr) bool { return e.related(a) || a == to })
+	if len(e.heard) >= namedChildren {
+		e.Rand.Shuffle(len(e.heard), func(i, j int) { e.heard[i], e.heard[j] = e.heard[j], e.heard[i] })
+		m.Children = e.heard[:namedChildren]
+	}
 	e.Uplink.Send(now, to, m.Append(e.Uplink.Buffer()))
 }
 
@@ -85,6 +91,12 @@ func (e *exchange) hear(s *Situation, from mesh.Addr, f mesh.Frame) error {
 	if err := m.Decode(f); err != nil {
 		return err
 	}
+	for _, addr := range slices.Concat(m.Parents, m.Children) {
+		if !e.related(addr) && addr != e.Self && !slices.Contains(e.heard, addr) {
+			e.heard = append(e.heard, addr)
+		}
+	}
+	e.heard = e.heard[max(len(e.heard)-mostContacts, 0):]
 	add := func(to *stack, named []mesh.Addr, most int) {
 		for _, addr := range named[:min(len(named), most)] {
 			to.add(contact{addr, from})
