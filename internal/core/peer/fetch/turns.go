@@ -23,6 +23,7 @@ func (f *Fetcher) letDown(r *request) (first bool) {
 
 // takeTurns tells the scheduler what has come of the earlier requests for a want.
 func takeTurns(w *schedule.Want, in *window.Window) {
+	w.Failures, _ = in.Failures(w.Seq, w.Piece)
 	if failures, untried := in.Failures(w.Seq, w.Piece); failures > 0 {
 		w.Tried, w.ByLot = ^untried, failures >= drawAfter && w.Layer == 0
 	} else {

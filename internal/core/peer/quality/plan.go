@@ -65,6 +65,7 @@ type Plan struct {
 	joined   mesh.Time
 	selector Selector
 	damper   damper
+	backlog  backlog
 	lag      float64   // the video that it has yet to fetch, as a part of the delay
 	stopped  mesh.Time // when the stream was last found to have, or 0
 }
@@ -115,10 +116,11 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	}
 	// A newcomer may have chosen its oldest segments before any parent had spoken. It thinks again, up to the first that is well under way.
 	rash := !v.Watching
+	p.dropBacklog(now, v)
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
 		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
-		if v.Queued || rash || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
+		if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
@@ -133,9 +135,9 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 }
 
 // Starved notes that the next manifest is overdue. If a parent offers it, the fault is in the viewer's own links, and haste would only fill them.
-func (p *Plan) Starved(now mesh.Time) {
+func (p *Plan) Starved(now mesh.Time, lateness float64) {
 	if next := p.window.Newest().Seq + 1; !p.window.Contains(next) || p.window.Offered(next) == 0 {
-		p.stopped = now
+		p.stopped, p.backlog.lateness = now, lateness
 	}
 }
 
@@ -153,7 +155,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	}
 	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
-	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage:
+	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage, m.Due <= p.backlog.dropped:
 		return 0
 	case v.settling() && p.clock.Age(now, m) < settleAge, v.amidPlenty(m.Format) && p.clock.Age(now, m) < plentyAge:
 	case ageOnArrival > 0:
@@ -166,7 +168,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 // viewer's parents have its base, the outage was the viewer's own, and any room is enough.
 func (p *Plan) lost(v Viewer, m *stream.Manifest, age float64) bool {
 	spread := m.Upto(1)&^p.window.Offered(m.Seq) == 0
-	return age > lostCause+(1-lostCause)*v.Room.Towards(salvageCover) && !(spread && v.Room.Roomy())
+	return 1-age < p.backlog.spreading()*(1-v.Room.Towards(salvageCover)) && !(spread && v.Room.Roomy())
 }
 
 func (v Viewer) amidPlenty(f stream.Format) bool {

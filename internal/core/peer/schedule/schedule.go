@@ -32,6 +32,7 @@ type Round struct {
 	Haste      float64       // from 0 in a mesh that barely covers the base, to 1 in one with room
 	Ease       float64       // from 0 with too little of the base in hand, to 1 with enough
 	Cramped    bool          // its download has little to spare
+	Stalled bool
 	Starting   bool          // it is hurrying to a first picture
 	CatchingUp bool          // it is fetching the base that an outage held back
 	Message    time.Duration // what it is worth to ask one parent fewer
@@ -70,6 +71,7 @@ type Want struct {
 	Holders     parents.Set   // the sources that hold it
 	Free        parents.Set   // those of them that may be asked
 	Tried       parents.Set   // those that have had their turn, since a request for it came to nothing
+	Failures int
 	ByLot       bool          // so many have, that what sources say of their speed is not to be believed
 }
 
