@@ -73,8 +73,8 @@ var archives = archived(groupPlan("archives", 3, func(s *script) {
 		s.group.order(true, 0, "add", "relay", "http://"+address(relayHost)+":8083")
 		s.link = s.group.presentLink(0)
 		s.startRelay(relayHost)
-	})
-	s.at(150, s.rewind)
+		time.Sleep(10 * time.Second) // from its start, however long the exports took
+	}, s.rewind)
 	s.endGroup(165, 0, 1, 2)
 	s.at(165, everything)
 }, replays))
