@@ -135,6 +135,7 @@ var stranger = sync.OnceValue(func() string { return build("layermesh/internal/l
 
 // watchTheCensus checks that no false report counts for more than one viewer, and that no true one is lost.
 func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
+	const newcomers = 2 // one by a socket, and one by UDP
 	// The base on time is unknown while all are joining, and again once liars who are most of the panel fall silent.
 	known, knownBy := false, time.Now().Add(10*time.Second)
 	for honest := float64(len(s.viewers)); ctx.Err() == nil; time.Sleep(time.Second) {
@@ -142,7 +143,7 @@ func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
 		audience, ratio, reports := metric(metrics, "viewers"), metric(metrics, "base_on_time_ratio"), metric(metrics, "census_reports")
 		known = known || reports > 0
 		lost := audience < honest || reports == 0 && liars < honest && time.Now().After(knownBy)
-		if lost || audience > honest+1+liars || reports > honest+1+liars || (1-ratio)*reports > liars+0.5 {
+		if lost || audience > honest+newcomers+liars || reports > honest+newcomers+liars || (1-ratio)*reports > liars+0.5 {
 			t.Errorf("the audience reads %.0f, and the base on time %.3f from %.0f reports", audience, ratio, reports)
 			return
 		}
