@@ -50,13 +50,18 @@ Real Chromium and Firefox, as the tracker's IP bytes over IPv4. IPv6 adds about 
 
 ## At 60 Mbps
 
-One attempt, of three runs at each rate on 32 cores, at 18ab82d4. It failed.
+Each attempt was three runs at each rate, on 32 cores. The first, at 18ab82d4, failed.
 
 - Offered 3,333 a second, the origin admitted 3,180 to 3,380 for the first 5 to 15 s, at about 1,600 bytes each. But no more than 2,300 a second met their contacts.
   A profile showed that one goroutine heard every visitor, for 0.3 ms each. Six now do, and the door slows down if they back up.
 - Those who met nobody stayed, until the crowd's one process ran out of descriptors. Offered 10,000, it fell back on WebSockets within 5 s, probably for that reason, and under 1,500 a second got in. The crowd is now several processes.
 
-Neither mend has been run at that size. The port's one reader is likely to fill next: it took 0.11 ms for each visit, and answers every knock itself.
+So did the second, of 30 s at 5610c812. Offered 3,333, it admitted 3,171, 1,030 and 1,736 a second. Offered 10,000, it admitted 344, 354 and 401.
+
+- The port's one reader was 70% busy at 3,300 a second, and two fifths of that was sending answers. Whenever it fell behind, the kernel dropped packets of every kind: up to 4.7 million in a run.
+- A viewer whose knock goes unanswered for 0.3 s tries a WebSocket, up to 80,000 a second in all. Each refusal closed its socket under the gate's lock, for which the reader waited twice at each knock. So it never caught up.
+
+Now the reader only sorts. Other goroutines answer, with one queue for knocks and one for those who have shown a stamp. The gate's lock is not held to reset a call, nor taken to count a packet. That has yet to be measured.
 
 ## What is left
 

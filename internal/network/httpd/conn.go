@@ -289,29 +289,38 @@ func (c *conn) abort() {
 	if c.state == released {
 		return
 	}
-	if c.socket != nil {
-		_ = c.socket.SetLinger(0) // at worst it is closed in the usual way
-	}
+	c.resetOnClose()
 	c.release()
 }
 
-func (c *conn) release() {
-	g, u := c.gate, c.usage()
-	c.settle(max(u.sent, c.sent)+u.headers, 0) // and a last packet
-	if c.state != draining {
-		close(c.done)
+func (c *conn) resetOnClose() {
+	if c.socket != nil {
+		_ = c.socket.SetLinger(0) // at worst it is closed in the usual way
 	}
+}
+
+func (c *conn) release() {
 	used := c.state != waiting
-	c.delivered = u.acked
-	c.state = released
-	g.backlog.Remove(c)
-	g.conns.Remove(c)
-	delete(g.unsettled, c)
+	c.forget(c.usage())
 	if used {
 		go c.Conn.Close() // which waits for its reader to wake
 	} else {
 		c.Conn.Close()
 	}
+}
+
+// forget closes its account.
+func (c *conn) forget(u usage) {
+	g := c.gate
+	c.settle(max(u.sent, c.sent)+u.headers, 0) // and a last packet
+	if c.state != draining {
+		close(c.done)
+	}
+	c.delivered = u.acked
+	c.state = released
+	g.backlog.Remove(c)
+	g.conns.Remove(c)
+	delete(g.unsettled, c)
 }
 
 // guess stands in for the kernel's account.

@@ -85,10 +85,8 @@ func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 	return wait
 }
 
-// Sent takes bytes that have left by UDP, of which some were paid for by [Gate.Begin].
+// Sent takes bytes that have left by UDP, of which some were paid for by [Gate.Begin]. A rush calls it for 40,000 packets a second, so it takes no lock.
 func (g *Gate) Sent(bytes, paid int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.pay(bytes - paid)
-	g.unreported += bytes
+	g.unpaid.Add(int64(bytes - paid))
+	g.sentDirect.Add(int64(bytes))
 }

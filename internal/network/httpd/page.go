@@ -31,27 +31,43 @@ func isWhole(first []byte) bool {
 	return len(first) >= header && (first[0] != handshake || len(first) >= header+int(first[3])<<8+int(first[4]))
 }
 
-// refuse resets a call, unless it turns out to be for a page. It needs gate.mu.
-func (g *Gate) refuse(c *conn) {
+// reprieve reports whether a refused call is given that moment. It needs gate.mu.
+func (g *Gate) reprieve(c *conn) bool {
 	if g.peeked == mostPeeked || !g.door.MayExplain(node.Now(), fair.SourceOf(c.client)) {
-		c.abort()
-		return
+		return false
 	}
 	g.peeked++
 	go g.peek(c)
+	return true
 }
 
 func (g *Gate) peek(c *conn) {
-	first := c.readFirst()
+	if !g.explain(c, c.readFirst()) {
+		g.reset(c)
+	}
+}
+
+// explain lets a call in if it is for a page, and reports whether it has.
+func (g *Gate) explain(c *conn, first []byte) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.peeked--
 	if !isForPage(first) || g.isClosed() || g.backlog.Len() >= g.backlogSize || !g.door.Explain(node.Now(), fair.SourceOf(c.client)) {
-		c.abort()
-		return
+		return false
 	}
 	c.first, c.verdict = first, door.Tell
 	g.queue(c)
+	return true
+}
+
+// reset ends a refused call. A rush brings thousands a second, and all that is let in needs gate.mu, so that is not held for the kernel's part.
+func (g *Gate) reset(c *conn) {
+	u := c.usage()
+	c.resetOnClose()
+	c.Conn.Close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c.forget(u)
 }
 
 // readFirst returns what has come in time.

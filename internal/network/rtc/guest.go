@@ -50,15 +50,16 @@ type guest struct {
 }
 
 func newGuest(r *Reception, d *desk, path udp.Path, username string, now mesh.Time) *guest {
-	g := &guest{reception: r, desk: d, path: path, source: fair.SourceOf(path.Far.Addr()), username: username, came: now}
+	g := &guest{reception: r, desk: d, path: path, source: fair.SourceOf(path.Far.Addr()), username: username, came: now, answered: now}
 	g.inbox = r.inboxes[rand.N(len(r.inboxes))]
 	g.flights, g.write = newFlights(g.send), g.send
 	return g
 }
 
-// check answers one, if it is time to.
-func (g *guest) check(request *stun.Message) {
+// isOwedAnswer reports whether it is time to answer another check, and takes it that one will be.
+func (g *guest) isOwedAnswer() bool {
 	g.state.Lock()
+	defer g.state.Unlock()
 	now, pause := node.Now(), checkAgain
 	if g.reached {
 		pause = max(consentEvery, g.came+unchecked-g.answered)
@@ -67,10 +68,10 @@ func (g *guest) check(request *stun.Message) {
 	if due {
 		g.answered = now
 	}
-	g.state.Unlock()
-	if !due {
-		return
-	}
+	return due
+}
+
+func (g *guest) answer(request *stun.Message) {
 	if answer := answerCheck(request, g.path.Far, trackerPassword); answer != nil {
 		g.send(answer)
 	}

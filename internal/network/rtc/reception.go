@@ -56,6 +56,8 @@ type Reception struct {
 	waiting chan *guest // for upload and CPU
 	closed  chan struct{}
 	inboxes []*inbox
+	// Anyone can forge a knock, so those wait apart from the checks, which have shown a stamp.
+	forKnocks, forChecks clerks
 
 	// These belong to the socket's reader.
 	knocks, calls census
@@ -85,6 +87,7 @@ func newReception(socket *udp.Socket, door Door) *Reception {
 	for range min(runtime.GOMAXPROCS(0), mostInboxes) {
 		r.inboxes = append(r.inboxes, newInbox())
 	}
+	r.forKnocks, r.forChecks = newClerks(r.closed), newClerks(r.closed)
 	go r.usher()
 	return r
 }
@@ -156,7 +159,7 @@ func (r *Reception) take(packet []byte, from udp.Path) bool {
 		return false
 	}
 	if knock.Is(request) {
-		r.answer(request, from)
+		r.knock(request, from)
 		return true
 	}
 	username, _ := request.Get(stun.AttrUsername)
@@ -180,12 +183,16 @@ func (r *Reception) deskFor(name deskName) (d *desk, open bool) {
 	return r.desks[name], len(r.desks) > 0
 }
 
+// knock has one answered, unless its source has sent too many.
+func (r *Reception) knock(request *stun.Message, from udp.Path) {
+	if r.knocks.mayAnswer(node.Now(), fair.SourceOf(from.Far.Addr())) {
+		r.forKnocks.hand(request, func(request *stun.Message) { r.answer(request, from) })
+	}
+}
+
 // answer gives a knock its pass. With no tracker to call, only a socket's turn is worth telling.
 func (r *Reception) answer(request *stun.Message, from udp.Path) {
 	now, ip := node.Now(), from.Far.Addr()
-	if !r.knocks.mayAnswer(now, fair.SourceOf(ip)) {
-		return
-	}
 	wait, booked, ok := r.door.Knock(ip)
 	if _, open := r.deskFor(deskName{}); ok && (open || booked) {
 		r.write(knock.Answer(request, ip, r.stamper.Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
@@ -195,16 +202,26 @@ func (r *Reception) answer(request *stun.Message, from udp.Path) {
 // check takes an ICE check. A browser repeats one many times a second, and only the first is news.
 func (r *Reception) check(request *stun.Message, c card, username []byte, from udp.Path) {
 	if g := r.guestAt(from.Far); g != nil && g.username == string(username) {
-		g.check(request)
+		if g.isOwedAnswer() {
+			r.forChecks.hand(request, g.answer)
+		}
 		return
 	}
-	now, ip := node.Now(), from.Far.Addr()
-	source := fair.SourceOf(ip)
+	now, source := node.Now(), fair.SourceOf(from.Far.Addr())
 	turn, genuine := r.verify(now, source, c)
 	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source).recent > mostBySource {
 		return
 	}
-	r.seen.add(source, username)
+	name := string(username)
+	taken := r.forChecks.hand(request, func(request *stun.Message) { r.serve(request, c, name, from, turn) })
+	if taken {
+		r.seen.add(source, username)
+	}
+}
+
+// serve takes a genuine card to the door. The turn is one that it reserves, or else when it came.
+func (r *Reception) serve(request *stun.Message, c card, username string, from udp.Path, turn mesh.Time) {
+	ip := from.Far.Addr()
 	d, _ := r.deskFor(c.desk)
 	switch {
 	case c.reserves && d != nil && r.hasOthers(d) && r.door.Favour(ip, turn, d.stream):
@@ -212,7 +229,7 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 	case c.reserves:
 		r.door.Reserve(ip, turn)
 	case d != nil && r.door.Come(ip):
-		r.admit(newGuest(r, d, from, string(username), now), request)
+		r.admit(newGuest(r, d, from, username, turn), request)
 	}
 }
 
@@ -258,7 +275,7 @@ func (r *Reception) admit(g *guest, request *stun.Message) {
 	replaced.evict()
 	victim.evict()
 	if offerTo(r.waiting, g) {
-		g.check(request)
+		g.answer(request)
 	} else {
 		r.settle(g)
 		r.forget(g)
