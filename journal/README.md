@@ -110,6 +110,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [audience-census](audience-census.md) | Viewers return by appointment, and a secret random panel is counted. |
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
 | [a-base-with-little-time](a-base-with-little-time.md) | A base with little time. |
+| [a-sudden-crowd](a-sudden-crowd.md) | A sudden crowd takes no places that it would lose. |
 | [lateness-and-places](lateness-and-places.md) | Lateness and places. |
 | [shown-capacity](shown-capacity.md) | Capacity that has been shown. |
 

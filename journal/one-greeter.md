@@ -54,7 +54,7 @@ When an origin of 10 Mbps came back to 4,000 viewers after 20 s, all had a pictu
 
 **A loss.** A dear visit had also been a brake. A crowd that brings less than it takes now comes in faster, and more are put out. In the first 85 s of `rtc-crowd`, on three seeds, 0, 0 and 1 were put out
 with WebSockets and three contacts. With data channels it was 150, 48 and 18, and with three contacts for that whole crowd, 77, 9 and 2. The number who get three now grows with the upload, for that reason.
-In `crowd/cover-1.1`, the part of the base that viewers lose after their first picture rose from 1.8% to 9.1% between f9e1273f and ad86fb48. A slower door did not change that, and WebSockets took back about a third. Its cause was not found.
+In `crowd/cover-1.1`, the part of the base that viewers lose after their first picture rose from 1.8% to 9.1% between f9e1273f and ad86fb48. A slower door did not change that, and WebSockets took back about a third. Both losses were [false starts, and are mended](a-sudden-crowd.md).
 
 ## What each change gained
 

@@ -33,7 +33,16 @@ const (
 
 	// A cover that is falling has further to fall. It is expected to settle foresight times as far below the latest reading as the
 	// smoothed one is above it, but not below what the viewer's own links show.
+	// One that lacks over heavyLack goes by that, and so does one that lacks over fairLack and has yet to have a place.
 	foresight = 2.5
+	fairLack  = 0.3
+
+	// A sudden crowd makes a mesh late long before the cover shows it. So at any cover under doubtedCover, a newcomer that
+	// lacks over heavyLack has no place beyond a lateness of timely, and up to borneSpread more by its lot. The later
+	// the mesh, the more of the crowd give way. Lateness beyond timely then counts as a shortfall, times lateShortfall.
+	doubtedCover  = 1.33
+	borneSpread   = 0.4
+	lateShortfall = 0.5
 
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
@@ -162,15 +171,17 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	g.inHand += weight * (r.InHand - g.inHand)
 	g.lateness += weight * (r.Lateness - g.lateness)
 	lack, needed := paysItsWay-g.brings, min(openCover+max(g.lateness-timely, 0), paysItsWay)
-	expected, shortfall := g.cover, openCover-max(g.cover, r.Cover)
-	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
-		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
-	}
+	expected, shortfall := g.expected(r, lack), openCover-max(g.cover, r.Cover)
 	if r.Cover < TightCover && !r.Lonely {
 		shortfall += g.cover - expected
 	}
 	shortfall = max(shortfall, needed-max(g.cover, r.Cover))
-	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried); g.cover >= needed {
+	yields := g.yields(r, lack)
+	if yields {
+		shortfall = max(shortfall, lateShortfall*(g.lateness-timely))
+	}
+	g.full = (yields || expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried)
+	if g.cover >= needed {
 		g.openAt = now
 	}
 	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
@@ -189,6 +200,20 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	}
 	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
 	return moved
+}
+
+// expected returns where the cover will settle. A crowd that lacks much overfills a mesh long before the cover shows it.
+func (g *Gate) expected(r Reading, lack float64) float64 {
+	if lack > heavyLack || lack > fairLack && !g.seated {
+		return min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
+	}
+	return g.cover
+}
+
+// yields reports whether the mesh is too late for a newcomer that brings little. It would get a picture only to lose it.
+func (g *Gate) yields(r Reading, lack float64) bool {
+	newcomer := !g.seated && !r.Watching
+	return newcomer && lack > heavyLack && r.Cover < doubtedCover && g.lateness > timely+borneSpread*(1-g.lot)
 }
 
 // provided reports whether the viewer has its base whatever the cover is: by grants, or by having been served well while it waited.

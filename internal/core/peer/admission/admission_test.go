@@ -203,3 +203,31 @@ func TestADipInANewViewersUploadDoesNotCostItsPlace(t *testing.T) {
 		return v.State() == Placed
 	})
 }
+
+func TestTheLaterAMeshTheMoreOfAPoorCrowdWait(t *testing.T) {
+	for _, c := range []struct{ brings, cover, lateness, least, most float64 }{
+		{light, 1.3, 0.4, 1, 1},
+		{light, 1.3, 0.65, 0.4, 0.6},
+		{light, 1.3, 0.95, 0, 0},
+		{light, 1.45, 0.95, 1, 1},
+		{fair, 1.3, 0.95, 1, 1},
+	} {
+		placed := share(c.brings, func(v *viewer) bool {
+			v.Lateness = c.lateness
+			v.read(6*time.Second, c.cover)
+			return v.State() == Placed
+		})
+		if placed < c.least || placed > c.most {
+			t.Errorf("%+v: %.2f have a place", c, placed)
+		}
+	}
+}
+
+func TestANewcomerThatBringsHalfTakesNoPlaceOnAFallingCover(t *testing.T) {
+	always(t, 0.5, func(v *viewer) bool {
+		for cover := 1.45; cover > 1.08; cover -= 0.05 {
+			v.read(time.Second/2, cover)
+		}
+		return v.Full()
+	})
+}
