@@ -30,7 +30,7 @@ One threshold for all turns away those who would have fitted. A lot alone does l
 But for the last two, the rows applied the rule up to a forecast cover of 1.53. That held back crowds that fit: with 0.5 to 0.9, a first picture in `crowd/cover-1.45` took 9.4 s in place of 5.5.
 
 The forecast for those who lack over 0.3 took a quarter-size `rtc-crowd` from 3.5 put out to 0.7 by itself (six seeds).
-With both changes, and the limit still at 1.53, the whole `rtc-crowd` put out 1, 0 and 0 on seeds 9101 to 9103, against 75, 2 and 188 at 3594f190.
+With both changes, the whole `rtc-crowd` put out 1, 0 and 0 on seeds 9101 to 9103, against 75, 2 and 188 at 3594f190.
 
 ## Results and costs
 
