@@ -8,6 +8,28 @@ have an encoder and a checker of their own, with no excuse for a gap, and are **
 were changed to follow the documents: the encoder hands lost segments over again; a relay may answer 404 for a segment that it could not have had; trackers are restarted
 before a disk is lost "with no witness"; and a viewer whose player never reads is not owed pictures.
 
+## The check between df3df4ce and e7d0fd97
+
+By an independent checker, on four cores that several runs shared, after visits by UDP, kept connections and groups of segments had landed. The first 18 plans ran just before df3df4ce.
+No picture had a wrong byte, or was late or out of order. Five plans failed, each by a fault of the audit's own, and passed once that was mended:
+
+| plan | what it said | why, and what changed |
+| --- | --- | --- |
+| `televisions` | Every second segment was missing, and a cache was given a blank. | An entry now holds a group, so each of its segments is looked for, and a cache sends `Layermesh-Last-Resort`. A second run took numbers for seconds, though the encoder had started 2 s late. It now goes by due times. |
+| `stale` | A segment was not on the disk. | It was acknowledged 11 ms into a survey of 20 ms. A survey now begins again then. |
+| `archives` | A relay refused connections. | The plan was 17 s late, and asked 25 ms after starting it. It now waits the 10 s that it meant to. |
+| `replacements` | A blank member never caught up. | Its settings named only retired members, since the plan skipped the guide's last step. That shows only if the first new member leads. It is now [a stated limit](../../docs/known-issues.md#a-group). |
+| `lone-archive` | An export had other pictures. | After a hole it has the base until a key frame, as the guide says. The audit now expects exactly that. |
+
+Scripts also used the two new features with `watch`, Chromium and Firefox: wrong, stale and missing `direct` fields, NATs, UDP that came and went, and restarts after 0 to 40 s.
+With `watch` alone they tried IPv6, dead and frozen trackers, and full, read-only, hung and restored disks. No record number was seen twice among 85,000 sent after restarts. They and a reading of the code found these, all mended:
+
+- A native viewer never tried the WebSocket if a firewall passed only a visit's handshake.
+- A second kill within a second of a restart lost every kept connection.
+- A copy of a running origin's folder gave a second process live keys. The first would have reached the copy's record numbers after four million packets.
+- A recalled child did not show a ticket that the origin had not saved, and one whose ticket had expired was taken up until the next sweep.
+- A hung disk could hold up a member's joining or leaving of the mesh.
+
 ## The check at be38516
 
 By an independent checker. `make audit` ran once, on 24 cores that were 48 to 88% busy. Its own timer was never 100 ms late. The outside plans were not run.

@@ -83,7 +83,7 @@ func (w *world) export(x export) {
 	}
 	var unnamed []int
 	var pictures, sound []byte
-	written := 0
+	written, picturesOf := 0, w.encoder.rendition(x.layer)
 	for _, seq := range slices.Sorted(maps.Keys(dues)) {
 		if missing[seq] {
 			continue
@@ -96,7 +96,7 @@ func (w *world) export(x export) {
 		if gap := float64(dues[seq]-dues[seq-1]-segmentMs) / 1000; seq > first && !missing[seq-1] && (gap > 1.1 || pauses[written] > 0) {
 			expect(math.Abs(pauses[written].Seconds()-gap) <= .1, "had to name a pause of %.1f s before %d", gap, seq)
 		}
-		pictures = append(pictures, samples(w.encoder.layer(seq, x.layer))[0]...)
+		pictures = append(pictures, picturesOf(seq)...)
 		sound = append(sound, samples(w.encoder.layer(seq, 1))[1]...)
 		written++
 	}
@@ -104,6 +104,19 @@ func (w *world) export(x export) {
 	expect(first >= from && (x.match.Last == 0 || last <= to), "had to keep within %d to %d", from, to)
 	expect(bytes.Equal(withoutParameters(track(file, "v")), withoutParameters(pictures)), "had to have the encoder's pictures")
 	expect(bytes.Equal(track(file, "a"), sound), "had to have the encoder's sound")
+}
+
+// rendition returns what gives a layer's pictures of each segment in turn. After a hole, those are the base's until the next key frame.
+func (e *encoder) rendition(layer int) func(seq int) []byte {
+	decodable := 0
+	return func(seq int) []byte {
+		pictures := samples(e.layer(seq, layer))[0]
+		if seq != decodable && !hasKeyFrame(pictures) {
+			return samples(e.layer(seq, 1))[0]
+		}
+		decodable = seq + 1
+		return pictures
+	}
 }
 
 // samples returns the contents of a layer's mdat boxes: its pictures, and in the base, its sound.
@@ -135,4 +148,13 @@ func withoutParameters(units []byte) (rest []byte) {
 		units = units[end:]
 	}
 	return append(rest, units...)
+}
+
+// hasKeyFrame reports whether H.264 samples have an IDR picture.
+func hasKeyFrame(units []byte) bool {
+	const idr = 5
+	for len(units) > 4 && units[4]&0x1f != idr {
+		units = units[min(4+int(binary.BigEndian.Uint32(units)), len(units)):]
+	}
+	return len(units) > 4
 }
