@@ -76,13 +76,14 @@ func TestThePeerCarriesOnFromThePreludeWithNothingRepeatedOrLost(t *testing.T) {
 }
 
 // notingChannels counts the data channels that open before the peer has started, and the bytes that they ever bring.
+// It leaves out those of a visit to a tracker, whose ICE password is always the same.
 const notingChannels = `{
 	const { createDataChannel } = RTCPeerConnection.prototype;
 	window.early = { opened: 0, bytes: 0 };
 	RTCPeerConnection.prototype.createDataChannel = function (...args) {
 		const channel = createDataChannel.apply(this, args);
 		channel.addEventListener("open", () => {
-			if (window.layermeshHost) return;
+			if (window.layermeshHost || this.remoteDescription.sdp.includes("a=ice-pwd:layermesh")) return;
 			early.opened++;
 			channel.addEventListener("message", ({ data }) => (early.bytes += data.byteLength));
 		});
