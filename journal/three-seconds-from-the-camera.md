@@ -32,6 +32,8 @@ A fixed two seconds was too few for five renditions on busy cores, so the run-up
 
 Two other ways were not built. A faster slew would change the rule by which numbers jump after a lost disk. Dating a segment by its first frame would turn every slow feed's delay into skips.
 
+With spare cores, the staged run then took 2.85 s, and 2.90 at worst.
+
 ## Open
 
 A stall of over a quarter of the delay moves the timetable, and it takes minutes to come back. On cores that were shared with other work, the staged runs took 3.3 to 3.6 s for that reason.
