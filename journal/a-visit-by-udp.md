@@ -61,10 +61,36 @@ So did the second, of 30 s at 5610c812. Offered 3,333, it admitted 3,171, 1,030 
 - The port's one reader was 70% busy at 3,300 a second, and two fifths of that was sending answers. Whenever it fell behind, the kernel dropped packets of every kind: up to 4.7 million in a run.
 - A viewer whose knock goes unanswered for 0.3 s tries a WebSocket, up to 80,000 a second in all. Each refusal closed its socket under the gate's lock, for which the reader waited twice at each knock. So it never caught up.
 
-Now the reader only sorts. Other goroutines answer, with one queue for knocks and one for those who have shown a stamp. The gate's lock is not held to reset a call, nor taken to count a packet. That has yet to be measured.
+Now the reader only sorts. Other goroutines answer, with one queue for knocks and one for those who have shown a stamp. The gate's lock is not held to reset a call, nor taken to count a packet.
+
+The third attempt, of 30 s at 7a49227d, varied the Go runtime. The reader was then about 30% busy, though one profile read 87%.
+
+| runtime | admitted of 3,333 | of 10,000 |
+| --- | --- | --- |
+| as it is | 312 | 3,253 |
+| the crowd's processes held to five threads, or three | 3,331 | 3,284 |
+| that, and `GOGC=300` | 3,328 | 3,254 |
+
+- The collapse was a new virtual machine's first run. Its cores waited 205 s for their host, against 11 s at most in the rest, and the crowd was starved too. Memory that had never been touched is the suspect, so the fourth attempt touched 48 GB beforehand.
+- Twice, Chromium was told 3 s and waited 13. A second player in its page had taken its turn. A turn now belongs to the player that reserved it.
+- Neither change to the runtime was kept. `GOGC=300` saved up to a tenth of the origin's CPU.
+
+The fourth attempt was the whole test, and is in [the results](../docs/results.md#arrivals). No run collapsed, and one missed its target by 7 a second.
+
+## When CPU is short
+
+One run each, offered 1,000 a second on a line of 60 Mbps, with five viewers watching.
+
+| the origin has | admitted a second | WebSockets tried a second | `watch`, three times |
+| --- | --- | --- | --- |
+| one core, for 30 s | 647 | 16 | All were in on time. |
+| a core that a busy loop shares, for 40 s | 249, and 204 in the worst 5 s | 520 | Two were told 4 and 5 s, and had nothing in 40. |
+
+So the door slows down, but in the second case it wastes about a quarter of what it could admit. It learns of a shortage only once visits have lagged by 1.25 s, and a viewer turns to a socket after 0.3 s.
 
 ## What is left
 
+- At 6 Mbps, fcbde109 admitted 332 of 333 and 312 of 1,000, and now it is 306 and 281. Each arrival of the first ten seconds costs about 2,400 bytes, with or without the change to the reader. The extra contacts of a crowd's founders are the suspect.
 - A lone arrival's first picture has not been timed on a slow path. Only the round trips have been counted.
 - The crowd's browsers have no video. One real peer takes the calls that real viewers make to them, so their pictures say nothing of a mesh that grows at this rate.
 - A page that the tracker serves still opens a WebSocket first. Its download costs two hundred times as much.
