@@ -99,3 +99,5 @@ Nobody skipped a segment. In the first run, seven of the eleven who had the top 
 - When every download is narrow, it stays well under what they carry: about 1,500 kbit/s in all for links of 2 Mbps.
 - The simulator's encoder does not split the top into two layers, as the real one does at 50 frames a second.
 - A run of 20,000 viewers did not finish in the time that it was given.
+
+The figures at 2,500 viewers are of 7ab7b9f6, in the history. It also has a cap for phones that was not kept.

@@ -96,3 +96,5 @@ So the door slows down, but in the second case it wastes about a quarter of what
 - The crowd's browsers have no video. One real peer takes the calls that real viewers make to them, so their pictures say nothing of a mesh that grows at this rate.
 - A page that the tracker serves still opens a WebSocket first. Its download costs two hundred times as much.
 - The swarm's gateway takes only WebSockets. It has a few real guests, and no door.
+
+The build that was measured last is f96ba6d5, in the history.

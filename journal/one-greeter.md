@@ -94,3 +94,5 @@ who had 22 children each after 8 s with one contact, and 33 with twelve.
 - Turns are spaced by what visits have just cost. If those were a crowd's first, with three contacts each, a small tracker's queue then drains at about two thirds of its upload.
 - A crowd that says it is stranded, from as many sources, looks just like real newcomers. They share the few real viewers by lot.
 - About one greeter in fifteen ignores the Offer while its download is full, which costs the newcomer 1.5 s.
+
+The first draft of the visit in the lab is 82855bf5, in the history.

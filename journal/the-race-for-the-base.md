@@ -102,3 +102,5 @@ The base alone on lanes also cost such a mesh 0.02, and a mesh with 2.7 times th
 - Lanes for a download that is known to be narrow, each at its part of the pace: 39 under 99%, against 9 with plain requests.
 - Taking a tight mesh's own queues for a narrow download, and so dropping lanes: 25 to 80 under 99%, against 1 to 3.
 - Fewer adverts for a child that has all its lanes, an overdraft for an orphan, and a bonus for trying a new parent. None gained anything.
+
+Earlier forms of the lanes that were kept are in the history: 47f8aa7d, 8b1a2be2 and 9aff497b.
