@@ -31,7 +31,7 @@ func TestWhileOthersWaitAtTheDoorANewcomerIsGivenTheFewestContacts(t *testing.T)
 	}
 	calm := most(2000)
 	crowded = true
-	if queued := most(3000); calm != wire.MaxContacts || queued != surgeContacts {
+	if queued := most(3000); calm != wire.MaxContacts || queued != fewContacts {
 		t.Errorf("newcomers were given up to %d contacts, and with a queue up to %d", calm, queued)
 	}
 }
@@ -54,5 +54,19 @@ func TestASmallHostAsksFewerBack(t *testing.T) {
 	}
 	if bytes > 2*upkeepShare*upload {
 		t.Errorf("its audience would take %.0f%% of its upload", 100*bytes/upload)
+	}
+}
+
+func TestOnlyTheFirstOfACrowdAreGivenMoreThanOneContact(t *testing.T) {
+	d, several := newFixture(t, 60*mesh.Mbps), 0
+	d.crowded = func() bool { return true }
+	for i := range mesh.Addr(3000) {
+		d.Run(time.Millisecond / 3)
+		if len(d.hello(1000+i, wire.Hello{Upload: 1e5, First: true, Seeded: true}).Contacts) > 1 {
+			several++
+		}
+	}
+	if several < founders-fewContacts || several > founders+founderRate {
+		t.Errorf("%d were", several)
 	}
 }

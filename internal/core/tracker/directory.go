@@ -35,6 +35,7 @@ type visitor struct {
 	upload       float64
 	stranded     bool
 	seen, expiry mesh.Time
+	shift        shift
 }
 
 // suits reports whether v is worth introducing to another visitor. Two who share nothing have no use for each other.
@@ -56,6 +57,7 @@ type directory struct {
 // enter lists a visitor, or renews its entry.
 func (d *directory) enter(v visitor) {
 	if old := d.visitors.find(v.addr); old != nil && old.source == v.source {
+		v.shift.from = max(v.shift.from, old.shift.from)
 		*old = v
 		return
 	}

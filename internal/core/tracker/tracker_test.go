@@ -207,14 +207,14 @@ func TestInASurgeOnlyThoseWhoKnowNobodyAreGivenAFewContacts(t *testing.T) {
 		}
 		return contacts
 	}
-	if calm, surge := arrive(300), arrive(1100); calm != wire.MaxContacts || surge != surgeContacts {
+	if calm, surge := arrive(300), arrive(1100); calm != wire.MaxContacts || surge != 1 {
 		t.Errorf("a newcomer got %d contacts, and in a surge %d", calm, surge)
 	}
 	settled, stranded := d.hello(ann, wire.Hello{Upload: 1e5, Seeded: true}), d.hello(bob, wire.Hello{Upload: 1e5, Stranded: true})
-	if len(settled.Contacts) != 0 || len(stranded.Contacts) != surgeContacts {
+	if len(settled.Contacts) != 0 || len(stranded.Contacts) != fewContacts {
 		t.Errorf("a settled viewer got %v, and a stranded one %v", settled.Contacts, stranded.Contacts)
 	}
-	if got := arrive(480); got <= surgeContacts || got >= wire.MaxContacts {
+	if got := arrive(480); got <= fewContacts || got >= wire.MaxContacts {
 		t.Errorf("in a mild surge a newcomer got %d contacts", got)
 	}
 	if got := arrive(300); got != wire.MaxContacts {
@@ -247,7 +247,7 @@ func TestTheHellosOfItsAudienceLeaveASmallHostLessForNewcomers(t *testing.T) {
 			contacts = len(d.hello(2000+i, wire.Hello{Upload: 1e5, First: true, Seeded: true}).Contacts)
 		}
 	}
-	if contacts != surgeContacts {
+	if contacts != fewContacts {
 		t.Errorf("a newcomer got %d contacts", contacts)
 	}
 }
@@ -267,7 +267,7 @@ func TestACrowdThatAsksAgainIsGivenOneContactEach(t *testing.T) {
 	if contacts > crowd*3/4 {
 		t.Errorf("the last %d were given %d contacts", crowd/2, contacts)
 	}
-	if got := len(d.hello(ann, wire.Hello{First: true, Seeded: true}).Contacts); got != surgeContacts {
+	if got := len(d.hello(ann, wire.Hello{First: true, Seeded: true}).Contacts); got != fewContacts {
 		t.Errorf("a newcomer among them got %d", got)
 	}
 }

@@ -128,24 +128,3 @@ func TestARationIsKeptForThoseWithinTheirShare(t *testing.T) {
 		}
 	}
 }
-
-func TestABusyTableKeepsASampleOfOlderEntries(t *testing.T) {
-	const size, came = 400, 10_000
-	table := Table[int]{Sample: 16}
-	for i := range came {
-		if table.Len() == size {
-			victim, _ := table.Victim(0)
-			table.Remove(victim)
-		}
-		table.Add(0, mesh.Source(i), i)
-	}
-	old := 0
-	for i := range table.All {
-		if i < came-size {
-			old++
-		}
-	}
-	if old < size/3 || old > size*2/3 {
-		t.Errorf("%d of %d are older than a plain queue's", old, size)
-	}
-}

@@ -19,22 +19,17 @@ type Table[T comparable] struct {
 	// A table that is merely full of old entries has no shortage, and a crowded
 	// source's newcomers then get as long as anyone's.
 	Grace time.Duration
-	// Sample, if set, has one entry in so many passed over that many times, unless its source holds others.
-	// Half of a busy table is then a sample from a span that many times longer.
-	Sample int
 
 	entries        map[T]*entry[T]
 	young          list.List // of the entries in their grace, oldest first
 	fresh, settled ranking[T]
 	uses           uint64
-	added          int
 }
 
 type entry[T comparable] struct {
 	value        T
 	added        mesh.Time
 	used         uint64
-	reprieves    int
 	holder       *holder[T]
 	place, youth *list.Element // in its holder's list, and in young if it is
 }
@@ -52,9 +47,6 @@ func (t *Table[T]) Add(now mesh.Time, source mesh.Source, v T) {
 			t.entries = map[T]*entry[T]{}
 		}
 		e = &entry[T]{value: v, added: now}
-		if t.added++; t.Sample > 0 && t.added%t.Sample == 0 {
-			e.reprieves = t.Sample
-		}
 		e.youth, t.entries[v] = t.young.PushBack(e), e
 	}
 	t.uses++
@@ -95,14 +87,7 @@ func (t *Table[T]) Victim(now mesh.Time) (v T, held int) {
 	if (t.Len()-t.young.Len())*settledDivisor < t.Len() {
 		from = &t.fresh
 	}
-	for {
-		e, held := from.order[0].oldest(), from.order[0].entries.Len()
-		if e.reprieves == 0 || held > 1 {
-			return e.value, held
-		}
-		e.reprieves--
-		t.Use(e.value)
-	}
+	return from.order[0].oldest().value, from.order[0].entries.Len()
 }
 
 // All yields every entry, in no order. Each may be removed as it is yielded.

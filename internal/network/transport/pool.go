@@ -13,9 +13,6 @@ const (
 	UsualPool = 4096
 	// visitGrace is the time that a visitor needs for its handshakes.
 	visitGrace = 2 * time.Second
-	// One visitor in visitorSample stays that many times longer. Otherwise a crowd's newcomers would be
-	// introduced only to each other, and the mesh would grow as a chain.
-	visitorSample = 16
 )
 
 // Pool is the sockets of a tracker's visitors. It says who must make room when there are too many. The lab's trackers have one too.
@@ -39,7 +36,7 @@ func (p *Pool[Socket]) Len() int { return len(p.stays) }
 // closed. Half as many may be parked, which at the usual size is the whole panel. Closing one must Remove it.
 func (p *Pool[Socket]) Enter(now mesh.Time, source mesh.Source, s Socket, size int, close func(Socket)) {
 	if p.stays == nil {
-		p.stays, p.active.Grace, p.active.Sample = map[Socket]stay{}, visitGrace, visitorSample
+		p.stays, p.active.Grace = map[Socket]stay{}, visitGrace
 	}
 	if was, known := p.stays[s]; known && !was.parked {
 		p.active.Use(s)

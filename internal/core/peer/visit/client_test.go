@@ -135,3 +135,55 @@ func TestANewcomerInASurgeVisitsOneLoneTracker(t *testing.T) {
 		}
 	}
 }
+
+// visit has a newcomer visit a tracker, which gives an answer after a round trip of 50 ms. It returns the
+// times of its Hellos, which of them were stranded, and when it hung up.
+func (n *newcomer) visit(d time.Duration, v visit.Viewer, answer wire.Introduction) (hellos []time.Duration, stranded []bool, left time.Duration) {
+	const trip = 50 * time.Millisecond
+	for end := n.now + d; n.now < end; n.now += trip {
+		for _, q := range n.parents.All() {
+			q.Hear(n.now)
+		}
+		if n.Leave(n.now, v) != 0 {
+			left = n.now - script.Start
+		}
+		if to, m, send := n.Poll(n.now, v); send {
+			hellos, stranded = append(hellos, n.now-script.Start), append(stranded, m.Stranded)
+			answer.Nonce, answer.Time, answer.Newest = m.Nonce, n.now, stream.Mark{Seq: 1, Due: n.now + 8*s}
+			n.Answer(n.now+trip, to, &answer)
+		}
+	}
+	return hellos, stranded, left
+}
+
+func TestANewcomerWhoseOneContactFailsSaysSoSoonAndThenAsksEverLessOften(t *testing.T) {
+	hellos, stranded, left := arrive().visit(time.Minute, visit.Viewer{Lonely: true}, wire.Introduction{Busy: true, ComeBack: time.Hour})
+	if len(hellos) < 6 || len(hellos) > 12 || hellos[1] < s || hellos[1] > 3*s/2 || !stranded[1] || left != 0 {
+		t.Errorf("it asked at %v, stranded: %v, and hung up at %v", hellos, stranded, left)
+	}
+}
+
+func TestAViewerHangsUpOnceItsVisitIsOverUnlessItIsOnThePanelOrAChildOfTheOrigin(t *testing.T) {
+	for name, c := range map[string]struct {
+		parent         mesh.Addr
+		onPanel, stays bool
+	}{"plain": {script.Ann, false, false}, "on the panel": {script.Ann, true, true}, "seeded": {mesh.Origin, false, true}} {
+		n := arrive()
+		n.parents.At(n.parents.Add(n.now, c.parent, mesh.Tracker(0))).Advertised(n.now, &wire.Advert{})
+		hellos, _, left := n.visit(5*s, visit.Viewer{}, wire.Introduction{OnPanel: c.onPanel, ComeBack: time.Minute})
+		if len(hellos) != 1 || c.stays != (left == 0) || !c.stays && left < wire.VisitLasts {
+			t.Errorf("%s, it asked at %v, and hung up at %v", name, hellos, left)
+		}
+	}
+}
+
+func TestTheWaitForASocketIsNotPartOfTheTimesUncertainty(t *testing.T) {
+	n := arrive()
+	to, m, _ := n.Poll(n.now, visit.Viewer{})
+	n.Schedule().Opened(n.now+s, to)
+	n.now += s + s/10
+	n.Answer(n.now, to, &wire.Introduction{Nonce: m.Nonce, Time: n.now, ComeBack: time.Minute})
+	if width := n.clock.Latest(n.now) - n.clock.Earliest(n.now); n.AtOnce() || width > s/9 || n.RoundTrip() != s/10 {
+		t.Errorf("it has the time to within %v, and would ask again: %v", width, n.AtOnce())
+	}
+}

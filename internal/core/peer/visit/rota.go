@@ -29,6 +29,7 @@ type post struct {
 	spare   bool      // the link names it, but the signed list does not
 	visited bool      // it has been sent a Hello
 	suspect mesh.Time // until when
+	leave   mesh.Time // when to hang up on it, or 0
 }
 
 func newRota(trackers, members int, rng *rand.Rand) rota {
@@ -53,7 +54,7 @@ func (r *rota) replace(listed, spare, members []mesh.Addr) {
 	for i, addr := range slices.Concat(listed, spare) {
 		posts = append(posts, post{addr: addr, spare: i >= len(listed)})
 		if old := r.index(addr); old >= 0 {
-			posts[i].visited, posts[i].suspect = r.posts[old].visited, r.posts[old].suspect
+			posts[i].visited, posts[i].suspect, posts[i].leave = r.posts[old].visited, r.posts[old].suspect, r.posts[old].leave
 		}
 	}
 	r.posts, r.members = posts, members
@@ -69,6 +70,17 @@ func (r *rota) trust(addr mesh.Addr) {
 	if i := r.index(addr); i >= 0 {
 		r.posts[i].suspect = 0
 	}
+}
+
+func (r *rota) leaveAt(addr mesh.Addr, at mesh.Time) {
+	if i := r.index(addr); i >= 0 {
+		r.posts[i].leave = at
+	}
+}
+
+// outstayed returns one that it is time to hang up on, or 0.
+func (r *rota) outstayed(now mesh.Time) mesh.Addr {
+	return r.next(0, func(p post) bool { return p.leave != 0 && now >= p.leave })
 }
 
 // begin makes it a tracker's turn.

@@ -11,8 +11,6 @@ const (
 	knockPatience = time.Second
 	// A viewer that will not knock stays away for leastAway, or the door would take its next call for that question too.
 	leastAway = 3500 * time.Millisecond
-	// The contacts that a busy tracker gives have busyHold to answer, before it is asked for more.
-	busyHold = 2 * time.Second
 	// A newcomer that is refused and never told, as at a door that no UDP reaches, waits one part in untoldDivisor
 	// of the time that it has been trying, up to longestUntold. So the cost of a crowd's calls does not grow as fast as the crowd.
 	untoldDivisor = 8
@@ -82,7 +80,7 @@ func (s *Schedule) Due(now mesh.Time) bool {
 	if s.turn.tracker != 0 {
 		return now >= s.turn.at
 	}
-	return s.Impatient(now) || s.turn.refuser != 0 && s.allLost()
+	return s.Impatient(now) || s.turn.refuser != 0 && s.allLost() || s.retry != 0 && now >= s.retry
 }
 
 // takeTurn reports whether the viewer is still waiting for its turn. If that has come, the next Hello goes there at once.

@@ -49,7 +49,8 @@ type hello struct {
 	to    mesh.Addr
 	nonce uint64
 	sent  mesh.Time
-	lost  bool // with its socket
+	left  mesh.Time // no sooner than this, which is later if it waited for its socket
+	lost  bool      // with its socket
 }
 
 // Schedule is the state of a viewer's dealings with the trackers.
@@ -63,8 +64,12 @@ type Schedule struct {
 	sent        mesh.Time     // when the latest Hello was
 	unanswered  mesh.Time     // the first since the latest to be answered, or Never
 	first       mesh.Time     // the first to be answered
+	tried       mesh.Time     // when the contacts in that answer have had their time
 	answeredAt  mesh.Time     // when the latest answer came, or Never
 	took        time.Duration // and after how long
+	trip        time.Duration // not counting the wait for a socket
+	busy        bool          // by that answer
+	retry       mesh.Time     // when to ask a busy tracker again, if its contacts lead nowhere; or 0
 	answerer    mesh.Addr     // who gave it
 	earliest    mesh.Time     // of the next Hello
 	appointment mesh.Time     // when the tracker asked to hear from it again
@@ -89,7 +94,7 @@ func (s *Schedule) Begin(first mesh.Addr) {
 
 // Poll says whether to send a Hello now, to whom, and with what nonce.
 func (s *Schedule) Poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, send bool) {
-	if s.takeTurn(now) {
+	if s.takeTurn(now) || s.held(now, need) {
 		return 0, 0, false
 	}
 	return s.poll(now, need)
@@ -130,7 +135,8 @@ func (s *Schedule) poll(now mesh.Time, need Need) (to mesh.Addr, nonce uint64, s
 		to = s.trackers.take(now, s.tries, need.Wanted)
 	}
 	s.sent, s.unanswered = now, min(s.unanswered, now)
-	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to: to, nonce: nonce, sent: now})
+	s.awaited = append(slices.DeleteFunc(s.awaited, func(h hello) bool { return now-h.sent > lostAnswer }), hello{to: to, nonce: nonce, sent: now, left: now})
+	s.trackers.leaveAt(to, mesh.Never)
 	wait := min(FirstRetry<<min(s.tries/trackers, 8), longest)
 	s.earliest = now + wait/2 + time.Duration(s.rng.Int64N(int64(wait/2)))
 	if s.tries++; overdue && s.tries < trackers {
@@ -146,6 +152,16 @@ func (s *Schedule) Impatient(now mesh.Time) bool {
 	}
 	last := s.awaited[len(s.awaited)-1]
 	return (last.lost || now >= last.sent+max(hedgeAfter, 2*s.took)) && s.inVain() < s.trackers.all()
+}
+
+// Opened takes in that a tracker's socket has, and that any Hello which was waiting for it is leaving.
+func (s *Schedule) Opened(now mesh.Time, tracker mesh.Addr) {
+	for i, h := range slices.Backward(s.awaited) {
+		if h.to == tracker && !h.lost {
+			s.awaited[i].left = now
+			return // only the latest waits
+		}
+	}
 }
 
 // Lost takes in that a tracker's socket has failed.
@@ -203,7 +219,7 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 	if i < 0 {
 		return 0, false
 	}
-	sent, s.answerer = s.awaited[i].sent, s.awaited[i].to
+	sent, s.answerer, s.trip = s.awaited[i].sent, s.awaited[i].to, now-s.awaited[i].left
 	s.awaited = slices.Delete(s.awaited, i, i+1)
 	if sent >= s.unanswered {
 		if s.unanswered = mesh.Never; i < len(s.awaited) {
@@ -211,18 +227,13 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 		}
 	}
 	if s.answeredAt == mesh.Never {
-		s.first = sent
+		s.first, s.tried = sent, now+s.contactTime()
 	}
 	s.answeredAt, s.away, s.appointment = now, comeBack, now+comeBack
 	s.earliest = min(s.earliest, s.appointment) // the census expects it then, however far it has backed off
-	s.took, s.turn = now-sent, turn{}
+	s.took, s.turn, s.busy, s.retry = now-sent, turn{}, false, 0
 	s.trackers.trust(s.answerer)
 	return sent, true
-}
-
-// Hold takes in that the tracker which has answered is busy. Its contacts are then given their time before it is asked for more.
-func (s *Schedule) Hold(now mesh.Time) {
-	s.earliest = min(max(s.earliest, now+busyHold), s.appointment)
 }
 
 // SetFloor keeps the one that a tracker has just named.
