@@ -55,6 +55,8 @@ type Config struct {
 	Spare float64
 	// NoUDP says that the node cannot knock at a tracker's door.
 	NoUDP bool
+	// Channels says that it visits trackers by data channels, if it has UDP.
+	Channels bool
 	// Signalled says that the node's offers have been relayed already, by other means.
 	Signalled bool
 	// Tickets are charged for on the WebRTC wire.
@@ -71,6 +73,7 @@ type Link struct {
 	self      mesh.Addr
 	paused    bool
 	noUDP     bool
+	channels  bool // it visits trackers by data channels
 	withdrawn bool // it is an origin that is not serving
 	groupSize uint8
 	machine   mesh.Machine
@@ -110,7 +113,7 @@ type wireModel interface {
 
 // New returns a link with nothing attached.
 func New(now mesh.Time, cfg Config) *Link {
-	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self, noUDP: cfg.NoUDP, groupSize: uint8(cfg.Members)}
+	l := &Link{now: now, next: mesh.Never, alarm: mesh.Never, clock: cfg.Clock, self: cfg.Self, noUDP: cfg.NoUDP, channels: cfg.Channels && !cfg.NoUDP, groupSize: uint8(cfg.Members)}
 	out := outlet{member: uint8(cfg.Member), world: cfg.World, carrier: cfg.Carrier, loss: uint64(cfg.Loss * (1 << 32)), rng: *rand.NewPCG(cfg.Seed, uint64(cfg.Self)+uint64(cfg.Member)<<32)}
 	if cfg.WebRTC {
 		w := &webrtc{link: l, sctp: &sctp{link: l, outlet: out}, sweepAt: now + sweepEvery, signalled: cfg.Signalled, holder: newTicketHolder(now, cfg)}

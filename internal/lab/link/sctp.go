@@ -264,6 +264,14 @@ func (s *sctp) acknowledge(a *association, packets int) {
 	}
 }
 
+// acknowledgeLate pays for one after ackDelay, unless it has ridden with a message by then.
+func (s *sctp) acknowledgeLate(a *association) {
+	if s.advance(s.link.now); a.ackAt == 0 {
+		a.ackAt = s.link.now + ackDelay
+		*s.acks.push() = delayedAck{a.ackAt, a}
+	}
+}
+
 // overhead sends packets that the far end does nothing with, and whose loss does no harm.
 func (s *sctp) overhead(now mesh.Time, use Use, packets int, bytes int32) {
 	for s.refill(now); packets > 0 && s.room(now, bytes); packets-- {

@@ -24,6 +24,18 @@ const (
 	// tracker passes on costs it relayedBytes, with its acknowledgements.
 	socketHeaders = 76
 	relayedBytes  = 200
+	// A data channel to the tracker takes channelTrips and channelBytes. A message on it has datagramHeaders, and sackBytes more if it
+	// acknowledges one. An acknowledgement that has waited ackDelay in vain goes by itself. The channel costs consentBytes every consentEvery.
+	channelTrips    = 4
+	channelBytes    = 970
+	datagramHeaders = 69 + 16
+	sackBytes       = 16
+	consentBytes    = 92
+	consentEvery    = 8 * time.Second
+	// A signal that the tracker passes on, with only the candidates that a stranger may use, is passedBytes long.
+	passedBytes = 84
+	// byChannel is named, in place of a ticket, by a visit that comes that way.
+	byChannel = ^mesh.Addr(0)
 	// An unanswered socket knocks again every socketRetry, as TCP would.
 	socketRetry = time.Second
 
@@ -91,7 +103,7 @@ func (c *trackerClient) send(o *outgoing) {
 	}
 	if c.state == socketClosed {
 		c.state, c.asked = socketOpening, c.link.now
-		c.knock(visit)
+		c.knock(c.way())
 	}
 	if o.Signal == Data { // each frame says all that the one before did
 		c.held = slices.DeleteFunc(c.held, func(o outgoing) bool { return o.Signal == Data })
@@ -101,16 +113,30 @@ func (c *trackerClient) send(o *outgoing) {
 	}
 }
 
+// way returns how the viewer calls.
+func (c *trackerClient) way() Signal {
+	if c.link.channels {
+		return directVisit
+	}
+	return visit
+}
+
 // knock sends all of the opening of a socket as one message, which is held back for
 // the round trips that come before the last.
 func (c *trackerClient) knock(s Signal) {
 	now := c.link.now
 	delay, _ := c.sctp.world.Route(now, c.link.self, c.addr)
 	o := signalling(c.link.self, c.addr, s, c.ticket)
-	if s == visit {
+	if c.way() == directVisit {
+		o = signalling(c.link.self, c.addr, s, byChannel)
+	}
+	if s != knockAgain {
 		o = *c.holder.attach(o)
 	}
 	o.At = now + (socketTrips-1)*2*delay
+	if c.way() == directVisit {
+		o.At = now + (channelTrips-1)*2*delay
+	}
 	c.sctp.postAt(&c.association, &o)
 	c.retryAt = o.At + 2*delay + socketRetry
 }
@@ -202,7 +228,7 @@ func (c *trackerClient) hear(p *Packet) {
 
 func (c *trackerClient) receive(p *Packet) {
 	switch s := p.Signal; {
-	case s == welcome || s == welcomeBack:
+	case s == welcome, s == welcomeBack, s == directWelcome:
 		c.opened(p.named())
 	case s == turnedAway && c.state == socketOpening, s == eviction && c.open():
 		c.close()

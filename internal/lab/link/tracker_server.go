@@ -32,10 +32,12 @@ type socket struct {
 	told            bool // it is let in only to be given its turn
 	admitted        bool // it is no longer among the arrivals
 	unsent          []outgoing
-	heard           mesh.Time
+	heard, consent  mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
 	messages, inbox quota
 }
+
+func (s *socket) direct() bool { return s.ticket == byChannel }
 
 // socket returns a visitor's socket, or nil if it has none that is open.
 func (t *trackerServer) socket(visitor mesh.Addr) *socket {
@@ -57,7 +59,7 @@ func (t *trackerServer) receive(p *Packet) {
 			o.Member = p.Member
 			t.send(far, o)
 		}
-	case p.Signal == visit, p.Signal == knockAgain && (s == nil || s.used):
+	case p.Signal == visit, p.Signal == directVisit, p.Signal == knockAgain && (s == nil || s.used):
 		t.drop(s)
 		t.call(p.From, p.named())
 	case p.Signal == knock:
@@ -67,10 +69,23 @@ func (t *trackerServer) receive(p *Packet) {
 	case s == nil:
 		t.sctp.signal(new(association), p.To, p.From, eviction, 0)
 	case !s.admitted, p.Signal == knockAgain, !s.messages.take(l.now, visitorRate, visitorBurst):
+	default:
+		t.hear(s, p)
+	}
+}
+
+// hear takes a message on an open socket.
+func (t *trackerServer) hear(s *socket, p *Packet) {
+	l := t.link
+	if s.direct() {
+		t.sctp.acknowledgeLate(&s.association)
+	}
+	switch {
 	case p.Signal == Data:
 		s.heard, s.used = l.now, true
 		t.enter(s)
 		l.tracker.Receive(l.Clock(l.now), p.From, p.Frame())
+	case p.Signal == renewal && s.direct():
 	case p.Signal == renewal:
 		t.sctp.overhead(l.now, Introductions, 1, socketHeaders) // its acknowledgement
 	case p.Signal == ping:
@@ -89,6 +104,11 @@ func (t *trackerServer) call(from, ticket mesh.Addr) {
 	}
 	if t.tendDoor(); t.door != nil {
 		verdict = t.door.Call(now, mesh.Source(from))
+	}
+	if verdict != door.Enter && ticket == byChannel { // the answer to its knock says this too
+		o := signalling(t.link.trackerAddr(), from, turnedAway, 0)
+		t.sctp.depart(now, &o)
+		return
 	}
 	if verdict == door.Refuse {
 		t.sctp.signal(new(association), t.link.trackerAddr(), from, turnedAway, 0)
@@ -163,9 +183,23 @@ func (t *trackerServer) writeNext() {
 	if t.writers.pop(); len(s.unsent) == 0 {
 		return
 	}
+	if s.direct() {
+		s.frame(&s.unsent[0])
+	}
 	t.sctp.post(&s.association, &s.unsent[0])
 	if s.unsent = slices.Delete(s.unsent, 0, 1); len(s.unsent) > 0 {
 		*t.writers.push() = s
+	}
+}
+
+// frame gives a message its length on a data channel, where it takes any acknowledgement with it.
+func (s *socket) frame(o *outgoing) {
+	if kind := o.Signal &^ relayed; kind == offer || kind == answer {
+		o.left = passedBytes
+	}
+	o.left = (o.left+3)&^3 + datagramHeaders - socketHeaders
+	if s.ackAt != 0 {
+		o.left, s.ackAt = o.left+sackBytes, 0
 	}
 }
 
@@ -183,12 +217,14 @@ func (t *trackerServer) admitNext() {
 }
 
 func (t *trackerServer) admit(s *socket) {
-	now, greeting := t.link.now, welcome
-	if t.door != nil && !s.told {
-		t.door.Began(now, now-s.heard, door.Socket)
-	}
-	if s.ticket == t.ticket {
+	now, greeting, way := t.link.now, welcome, door.Socket
+	if s.direct() {
+		greeting, way, s.consent = directWelcome, door.Direct, now+consentEvery
+	} else if s.ticket == t.ticket {
 		greeting = welcomeBack
+	}
+	if t.door != nil && !s.told {
+		t.door.Began(now, now-s.heard, way)
 	}
 	t.enter(s)
 	s.admitted, s.heard = true, now
@@ -206,11 +242,17 @@ func (t *trackerServer) enter(s *socket) {
 func (t *trackerServer) sweep(now mesh.Time) {
 	t.tendDoor()
 	var silent []*socket
+	consents := 0
 	for _, s := range t.sockets {
 		if s.admitted && now >= s.heard+visitorSilence {
 			silent = append(silent, s)
 		}
+		if s.admitted && s.direct() && now >= s.consent {
+			s.consent += consentEvery
+			consents++
+		}
 	}
+	t.sctp.overhead(now, Introductions, consents, consentBytes)
 	slices.SortFunc(silent, func(a, b *socket) int { return cmp.Compare(a.addr, b.addr) }) // a map's order would differ between runs
 	for _, s := range silent {
 		t.evict(s)
@@ -220,6 +262,9 @@ func (t *trackerServer) sweep(now mesh.Time) {
 // evict closes a socket, which was paid for when it was opened.
 func (t *trackerServer) evict(s *socket) {
 	t.drop(s)
+	if s.direct() {
+		t.sctp.overhead(t.link.now, Introductions, 1, 59)
+	}
 	o := signalling(t.link.trackerAddr(), s.addr, eviction, 0)
 	t.sctp.depart(t.link.now, &o)
 }
@@ -228,7 +273,7 @@ func (t *trackerServer) drop(s *socket) {
 	if s == nil {
 		return
 	}
-	s.backlog, s.unsent = nil, nil
+	s.backlog, s.unsent, s.ackAt = nil, nil, 0
 	if delete(t.sockets, s.addr); s.admitted {
 		t.pool.Remove(s)
 		t.link.tracker.Closed(t.link.Clock(t.link.now), s.addr)

@@ -23,15 +23,17 @@ const (
 	bye
 	resume
 	resumed
-	direct      // an offer that needs no relay: see Config.Signalled
-	visit       // opens a tracker's socket, and names a ticket
-	knockAgain  // in case that was lost
-	welcome     // it is open, and here is a ticket
-	welcomeBack // the same, if the old ticket was good
-	turnedAway  // the door has refused it, or it waited too long
-	knock       // asks the door for a turn
-	yourTurn    // and names the wait
-	eviction    // it is closed
+	direct        // an offer that needs no relay: see Config.Signalled
+	visit         // opens a tracker's socket, and names a ticket
+	directVisit   // the same, by a data channel
+	knockAgain    // in case that was lost
+	welcome       // it is open, and here is a ticket
+	welcomeBack   // the same, if the old ticket was good
+	directWelcome // the same, by a data channel
+	turnedAway    // the door has refused it, or it waited too long
+	knock         // asks the door for a turn
+	yourTurn      // and names the wait
+	eviction      // it is closed
 	ping
 	pong
 	renewal  // of the ticket that admits a viewer
@@ -315,6 +317,8 @@ func (p *Packet) payload() int {
 		return signalBytes
 	case s == visit, s == welcome:
 		return costing(socketBytes) + p.ticketBytes()
+	case s == directVisit, s == directWelcome:
+		return costing(channelBytes) + p.ticketBytes()
 	case s == turnedAway:
 		return costing(refusalBytes)
 	case s.recalls():
