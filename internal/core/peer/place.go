@@ -93,7 +93,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	return admission.Reading{
 		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Lateness: p.parents.Lateness(),
-		Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Granted: p.lanes.Granted(), Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 

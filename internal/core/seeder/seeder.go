@@ -111,6 +111,7 @@ type Seeder struct {
 	newest     uint32 // that has been announced
 	line       line
 	draws      [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
+	roots      roots
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog
@@ -152,8 +153,13 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	for piece, data := range seg.Pieces {
 		slot.Put(piece, data)
 	}
+	slot.Backlog = float64(seg.Due-now) < (1-serving.BacklogAge)*float64(seg.Format.Delay)
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
+	if seg.Format.Hurried() {
+		s.chooseRoots(now)
+		s.countLanes(now, &s.seeds[len(s.seeds)-1])
+	}
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
@@ -314,7 +320,7 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	if len(juniors) == 0 {
 		return false
 	}
-	oldest := slices.MinFunc(juniors, bySince)
+	oldest := slices.MinFunc(sparingRoots(juniors), bySince)
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })
 	if now-oldest.Since < minStay || slices.ContainsFunc(s.displaced, func(d displaced) bool { return d.addr == newcomer }) {
 		return false
@@ -399,6 +405,9 @@ func (s *Seeder) review(now mesh.Time) {
 	}
 	s.server.SetReport(s.report())
 	s.age(now)
+	if now < s.roots.settled {
+		s.chooseRoots(now)
+	}
 }
 
 // fresh reports whether children may still be fetching a segment, and have yet to miss the next.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math/bits"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -23,11 +24,13 @@ type Cache struct {
 
 // Slot is what a node holds of one segment.
 type Slot struct {
-	held  bool // this and seq spare a lookup the trip to the manifest
-	seq   uint32
-	Have  stream.Set
-	Asked [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
-	cache *Cache
+	held    bool // this and seq spare a lookup the trip to the manifest
+	seq     uint32
+	Came    mesh.Time // its manifest
+	Backlog bool      // it was old by then, so lanes do not carry it
+	Have    stream.Set
+	Asked   [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
+	cache   *Cache
 	stream.Segment
 	copies [stream.MaxPieces]uint8
 }

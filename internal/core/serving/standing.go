@@ -24,6 +24,9 @@ func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
 		}
 	}
 	c.standing = append(c.standing[:0], m.Standing...)
+	if m.HasLanes && s.newest != nil {
+		s.grant(now, c, &m.Lanes)
+	}
 }
 
 // passNew takes up the standing requests for the pieces that have come since it was last called.
@@ -31,7 +34,10 @@ func (s *Server) passNew(now mesh.Time) {
 	for _, ref := range s.arrivals {
 		slot := s.Slot(ref.Seq)
 		for _, c := range s.children {
-			if w, ok := c.standsFor(ref); ok && slot != nil && c.mayStand(slot, w) {
+			if slot == nil || s.forward(now, c, slot, ref.Piece) {
+				continue
+			}
+			if w, ok := c.standsFor(ref); ok && c.mayStand(slot, w) {
 				c.requested += float64(slot.Bytes(stream.Only(w.Piece)))
 				w.Priority = min(w.Priority, standingPriority)
 				s.accept(now, c, slot, w)

@@ -119,6 +119,7 @@ type Manifest struct {
 	layer   [MaxPieces]uint8
 	length  [MaxPieces]int32
 	digests []byte
+	stripes int // of the base
 }
 
 // Pieces returns the number of pieces, counting the manifest.
@@ -277,7 +278,7 @@ func decode(raw []byte) (*Manifest, error) {
 	if !m.valid() || raw[51] > 1 || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
 		return nil, ErrMalformed
 	}
-	m.digests = rest[:(piece-1)*DigestLen]
+	m.digests, m.stripes = rest[:(piece-1)*DigestLen], m.Format.countStripes()
 	return m, nil
 }
 

@@ -57,6 +57,8 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 		"introduction": &wire.Introduction{Nonce: nonce, Clock: 0xc10c4a3e, Time: script.Start, Spread: 40 * time.Millisecond, ComeBack: 7 * time.Second, OnPanel: true, Floor: 27, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}, Contacts: []mesh.Addr{mesh.Origin, viewer | 0xa11}},
 		"subscribe":    &wire.Subscribe{Stream: tag, Aim: 2, Upload: upload, Beyond: 300},
 		"notice":       new(wire.Notice(stream.Notice{At: script.Start + 7*time.Second, Until: script.Start + 10*time.Second, Clock: 0xc10c4a3e, Newest: stream.Mark{Seq: 300, Due: script.Start + 8*time.Second}}.Sign(key, "final"))),
+		"lanes":        &wire.Request{Aim: 1, Upload: upload, HasLanes: true, Lanes: wire.Lanes{Turn: 5, Stripes: 0b101, From: 301, Reach: wire.ByStripe{2: 7}}, Wants: []wire.Want{{Ref: base, Cancel: true}}},
+		"grant":        &wire.Advert{Sent: stamp, HasReport: true, Report: wire.Report{Upload: upload, Share: share, Supply: 400_000, Yield: 0.75, Aim: 1}, HasGrant: true, Grant: wire.Grant{Turn: 5, Stripes: 0b101, Room: 1, Load: 0.8, Ages: wire.ByStripe{40, 0, 60}}},
 		"invite":       &wire.Invite{Stream: tag, Share: share},
 		"contacts":     &wire.Contacts{Parents: []mesh.Addr{viewer | 0xb0b}, Children: []mesh.Addr{viewer | 0xca7}},
 		"advert": &wire.Advert{

@@ -88,6 +88,8 @@ type Advert struct {
 	Wait      time.Duration // how long a request arriving now would queue
 	HasReport bool
 	Report    Report
+	HasGrant  bool // only with a report
+	Grant     Grant
 	Holdings  []Holding // in increasing order of Seq
 }
 
@@ -98,7 +100,10 @@ func (m *Advert) Append(b []byte) []byte {
 	b = append(be.AppendUint16(append(b, byte(KindAdvert)), uint16(m.Sent)), waitByte(m.Wait))
 	if m.HasReport {
 		b[len(b)-1] |= reportFlag
-		b = m.Report.append(b)
+		b = m.Report.append(b, m.HasGrant)
+	}
+	if m.HasReport && m.HasGrant {
+		b = m.Grant.append(b)
 	}
 	return appendHoldings(b, m.Holdings)
 }
@@ -109,8 +114,12 @@ func (m *Advert) Decode(f mesh.Frame) error {
 	m.Sent = Stamp(r.u16())
 	wait := r.u8()
 	m.Wait, m.HasReport, m.Report = waitOf(wait), wait&reportFlag != 0, Report{}
+	m.HasGrant, m.Grant = false, Grant{}
 	if m.HasReport {
-		m.Report = r.report()
+		m.Report, m.HasGrant = r.report()
+	}
+	if m.HasGrant {
+		m.Grant = r.grant()
 	}
 	m.Holdings = r.holdings(m.Holdings)
 	return r.end()
@@ -121,6 +130,7 @@ type Want struct {
 	Ref
 	Priority uint8
 	Standby  bool // the child has no place, so other children's base comes first
+	Cancel   bool // the child has the block from elsewhere, so it is not to be sent after all
 }
 
 // Receipt tells a parent how long its latest block took to arrive, beyond the
@@ -143,9 +153,14 @@ type Request struct {
 	// Standing is all of the child's standing requests. Each is for one piece number,
 	// of its segment and of every later one, until a request leaves it out.
 	Standing []Want
+	HasLanes bool
+	Lanes    Lanes
 }
 
 const receiptFlag, lostTimeFlag, standingFlag, paceFlag = 0x80, 0x40, 0x20, 0x10
+
+// lanesFlag is in the count of standing requests, and a want's flags are in the byte of its piece.
+const lanesFlag, standbyFlag, cancelFlag = 0x80, stream.MaxPieces, 2 * stream.MaxPieces
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
@@ -156,7 +171,7 @@ func (m *Request) Append(b []byte) []byte {
 	if m.LostTime {
 		aim |= lostTimeFlag
 	}
-	if len(m.Standing) > 0 {
+	if len(m.Standing) > 0 || m.HasLanes {
 		aim |= standingFlag
 	}
 	if m.Pace > 0 {
@@ -170,14 +185,11 @@ func (m *Request) Append(b []byte) []byte {
 		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
 		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
 	}
-	if len(m.Standing) > 0 {
-		b = append(b, byte(len(m.Standing)))
-	}
-	for _, w := range m.Standing {
-		b = append(w.Ref.append(b), w.Priority)
+	if aim&standingFlag != 0 {
+		b = m.appendStanding(b)
 	}
 	for _, w := range m.Wants {
-		w.Piece += int(flagByte(w.Standby)) * stream.MaxPieces
+		w.Piece += int(flagByte(w.Standby)*standbyFlag | flagByte(w.Cancel)*cancelFlag)
 		b = append(w.append(b), w.Priority)
 	}
 	return b
@@ -198,17 +210,39 @@ func (m *Request) Decode(f mesh.Frame) error {
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
 	}
-	if m.Standing = m.Standing[:0]; aim&standingFlag != 0 {
-		for range r.upto(MaxStanding) {
-			m.Standing = append(m.Standing, Want{Ref: r.ref(), Priority: r.u8()})
-		}
+	m.Standing, m.HasLanes, m.Lanes = m.Standing[:0], false, Lanes{}
+	if aim&standingFlag != 0 {
+		m.readStanding(&r)
 	}
 	m.Wants = m.Wants[:0]
 	for r.more() && len(m.Wants) < MaxWants {
-		seq, piece := r.seq(), r.upto(2*stream.MaxPieces-1)
-		m.Wants = append(m.Wants, Want{Ref{seq, piece % stream.MaxPieces}, r.u8(), piece >= stream.MaxPieces})
+		seq, piece := r.seq(), r.upto(cancelFlag+stream.MaxPieces-1)
+		m.Wants = append(m.Wants, Want{Ref{seq, piece % stream.MaxPieces}, r.u8(), piece&standbyFlag != 0, piece&cancelFlag != 0})
 	}
 	return r.end()
+}
+
+func (m *Request) appendStanding(b []byte) []byte {
+	b = append(b, byte(len(m.Standing))|flagByte(m.HasLanes)*lanesFlag)
+	for _, w := range m.Standing {
+		b = append(w.Ref.append(b), w.Priority)
+	}
+	if m.HasLanes {
+		b = m.Lanes.append(b)
+	}
+	return b
+}
+
+func (m *Request) readStanding(r *reader) {
+	count := r.u8()
+	r.require(count&^lanesFlag <= MaxStanding)
+	for range min(count&^lanesFlag, MaxStanding) {
+		m.Standing = append(m.Standing, Want{Ref: r.ref(), Priority: r.u8()})
+	}
+	m.HasLanes = count&lanesFlag != 0
+	if m.HasLanes {
+		m.Lanes = r.lanes()
+	}
 }
 
 // Refusal tells a child to look elsewhere for pieces that it asked for.

@@ -20,15 +20,20 @@ type Report struct {
 // YieldScale lets a yield travel as a rate.
 const YieldScale = 1 << 16
 
-func (m *Report) append(b []byte) []byte {
+// grantFlag, in the byte of the aim, says that a [Grant] follows.
+const grantFlag = 0x80
+
+func (m *Report) append(b []byte, grant bool) []byte {
 	b = appendRate(appendRate(appendRate(b, m.Upload), m.Share), m.Supply)
-	b = append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim))
+	b = append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim)|flagByte(grant)*grantFlag)
 	return be.AppendUint16(b, uint16(m.Ahead))
 }
 
-func (r *reader) report() Report {
-	m := Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale, Lateness: float64(r.u8()) / math.MaxUint8}
-	m.Aim = r.upto(stream.MaxLayers)
+func (r *reader) report() (m Report, grant bool) {
+	m = Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale, Lateness: float64(r.u8()) / math.MaxUint8}
+	aim := r.u8()
+	m.Aim = int(aim &^ grantFlag)
+	r.require(m.Aim <= stream.MaxLayers)
 	m.Ahead = Stamp(r.u16())
-	return m
+	return m, aim&grantFlag != 0
 }

@@ -40,6 +40,11 @@ var (
 	extremes = []script.Message{
 		&wire.Piece{}, &wire.Advert{}, &wire.Request{}, &wire.Refusal{}, &wire.Subscribe{},
 		&wire.Invite{}, &wire.Contacts{}, &wire.Hello{}, &wire.Introduction{},
+		&wire.Advert{HasReport: true, HasGrant: true, Grant: wire.Grant{Turn: 255, Stripes: math.MaxUint16, Room: 255, Load: 1, Ages: wire.ByStripe{0: 1, stream.MaxStripes - 1: 255}}},
+		&wire.Request{
+			HasLanes: true, Lanes: wire.Lanes{Turn: 255, Stripes: math.MaxUint16, From: math.MaxUint32, Reach: wire.ByStripe{stream.MaxStripes - 1: 255}},
+			Wants: []wire.Want{{Ref: lastRef, Cancel: true}},
+		},
 		&wire.Piece{Ref: lastRef, Sent: math.MaxUint16, Wait: 2032 * time.Millisecond},
 		&wire.Advert{
 			HasReport: true, Report: wire.Report{Upload: 1 << 31, Yield: 1, Aim: stream.MaxLayers},
@@ -78,7 +83,7 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 		&wire.Advert{Holdings: make([]wire.Holding, wire.MaxHoldings+1)},
 		&wire.Request{Aim: stream.MaxLayers + 1},
 		&wire.Request{Wants: make([]wire.Want, wire.MaxWants+1)},
-		&wire.Request{Wants: []wire.Want{{Ref: wire.Ref{Piece: stream.MaxPieces}, Standby: true}}},
+		&wire.Request{Wants: []wire.Want{{Standby: true, Cancel: true}}},
 		&wire.Refusal{Refs: make([]wire.Ref, wire.MaxWants+1)},
 		&wire.Subscribe{Aim: stream.MaxLayers + 1},
 		&wire.Contacts{Children: tooMany},

@@ -43,6 +43,7 @@ var core = map[string]int{
 	"peer/schedule":   6,
 	"peer/timetable":  6,
 	"peer/window":     6,
+	"peer/lanes":      7,
 	"peer/congestion": 7,
 	"peer/status":     7,
 	"peer/cdn":        8,

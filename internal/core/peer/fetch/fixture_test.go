@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/peer/congestion"
 	"layermesh/internal/core/peer/downlink"
 	"layermesh/internal/core/peer/fetch"
+	"layermesh/internal/core/peer/lanes"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/peer/window"
@@ -66,6 +67,7 @@ func newViewerWithDelay(t *testing.T, delay time.Duration) *viewer {
 		Clock: new(clock.Clock), Window: window.New(&server.Cache), Parents: parents.New(),
 		Congestion: congestion.New(up), Downlink: downlink.New(v.Now, 0), Uplink: up, Server: server,
 	})
+	v.Lanes = lanes.New(v.Parents, v.Window, server, v.Scene.Rand)
 	v.Downlink.Open(stream.Format{Segment: time.Second, Ladder: []int{100_000}}) // so that its window is no limit
 	v.Clock.SetSegment(v.show.Format.Segment)
 	v.Clock.Observe(v.Now, v.Now, v.Now)

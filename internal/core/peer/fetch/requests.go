@@ -93,6 +93,8 @@ func (rs *requests) askedOf(ref wire.Ref) (set parents.Set) {
 type pending struct {
 	open     stream.Set
 	expected stream.Set // those of them that should come in time
+	laned    stream.Set // the blocks that are left to lanes,
+	late     stream.Set // and those of them that an idle parent may be asked for
 }
 
 // outlook is a ring of those, as long as the window, as of one round.
@@ -107,6 +109,20 @@ func (o outlook) add(ref wire.Ref, expected bool) {
 	if p.open |= stream.Only(ref.Piece); expected {
 		p.expected |= stream.Only(ref.Piece)
 	}
+}
+
+// await notes a block that its lane should bring in time.
+func (o outlook) await(ref wire.Ref) {
+	p := &o[int(ref.Seq)&(len(o)-1)]
+	p.laned |= stream.Only(ref.Piece)
+	p.expected |= stream.Only(ref.Piece)
+}
+
+// delay notes one that is late there.
+func (o outlook) delay(ref wire.Ref) {
+	p := &o[int(ref.Seq)&(len(o)-1)]
+	p.laned |= stream.Only(ref.Piece)
+	p.late |= stream.Only(ref.Piece)
 }
 
 // lacks reports whether some of a holding could be asked for, and was not on its way at the last round.

@@ -3,6 +3,7 @@ package fetch
 // A standing request asks a parent for one piece number of every segment, which spares each hop an advert and a
 // round trip. It is made of a parent that was the first to have such a piece, and taken back when others are ahead
 // of it. So those that last form a tree near the origin for each number, and plain requests do the rest.
+// A viewer that takes its base on lanes makes none for that.
 // journal/pull-versus-push.md has the measurements.
 
 import (
@@ -114,6 +115,9 @@ func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
 	case p.Most != 0 && p.Most < p.Aim:
 		st.allowed = f.Window.Newest().Upto(p.Most)
 	}
+	if f.Lanes.Takes() {
+		st.allowed &^= f.Window.Newest().Base()
+	}
 	if before&^st.allowed == 0 {
 		return
 	}
@@ -123,7 +127,8 @@ func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
 }
 
 // Expect opens a request for each block of a new segment that a standing request will bring.
-func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) {
+// It returns any parents whose slices of it had come early, and are bad.
+func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) (culprits []mesh.Addr) {
 	for i := range f.Parents.All() {
 		s := &f.subscriptions[i]
 		for _, w := range s.standing.wants {
@@ -132,6 +137,7 @@ func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) {
 			}
 		}
 	}
+	return f.expectLanes(now, m)
 }
 
 // awaits reports whether the block of such a request is still to be expected, and takes the standing request back if it is late.

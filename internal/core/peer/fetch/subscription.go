@@ -14,6 +14,10 @@ const (
 	urgentReceipt = 300 * time.Millisecond
 	// recency is how much slower than the quickest a later slice may be, and still be the one reported.
 	recency = 5 * time.Millisecond
+	// mostCancels leaves a message room for all that a round can ask of one parent.
+	mostCancels = 6
+	// staleReceipt is how long before a lane's slice another was sent that is no longer worth reporting.
+	staleReceipt = 100 * time.Millisecond
 )
 
 // subscription is the state of the conversation with one parent.
@@ -24,6 +28,10 @@ type subscription struct {
 	told       mesh.Time // when it was last sent that or a Request
 	toldAim    int
 	standing   standing
+	cancels    []wire.Want // of blocks that have come from elsewhere
+	owed       bool        // a message, for those or for a receipt
+	arrivals   []arrival   // oldest first
+	early      []earlySlice
 	hasReceipt bool
 	receipt    wire.Receipt
 
@@ -44,6 +52,20 @@ type subscription struct {
 func (s *subscription) renew(now mesh.Time, aim int) {
 	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
 	s.standing = standing{}
+}
+
+// cancel has the parent told that a block is no longer wanted, and reports whether there is room for that in the next message.
+func (s *subscription) cancel(ref wire.Ref) bool {
+	if len(s.cancels) == mostCancels {
+		return false
+	}
+	s.cancels, s.owed = append(s.cancels, wire.Want{Ref: ref, Cancel: true}), true
+	return true
+}
+
+// forgetStale drops a receipt that a slice sent much later is to replace. The quickest of many blocks would hide the parent's queue.
+func (s *subscription) forgetStale(sent wire.Stamp) {
+	s.hasReceipt = s.hasReceipt && sent.Since(s.receipt.Sent) <= staleReceipt
 }
 
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
@@ -84,7 +106,7 @@ func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration, conges
 	if congested { // a message that is lost would hold up the next request to that parent
 		return now-s.told > 2*keepalive
 	}
-	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
+	return s.toldAim != aim || s.standing.changed || s.owed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
 // owesReceipt reports whether one should go to the origin, which sends no more unasked while it waits for it.
@@ -96,5 +118,6 @@ func (s *subscription) owesReceipt(now mesh.Time) bool {
 func (s *subscription) tell(now mesh.Time, aim int) (r wire.Receipt, ok bool) {
 	r, ok = s.receipt, s.hasReceipt
 	s.told, s.toldAim, s.hasReceipt = now, aim, false
+	s.owed, s.cancels = false, s.cancels[:0]
 	return r, ok
 }

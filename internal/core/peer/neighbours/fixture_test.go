@@ -41,6 +41,7 @@ type fetcher struct{ subscribed, barren parents.Set }
 func (f *fetcher) Subscribe(_ mesh.Time, i, _ int, _ float64) { f.subscribed |= parents.Only(i) }
 func (f *fetcher) Retire(mesh.Time, int) bool                 { return true }
 func (f *fetcher) Barren(_ mesh.Time, i int) bool             { return f.barren.Has(i) }
+func (f *fetcher) Needed() parents.Set                        { return 0 }
 func (f *fetcher) Forget(i int) {
 	f.subscribed &^= parents.Only(i)
 	f.barren &^= parents.Only(i)

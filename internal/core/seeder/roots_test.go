@@ -1,0 +1,94 @@
+package seeder_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/seeder"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+// rooted is an origin at a short delay, whose children want only the base, and take every lane that they are offered.
+type rooted struct {
+	*fixture
+	lanes map[mesh.Addr]stream.Stripes
+	reach map[mesh.Addr]wire.ByStripe
+	gone  mesh.Addr
+}
+
+func newRooted(t *testing.T, children int) *rooted {
+	s := &rooted{fixture: newFixture(t, 1), lanes: map[mesh.Addr]stream.Stripes{}, reach: map[mesh.Addr]wire.ByStripe{}}
+	s.show.Format.Delay = 3 * time.Second
+	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{Stream: s.show.Identity, Format: s.show.Format, Upload: s.upload}, s.Scene, s.Rand)
+	s.Machine, s.Hear = s.Seeder, s.answer
+	s.crowd(children)
+	return s
+}
+
+func (s *rooted) answer(f script.Sent) {
+	m := wire.Request{Aim: 1, Upload: s.children[f.To]}
+	switch heard := f.Message().(type) {
+	case *wire.Piece:
+		m.HasReceipt, m.Receipt = true, wire.Receipt{Sent: heard.Sent}
+	case *wire.Advert:
+		if heard.HasGrant {
+			s.lanes[f.To] = heard.Grant.Ages.Stripes()
+		}
+		m.HasLanes, m.Lanes = true, wire.Lanes{Stripes: s.lanes[f.To], From: s.next, Reach: s.reach[f.To]}
+	default:
+		return
+	}
+	if f.To != s.gone {
+		s.Say(f.To, &m)
+	}
+}
+
+// roots returns the children that are sent a stripe's block of the next whole segment.
+func (s *rooted) roots(stripe int) (roots []mesh.Addr) {
+	s.Wipe()
+	seg := s.show.Segment(s.next)
+	s.run(2 * time.Second)
+	for child := range s.children {
+		for piece := range seg.Blocks(stream.Stripe(stripe)).All() {
+			if slices.Contains(s.Blocks(child), wire.Ref{Seq: seg.Seq, Piece: piece}) {
+				roots = append(roots, child)
+			}
+		}
+	}
+	slices.Sort(roots)
+	return roots
+}
+
+func TestAStripeKeepsItsRootsUntilOneFallsSilent(t *testing.T) {
+	s := newRooted(t, 12)
+	s.run(20 * time.Second)
+	first := s.roots(0)
+	s.run(10 * time.Second)
+	if later := s.roots(0); len(first) < 2 || len(first) > 6 || !slices.Equal(first, later) {
+		t.Fatalf("its roots were %v, and then %v", first, later)
+	}
+	s.gone = first[0]
+	s.run(3 * time.Second)
+	if later := s.roots(0); len(later) != len(first) || slices.Contains(later, s.gone) {
+		t.Errorf("its roots were %v, and are %v without the first", first, later)
+	}
+}
+
+func TestANewOriginRootsEachStripeWhereItsTreeAlreadyIs(t *testing.T) {
+	s := newRooted(t, 12)
+	for k := range s.show.Segment(s.next).Stripes().All() {
+		var reach wire.ByStripe
+		reach[k] = 200
+		s.reach[script.Crowd+mesh.Addr(k)] = reach
+	}
+	s.run(10 * time.Second)
+	for k := range s.show.Segment(s.next).Stripes().All() {
+		if roots := s.roots(k); !slices.Contains(roots, script.Crowd+mesh.Addr(k)) {
+			t.Errorf("the roots of stripe %d are %v", k, roots)
+		}
+	}
+}
