@@ -157,7 +157,9 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	slot.Backlog = float64(seg.Due-now) < (1-serving.BacklogAge)*float64(seg.Format.Delay)
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
-	s.chooseRoots(now)
+	if serving.Laned(seg.Format) {
+		s.chooseRoots(now)
+	}
 	s.countLanes(now, &s.seeds[len(s.seeds)-1])
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })

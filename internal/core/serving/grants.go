@@ -15,7 +15,7 @@ import (
 
 var (
 	kBack   = knob.F("back", 0)
-	kNew    = knob.F("new", 0.96)
+	kNew    = knob.F("new", 1)
 	kDrip   = knob.F("drip", 0.01)
 	kBucket = knob.F("bucket", 2)
 	kDelay  = knob.F("delay", 0.5)
@@ -156,7 +156,7 @@ func (s *Server) leastValued(evenPlaced bool) (child *Child, stripe int) {
 }
 
 // yields reports whether a lane may be taken for a child with a place.
-func (l *lanes) yields(stripe int) bool { return !l.placed && !l.firm.Has(stripe) }
+func (l *lanes) yields(stripe int) bool { return false }
 
 // room returns how many more lanes a child could have.
 func (s *Server) room(c *Child) int {

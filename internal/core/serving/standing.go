@@ -15,6 +15,10 @@ import (
 var kLast = knob.F("yield", 8)
 var kCap = knob.F("cap", 4)
 var BacklogAge = knob.F("backlog", 0.45)
+var kAlways = knob.F("always", 0)
+
+func Laned(f stream.Format) bool { return f.Hurried() || kAlways > 0 }
+
 var kLead = knob.F("lead", 0.8)
 
 // stand replaces a child's standing requests by those in a message.

@@ -361,7 +361,7 @@ func (r *Router) HasNews(i int) bool { return r.links[i].changed }
 // Tell returns the lanes for a Request that is being sent, and whether they are news.
 func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 	link := &r.links[i]
-	m := wire.Lanes{Turn: link.told.Turn, Placed: r.viewer.Placed, Whole: now-r.pulled > kWhole, From: link.told.From}
+	m := wire.Lanes{Turn: link.told.Turn, Placed: true, Whole: now-r.pulled > kWhole, From: link.told.From}
 	for k := range r.stripes {
 		if l := &r.lanes[k]; l.parent == i || l.asked == i {
 			m.Stripes |= stream.Stripe(k)
@@ -371,7 +371,7 @@ func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 		}
 		m.Feeds[k] = uint8(r.claim(k))
 	}
-	if m == link.told && !link.changed {
+	if m == link.told && !link.changed || !serving.Laned(r.window.Format()) {
 		return wire.Lanes{}, false
 	}
 	if link.changed {

@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	kOldest = knob.F("oldest", 0.75)
 	kCramp  = knob.F("cramp", 1)
 	kPot    = knob.F("pot", 2)
 	kReal   = knob.F("real", 0.3)
@@ -41,7 +42,7 @@ func (r *Router) Review(now mesh.Time, v Viewer) {
 		r.tend(now, k)
 	}
 	for more := true; more; {
-		more = !(v.Queued && r.homes == 0 && r.asking()) && r.seek(now)
+		more = r.seek(now)
 	}
 	if now >= r.next {
 		r.next = now + time.Duration(kEvery*(0.5+r.rng.Float64())*float64(time.Second))
@@ -91,7 +92,7 @@ func (r *Router) chooseHomes() {
 func (r *Router) tend(now mesh.Time, k int) {
 	l, next := &r.lanes[k], r.window.Newest().Seq+1
 	l.reach = r.server.Reach(k)
-	if l.parent == none && !r.viewer.Queued {
+	if l.parent == none {
 		r.pulled = now
 	}
 	if l.reach == 0 {
@@ -116,10 +117,10 @@ func (r *Router) tend(now mesh.Time, k int) {
 	r.ages[k] = 0
 	if now < l.heldDown && l.reach == 0 {
 		l.floor = 1
-	} else if (r.viewer.Placed || r.homes.Has(k)) && (l.parent != none || r.server.Fed(k) > 0) {
+	} else if (r.viewer.Placed) && (l.parent != none || r.server.Fed(k) > 0) {
 		r.ages[k] = l.reckoned
 	}
-	if l.parent != none && (r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 || r.viewer.Placed != r.links[l.parent].told.Placed) {
+	if l.parent != none && (r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1) {
 		r.change(l.parent, next)
 	}
 }
@@ -137,13 +138,7 @@ func (r *Router) claim(k int) int {
 
 func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), kRank) }
 
-func (r *Router) wants(k int) bool {
-	if r.viewer.Cramped && kCramp > 0 {
-		return false
-	}
-
-	return !r.viewer.Queued || r.homes.Has(k) || r.homes == 0 && r.homesWanted() > 0
-}
+func (r *Router) wants(k int) bool { return r.viewer.Placed }
 
 // cost returns what it costs to have a stripe from a parent, or infinity if that will not do.
 func (r *Router) cost(now mesh.Time, i, k int) float64 {
@@ -201,7 +196,7 @@ func (r *Router) seek(now mesh.Time) bool {
 			continue
 		}
 		for i := range r.parents.All() {
-			if r.links[i].grant.Room == 0 || r.links[i].changed && r.links[i].from < r.firstAwaited(i, k) || r.offered(i, k) > 0.75 {
+			if r.links[i].grant.Room == 0 || r.links[i].changed && r.links[i].from < r.firstAwaited(i, k) || r.offered(i, k) > kOldest {
 				continue
 			}
 			if cost := (r.cost(now, i, k) + r.toll(i, 1)) / float64(1+r.feeds(k)*r.feeds(k)); cost < least {
