@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/playout"
+	"layermesh/internal/core/serving"
 )
 
 const (
@@ -88,12 +89,14 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	if lonely {
 		cover = max(cover, p.parents.Supply(now)/base) // few votes can be old ones, from an outage
 	}
+	held, all := p.lanes.Held()
 	wanted := p.parents.Wanted()
 	links := p.parents.Supply(now) * max(float64(wanted)/float64(max(wanted-p.parents.Short(), 1)), 1)
 	return admission.Reading{
 		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Lateness: p.parents.Lateness(),
-		Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Granted: kGranted > 0 && serving.Laned(p.window.Format()) && all-held <= p.lanes.Room(),
+		Lonely:  lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 

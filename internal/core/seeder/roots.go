@@ -67,13 +67,15 @@ func (s *Seeder) chooseRoots(now mesh.Time) {
 func (s *Seeder) laneCopies(f stream.Format) int {
 	upper := 0.0
 	for layer := 1; layer < s.line.layers(); layer++ {
-		if s.wanting[layer] > 0 {
-			upper = f.Rate(layer+1) - f.Rate(1)
-		}
+		upper += (f.Rate(layer+1) - f.Rate(layer)) * min(2*s.wanting[layer]/max(s.wanting[0], 1), 1)
 	}
 	ideal := laneUse * s.line.upload * originVideo * baseFavour / (baseFavour*f.Rate(1) + upper)
-	if math.Abs(ideal-float64(s.copies)) > 0.75 {
-		s.copies = int(ideal + 0.5)
+	s.ideal += (ideal - s.ideal) * 0.1
+	if s.copies == 0 {
+		s.ideal = ideal
+	}
+	if math.Abs(s.ideal-float64(s.copies)) > max(0.75, 0.25*s.ideal) || s.copies == 0 {
+		s.copies = max(int(s.ideal+0.5), 1)
 	}
 	return max(s.copies, 1)
 }

@@ -112,7 +112,8 @@ type Seeder struct {
 	line       line
 	draws      [stream.MaxStripes]uint64 // that decide who has each stripe of the base
 	rooted     [stream.MaxStripes]uint32 // the segment after which each stripe's roots can be judged
-	copies     int                       // of each stripe, on lanes
+	ideal      float64
+	copies     int // of each stripe, on lanes
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog

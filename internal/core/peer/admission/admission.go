@@ -89,6 +89,7 @@ type Reading struct {
 	Measured bool    // which is more than a guess
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
+	Granted  bool    // it has lanes for all of the base, or could have
 	Backlog  bool    // it is fetching what an outage held back
 	Lonely   bool    // it has too few parents to go by
 	Choked   bool    // even its requests are queueing in its own uplink
@@ -169,7 +170,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 		shortfall += g.cover - expected
 	}
 	shortfall = max(shortfall, needed-max(g.cover, r.Cover))
-	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= needed {
+	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && !r.Granted && (tried < 1 || g.inHand < ampleHand); g.cover >= needed {
 		g.openAt = now
 	}
 	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)

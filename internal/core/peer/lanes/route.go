@@ -185,7 +185,7 @@ func (r *Router) ahead(i, k int) bool {
 func (r *Router) toll(i int, more float64) float64 {
 	q := r.parents.At(i)
 	load := r.links[i].grant.Load + more*r.window.Format().StripeRate()/max(q.Report().Upload, 1)
-	return kLoad*math.Pow(load, 4) + kLayer*float64(q.Report().Aim)
+	return kLoad*math.Pow(load, 4) + kLayer*float64(min(q.Report().Aim-1, 1))*math.Log2(max(q.Report().Upload/r.window.Format().Rate(1), 1))
 }
 
 // seek asks for the cheapest lane of those that are lacking, and reports whether there was any.
