@@ -32,7 +32,9 @@ const rootAge = 0.001
 // chooseRoots says which children may have each stripe's lanes.
 func (s *Seeder) chooseRoots(now mesh.Time) {
 	f, children := s.server.Newest().Format, slices.Clone(s.server.Children())
-	children = slices.DeleteFunc(children, func(c *serving.Child) bool { return c.Throttled || c.Aim == 0 || c.Narrow && c.Roots == 0 })
+	children = slices.DeleteFunc(children, func(c *serving.Child) bool {
+		return c.Throttled || c.Aim == 0 || c.Narrow && c.Roots == 0 || c.Roots != 0 && c.Testimony.Awaited != 0 && now-max(c.Heard(), c.Testimony.Awaited) > 800*time.Millisecond
+	})
 	for _, c := range s.server.Children() {
 		if !slices.Contains(children, c) {
 			c.Roots = 0

@@ -24,10 +24,10 @@ var (
 	kLoad   = knob.F("load", 0.2)
 	kSteep  = knob.F("steep", 2)
 	kKnee   = knob.F("knee", 0.4)
-	kHyst   = knob.F("hyst", 0.05)
+	kHyst   = knob.F("hyst", 0.08)
 	kEvery  = knob.F("every", 1)
 	kSettle = knob.F("settle", 2)
-	kLayer  = knob.F("layer", 0.04)
+	kLayer  = knob.F("layer", 0.02)
 	kOn     = knob.F("on", 1)
 )
 
