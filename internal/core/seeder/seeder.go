@@ -110,7 +110,7 @@ type Seeder struct {
 	shown      []*stream.Manifest
 	newest     uint32 // that has been announced
 	line       line
-	draws      [stream.MaxPieces]uint64 // that decide who has the first copies of each piece number
+	draws      [stream.MaxStripes]uint64 // that decide who has each stripe of the base
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog

@@ -94,7 +94,7 @@ func (r *reader) end() error {
 	return nil
 }
 
-var zeros [8]byte
+var zeros [16]byte
 
 func (r *reader) take(n int) []byte {
 	if len(r.rest) < n {

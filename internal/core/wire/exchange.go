@@ -15,7 +15,6 @@ import (
 const (
 	MaxHoldings = 2 * stream.MaxWindow
 	MaxWants    = 32
-	MaxStanding = 8
 )
 
 // Ref names a piece of a segment.
@@ -121,6 +120,7 @@ type Want struct {
 	Ref
 	Priority uint8
 	Standby  bool // the child has no place, so other children's base comes first
+	Cancel   bool // the child has the block, so its lane is to leave it out
 }
 
 // Receipt tells a parent how long its latest block took to arrive, beyond the
@@ -140,12 +140,16 @@ type Request struct {
 	HasReceipt bool
 	Receipt    Receipt
 	Wants      []Want
-	// Standing is all of the child's standing requests. Each is for one piece number,
-	// of its segment and of every later one, until a request leaves it out.
-	Standing []Want
+	// Manifests, if not 0, is a standing request for the manifest of that segment and of every later one, until a request leaves it out.
+	Manifests uint32
+	HasLanes  bool
+	Lanes     Lanes
 }
 
 const receiptFlag, lostTimeFlag, standingFlag, paceFlag = 0x80, 0x40, 0x20, 0x10
+
+// A want's flags are in the byte of its piece.
+const standbyFlag, cancelFlag = stream.MaxPieces, 2 * stream.MaxPieces
 
 // Append implements the encoding.
 func (m *Request) Append(b []byte) []byte {
@@ -156,7 +160,7 @@ func (m *Request) Append(b []byte) []byte {
 	if m.LostTime {
 		aim |= lostTimeFlag
 	}
-	if len(m.Standing) > 0 {
+	if m.Manifests > 0 || m.HasLanes {
 		aim |= standingFlag
 	}
 	if m.Pace > 0 {
@@ -170,14 +174,14 @@ func (m *Request) Append(b []byte) []byte {
 		b = be.AppendUint16(b, uint16(m.Receipt.Sent))
 		b = binary.AppendUvarint(b, uint64(max(m.Receipt.Delay, 0).Milliseconds()))
 	}
-	if len(m.Standing) > 0 {
-		b = append(b, byte(len(m.Standing)))
+	if aim&standingFlag != 0 {
+		b = binary.AppendUvarint(b, uint64(m.Manifests)<<1|uint64(flagByte(m.HasLanes)))
 	}
-	for _, w := range m.Standing {
-		b = append(w.Ref.append(b), w.Priority)
+	if m.HasLanes {
+		b = m.Lanes.append(b)
 	}
 	for _, w := range m.Wants {
-		w.Piece += int(flagByte(w.Standby)) * stream.MaxPieces
+		w.Piece += int(flagByte(w.Standby)*standbyFlag | flagByte(w.Cancel)*cancelFlag)
 		b = append(w.append(b), w.Priority)
 	}
 	return b
@@ -198,15 +202,19 @@ func (m *Request) Decode(f mesh.Frame) error {
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
 	}
-	if m.Standing = m.Standing[:0]; aim&standingFlag != 0 {
-		for range r.upto(MaxStanding) {
-			m.Standing = append(m.Standing, Want{Ref: r.ref(), Priority: r.u8()})
-		}
+	m.Manifests, m.HasLanes, m.Lanes = 0, false, Lanes{}
+	if aim&standingFlag != 0 {
+		standing := r.uvarint()
+		r.require(standing>>1 <= stream.MaxSeq)
+		m.Manifests, m.HasLanes = uint32(standing>>1), standing&1 != 0
+	}
+	if m.HasLanes {
+		m.Lanes = r.lanes()
 	}
 	m.Wants = m.Wants[:0]
 	for r.more() && len(m.Wants) < MaxWants {
-		seq, piece := r.seq(), r.upto(2*stream.MaxPieces-1)
-		m.Wants = append(m.Wants, Want{Ref{seq, piece % stream.MaxPieces}, r.u8(), piece >= stream.MaxPieces})
+		seq, piece := r.seq(), int(r.u8())
+		m.Wants = append(m.Wants, Want{Ref{seq, piece % stream.MaxPieces}, r.u8(), piece&standbyFlag != 0, piece&cancelFlag != 0})
 	}
 	return r.end()
 }

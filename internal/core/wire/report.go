@@ -15,6 +15,7 @@ type Report struct {
 	Lateness float64 // how old the blocks are that its children ask for, as a part of the delay
 	Aim      int     // the layers that the tide gives it
 	Ahead    Stamp   // the least by which the origin's clock is ahead of the one in its stamps
+	Grant    Grant   // for the child that it is sent to
 }
 
 // YieldScale lets a yield travel as a rate.
@@ -23,12 +24,13 @@ const YieldScale = 1 << 16
 func (m *Report) append(b []byte) []byte {
 	b = appendRate(appendRate(appendRate(b, m.Upload), m.Share), m.Supply)
 	b = append(appendRate(b, m.Yield*YieldScale), byte(min(max(m.Lateness, 0), 1)*math.MaxUint8+0.5), byte(m.Aim))
-	return be.AppendUint16(b, uint16(m.Ahead))
+	return m.Grant.append(be.AppendUint16(b, uint16(m.Ahead)))
 }
 
 func (r *reader) report() Report {
 	m := Report{Upload: r.rate(), Share: r.rate(), Supply: r.rate(), Yield: r.rate() / YieldScale, Lateness: float64(r.u8()) / math.MaxUint8}
 	m.Aim = r.upto(stream.MaxLayers)
 	m.Ahead = Stamp(r.u16())
+	m.Grant = r.grant()
 	return m
 }

@@ -27,8 +27,6 @@ type request struct {
 	at, overdue mesh.Time
 	standby     bool
 	failed      bool // it has been counted against the parent
-	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
-	priority    uint8
 	slices      assembly
 }
 
@@ -48,7 +46,7 @@ type requests struct {
 }
 
 func (rs *requests) add(r request) {
-	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece && !r.standing {
+	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece {
 		rs.blocks[r.parent]++
 	}
 }
@@ -69,7 +67,7 @@ func (rs *requests) close(parent int, ref wire.Ref) (request, bool) {
 		return request{}, false
 	}
 	r := rs.all[i]
-	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece && !r.standing {
+	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece {
 		rs.blocks[parent]--
 	}
 	return r, true

@@ -5,11 +5,9 @@ package fetch
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/serving"
 	"layermesh/internal/core/wire"
 )
 
@@ -18,17 +16,10 @@ const standingShare = 0.5
 
 // seeded is the viewer's side of being the origin's child.
 type seeded struct {
-	told    wire.Needs
-	toldAt  mesh.Time
-	stood   mesh.Time // when it last replaced a standing request
-	heldUp  bool      // the latest slice was
-	granted []grant   // oldest first
-}
-
-// grant is a block that is coming on the standing request.
-type grant struct {
-	wire.Ref
-	slices assembly
+	told   wire.Needs
+	toldAt mesh.Time
+	stood  mesh.Time // when it last replaced a standing request
+	heldUp bool      // the latest slice was
 }
 
 // tell reports whether the origin should be sent a message, and if so takes it to be sent.
@@ -67,19 +58,4 @@ func (s *seeded) present(f *Fetcher, now mesh.Time, i int) {
 	if f.Credential != nil {
 		f.Uplink.Piggyback(now, mesh.Origin, f.Credential.Append(f.Uplink.Buffer()))
 	}
-}
-
-// add takes a slice that has come on the standing request, and returns the block's parts once it has them all.
-func (s *seeded) add(m *wire.Piece, part []byte, size int) (parts [][]byte, err error) {
-	k := slices.IndexFunc(s.granted, func(g grant) bool { return g.Ref == m.Ref })
-	if k < 0 {
-		s.granted = append(s.granted[len(s.granted)/serving.MaxOpen:], grant{Ref: m.Ref})
-		k = len(s.granted) - 1
-	}
-	if whole, err := s.granted[k].slices.add(m.Offset, part, size); !whole {
-		return nil, err
-	}
-	parts = s.granted[k].slices.parts
-	s.granted = slices.Delete(s.granted, k, k+1)
-	return parts, nil
 }

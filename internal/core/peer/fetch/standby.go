@@ -20,23 +20,19 @@ const (
 	queuedChildren = 4
 )
 
-func baseBlocks(slot *serving.Slot) stream.Set {
-	return slot.Upto(1) &^ stream.Only(stream.ManifestPiece)
-}
-
 // onStandby reports whether the next block of a base is to be asked for on standby. A viewer without
 // a place asks like any other for as much as it has lately given, in bytes a second.
 func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set, given float64) bool {
 	if p.Waited > 0 && age > p.Waited {
 		return true // it was made before the viewer came, and would only bring the first picture forward
 	}
-	base := baseBlocks(slot)
+	base := slot.Base()
 	return p.Standby && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
 }
 
 // nextSeed returns the rarest block of a base that is on offer, if the viewer is to have another seed of it.
 func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Policy) (rarest stream.Set) {
-	base, coming := baseBlocks(slot), slot.Have|f.outlook.at(slot.Seq).expected
+	base, coming := slot.Base(), slot.Have|f.outlook.at(slot.Seq).expected
 	quota := int(p.Brings*float64(base.Len())/seedCopies + 0.5)
 	switch {
 	case p.Aim > 0 && (!p.Standby || p.Room.Roomy() || age > seedAge), age >= queuedAge:

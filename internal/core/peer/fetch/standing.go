@@ -1,159 +1,153 @@
 package fetch
 
-// A standing request asks a parent for one piece number of every segment, which spares each hop an advert and a
-// round trip. It is made of a parent that was the first to have such a piece, and taken back when others are ahead
-// of it. So those that last form a tree near the origin for each number, and plain requests do the rest.
-// journal/pull-versus-push.md has the measurements.
+// What comes without being asked for each time: manifests from one parent, the base on lanes, and the origin's fresh blocks.
 
 import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/lanes"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
 const (
-	// Standing requests may take up mostStanding of a parent's share, and as much again for each doubling by
-	// which the viewer's upload exceeds what it plays. The fast then feed each other without a round trip.
-	mostStanding = 0.9
-	// One is made of a parent that is the first of many to have a block, before standingAge.
-	// It is taken back when lateShare of the parents have a block before that one, or any has at standingAge.
-	lateShare   = 0.3
-	standingAge = 0.5
-	// The block may cross with that message, so it is awaited for a round trip and crossing more.
-	crossing = 40 * time.Millisecond
+	// So many such blocks may be under way at once, and so many slices may wait for their manifests.
+	mostArrivals = 48
+	mostEarly    = 32
+	// A manifest takes up to manifestAge to come. One that takes longer was held back, and so will its blocks have been.
+	manifestAge = 400 * time.Millisecond
 )
 
-// standing is the standing requests with one parent.
-type standing struct {
-	wants   []wire.Want
-	changed bool // since the parent was told
+// arrival is such a block.
+type arrival struct {
+	wire.Ref
+	parent int
+	slices assembly
 }
 
-// keep takes back all but those for some piece numbers.
-func (s *standing) keep(pieces stream.Set) {
-	before := len(s.wants)
-	s.wants = slices.DeleteFunc(s.wants, func(w wire.Want) bool { return !pieces.Has(w.Piece) })
-	s.changed = s.changed || len(s.wants) < before
+// earlySlice is a slice of one that has overtaken its manifest.
+type earlySlice struct {
+	wire.Piece
+	parent int
+	body   []byte
 }
 
-func (s *standing) end(piece int) { s.keep(^stream.Only(piece)) }
-
-func (s *standing) add(w wire.Want) {
-	if len(s.wants) < wire.MaxStanding {
-		s.wants, s.changed = append(s.wants, w), true
-	}
-}
-
-func (s *standing) pieces() (set stream.Set) {
-	for _, w := range s.wants {
-		set |= stream.Only(w.Piece)
-	}
-	return set
-}
-
-// outrun notes that some of a block came before its manifest, and was lost. It must be asked for by itself.
-func (s *standing) outrun(ref wire.Ref) {
-	for i := range s.wants {
-		if w := &s.wants[i]; w.Piece == ref.Piece {
-			w.Seq = max(w.Seq, min(ref.Seq+1, stream.MaxSeq))
-		}
-	}
-}
-
-// tell returns them for a Request that is being sent.
-func (s *standing) tell() []wire.Want {
-	s.changed = false
-	return s.wants
-}
-
-// stander makes and ends a fetcher's standing requests.
-type stander struct {
-	allowed stream.Set // the piece numbers for which it may have any
-}
-
-// onManifest moves the one for manifests to a parent that has sent a manifest before it brought that.
-func (st *stander) onManifest(f *Fetcher, i int, seq uint32) {
-	if f.subscriptions[i].standing.pieces().Has(stream.ManifestPiece) {
+// standFor moves the standing request for manifests to a parent that has sent a manifest before it brought that.
+func (f *Fetcher) standFor(i int, seq uint32) {
+	if f.subscriptions[i].manifests != 0 {
 		return
 	}
 	for k := range f.Parents.All() {
-		f.subscriptions[k].standing.end(stream.ManifestPiece)
-	}
-	f.subscriptions[i].standing.add(wire.Want{Ref: wire.Ref{Seq: max(seq, f.Window.Newest().Seq) + 1}})
-}
-
-// onBlock follows a plain request that was answered early with a standing one.
-func (st *stander) onBlock(f *Fetcher, now mesh.Time, r *request, slot *serving.Slot) {
-	q, s := f.Parents.At(r.parent), &f.subscriptions[r.parent]
-	early := f.Window.Holders(r.Seq, r.Piece).Len() == 1 && f.Parents.Len() > parents.Few &&
-		f.Clock.Age(now, slot.Manifest) < standingAge
-	if r.standing || !early || !st.allowed.Has(r.Piece) || q.IsOrigin() || s.earned < serving.MaxOpen {
-		return
-	}
-	for k := range f.Parents.All() {
-		if f.subscriptions[k].standing.pieces().Has(r.Piece) {
-			return
+		if s := &f.subscriptions[k]; s.manifests != 0 {
+			s.manifests, s.changed = 0, true
 		}
 	}
-	if bytes := slot.Bytes(s.standing.pieces() | stream.Only(r.Piece)); float64(bytes) <= (1+f.round.Speed)*mostStanding*q.Report().Share*slot.Format.Segment.Seconds() {
-		s.standing.add(wire.Want{Ref: wire.Ref{Seq: f.Window.Newest().Seq + 1, Piece: r.Piece}, Priority: r.priority})
-	}
+	knob.Count("manifest moves")
+	f.subscriptions[i].manifests, f.subscriptions[i].changed = min(max(seq, f.Window.Newest().Seq)+1, stream.MaxSeq), true
 }
 
-// limit takes back those that a round could not make. A standing request cannot be paced, so it needs a place in the mesh and room in the download.
-func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
-	before := st.allowed
-	switch st.allowed = ^stream.Set(0); {
-	case !f.round.Format.Hurried() || baseOnly || p.Aim == 0 || p.Standby && !p.Room.Roomy() || f.round.Cramped:
-		st.allowed = stream.Only(stream.ManifestPiece)
-	case p.Most != 0 && p.Most < p.Aim:
-		st.allowed = f.Window.Newest().Upto(p.Most)
+// stands reports whether a parent may send a block unasked.
+func (f *Fetcher) stands(now mesh.Time, i int, slot *serving.Slot, piece int) bool {
+	if f.Parents.At(i).IsOrigin() {
+		return f.seeded.stands(now)
 	}
-	if before&^st.allowed == 0 {
-		return
-	}
-	for i := range f.Parents.All() {
-		f.subscriptions[i].standing.keep(st.allowed)
-	}
+	return slot.Base().Has(piece) && f.Lanes.MayBring(i, slot.StripeOf(piece))
 }
 
-// Expect opens a request for each block of a new segment that a standing request will bring.
-func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) {
-	for i := range f.Parents.All() {
-		s := &f.subscriptions[i]
-		for _, w := range s.standing.wants {
-			if w.Piece != stream.ManifestPiece && w.Seq <= m.Seq && m.Upto(s.toldAim).Has(w.Piece) {
-				f.requests.add(request{Ref: wire.Ref{Seq: m.Seq, Piece: w.Piece}, parent: i, size: m.Len(w.Piece), at: now, overdue: mesh.Never, standing: true})
+// assemble takes a slice of such a block, and returns the block's parts once it has them all.
+func (f *Fetcher) assemble(i int, m *wire.Piece, part []byte, size int) (parts [][]byte, err error) {
+	k := f.arriving(i, m.Ref)
+	if k < 0 {
+		f.arrivals = append(f.arrivals[len(f.arrivals)/mostArrivals:], arrival{Ref: m.Ref, parent: i})
+		k = len(f.arrivals) - 1
+	}
+	whole, err := f.arrivals[k].slices.add(m.Offset, part, size)
+	if !whole {
+		return nil, err
+	}
+	parts = f.arrivals[k].slices.parts
+	f.arrivals = slices.DeleteFunc(f.arrivals, func(a arrival) bool { return a.Ref == m.Ref || a.Seq+stream.MaxWindow < m.Seq })
+	return parts, nil
+}
+
+func (f *Fetcher) arriving(i int, ref wire.Ref) int {
+	return slices.IndexFunc(f.arrivals, func(a arrival) bool { return a.Ref == ref && a.parent == i })
+}
+
+// keepEarly keeps a slice until its manifest comes, which its sender must have. It reports whether there was room.
+func (f *Fetcher) keepEarly(now mesh.Time, i int, m *wire.Piece, body []byte) bool {
+	f.early = slices.DeleteFunc(f.early, func(e earlySlice) bool { return !f.Window.Contains(e.Seq) })
+	if !f.Window.Contains(m.Seq) || len(f.early) == mostEarly || !f.Lanes.Brings(i) {
+		return false
+	}
+	knob.Count("early slices")
+	f.early = append(f.early, earlySlice{*m, i, body})
+	f.Window.Offer(i, m.Seq, stream.Only(stream.ManifestPiece))
+	f.news = true
+	return true
+}
+
+func (f *Fetcher) forgetSlices(i int) {
+	f.early = slices.DeleteFunc(f.early, func(e earlySlice) bool { return e.parent == i })
+	f.arrivals = slices.DeleteFunc(f.arrivals, func(a arrival) bool { return a.parent == i })
+}
+
+// Expect takes in the slices that have waited for a new manifest. It returns the address of any parent that sent a bad one.
+func (f *Fetcher) Expect(now mesh.Time, m *stream.Manifest) (culprit mesh.Addr) {
+	f.manifestAt[m.Seq%stream.MaxWindow] = now
+	for k := 0; k < len(f.early) && f.Window.Slot(m.Seq) != nil; k++ {
+		if e := f.early[k]; e.Seq == m.Seq {
+			if _, err := f.take(now, e.parent, &e.Piece, e.body, 0); err != nil {
+				culprit = f.Parents.At(e.parent).Addr()
 			}
 		}
 	}
+	f.early = slices.DeleteFunc(f.early, func(e earlySlice) bool { return e.Seq == m.Seq })
+	return culprit
 }
 
-// awaits reports whether the block of such a request is still to be expected, and takes the standing request back if it is late.
-func (st *stander) awaits(f *Fetcher, now mesh.Time, r *request) bool {
-	q, s, slot := f.Parents.At(r.parent), &f.subscriptions[r.parent].standing, f.Window.Slot(r.Seq)
-	if slot == nil || slot.Have.Has(r.Piece) {
-		return false
+// travelled returns the part of the delay for which a segment has been in the mesh.
+func (f *Fetcher) travelled(now mesh.Time, m *stream.Manifest) float64 {
+	return min(f.Clock.Age(now, m), float64(now-f.manifestAt[m.Seq%stream.MaxWindow]+manifestAge)/float64(m.Format.Delay))
+}
+
+// noteBase tells the router of a block of the base, and its lane's parent if it came from another.
+func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, unasked bool) {
+	if slot.LayerOf(piece) > 0 || !f.Clock.Known() {
+		return
 	}
-	holders := f.Window.Holders(r.Seq, r.Piece)
-	begun := holders.Has(r.parent) || r.slices.bytes > 0
-	late := float64(holders.Len()) > lateShare*float64(f.Parents.Len()) || holders != 0 && f.Clock.Age(now, slot.Manifest) > standingAge
-	switch {
-	case now > r.overdue || q.Quiet(now):
-		if s.end(r.Piece); begun {
-			f.letDown(r)
+	b := lanes.Block{Seq: slot.Seq, Stripe: slot.StripeOf(piece), Age: f.travelled(now, slot.Manifest)}
+	carrier := f.Lanes.Carrier(b.Stripe, b.Seq)
+	f.Lanes.Came(now, b, i, unasked)
+	if s := &f.subscriptions[max(carrier, 0)]; carrier >= 0 && carrier != i && !f.Parents.At(carrier).IsOrigin() && len(s.cancels) < wire.MaxWants/4 {
+		knob.Count("cancels")
+		s.cancels, s.changed = append(s.cancels, wire.Want{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, Cancel: true}), true
+	}
+}
+
+// awaitLanes finds the blocks that lanes can be expected to bring. The rest are asked for like any other.
+func (f *Fetcher) awaitLanes(now mesh.Time) {
+	for slot := range f.Window.All() {
+		missing := slot.Base() &^ slot.Have
+		if missing == 0 || !f.Window.Contains(slot.Seq) {
+			continue
 		}
-		return false
-	case begun:
-		r.expire(now + f.timeLimit(q, time.Duration(float64(r.size)/max(q.Report().Upload, 1)*float64(time.Second))))
-	case late || !s.pieces().Has(r.Piece):
-		s.end(r.Piece)
-		r.expire(now + q.RTT() + f.queue + crossing)
+		b := lanes.Block{Seq: slot.Seq, Age: f.travelled(now-f.queue, slot.Manifest)}
+		for piece := range missing.All() {
+			ref := wire.Ref{Seq: slot.Seq, Piece: piece}
+			b.Stripe = slot.StripeOf(piece)
+			carrier := f.Lanes.Carrier(b.Stripe, b.Seq)
+			if carrier < 0 || f.Parents.At(carrier).Quiet(now) {
+				continue
+			}
+			begun := f.arriving(carrier, ref) >= 0
+			if f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)) {
+				f.outlook.add(ref, true)
+			}
+		}
 	}
-	return true
 }

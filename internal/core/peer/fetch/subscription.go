@@ -23,7 +23,9 @@ type subscription struct {
 
 	told       mesh.Time // when it was last sent that or a Request
 	toldAim    int
-	standing   standing
+	manifests  uint32      // the first of the standing request for them, or 0
+	cancels    []wire.Want // of blocks that its lanes need not bring
+	changed    bool        // either of those, since it was told
 	hasReceipt bool
 	receipt    wire.Receipt
 
@@ -43,7 +45,7 @@ type subscription struct {
 // renew notes a Subscribe. The parent may have forgotten the viewer, and start its count afresh.
 func (s *subscription) renew(now mesh.Time, aim int) {
 	s.since, s.told, s.toldAim, s.missed, s.earned = now, now, aim, false, 0
-	s.standing = standing{}
+	s.manifests, s.cancels = 0, nil
 }
 
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
@@ -84,7 +86,7 @@ func (s *subscription) hasNews(now mesh.Time, aim int, lag time.Duration, conges
 	if congested { // a message that is lost would hold up the next request to that parent
 		return now-s.told > 2*keepalive
 	}
-	return s.toldAim != aim || s.standing.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
+	return s.toldAim != aim || s.changed || now-s.told > keepalive || s.hasReceipt && s.receipt.Delay > urgentReceipt+lag
 }
 
 // owesReceipt reports whether one should go to the origin, which sends no more unasked while it waits for it.
@@ -95,6 +97,6 @@ func (s *subscription) owesReceipt(now mesh.Time) bool {
 // tell returns the receipt, if any, for a Request that is being sent.
 func (s *subscription) tell(now mesh.Time, aim int) (r wire.Receipt, ok bool) {
 	r, ok = s.receipt, s.hasReceipt
-	s.told, s.toldAim, s.hasReceipt = now, aim, false
+	s.told, s.toldAim, s.hasReceipt, s.changed, s.cancels = now, aim, false, false, s.cancels[:0]
 	return r, ok
 }

@@ -1,0 +1,314 @@
+// Package lanes chooses which parent is to bring each stripe of the base.
+//
+// Each parent says how old each stripe's blocks are when it sends them, and how many more lanes it would grant. A viewer takes
+// each stripe from where it is youngest, as far as there is room. One that has a stripe early is asked for it by its children, and
+// is then served first because it feeds them. So each stripe forms a shallow tree on the links that the mesh already has.
+package lanes
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"layermesh/internal/core/knob"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	none = -1
+	// answerWait is how long a parent has to answer.
+	answerWait = 1500 * time.Millisecond
+)
+
+var (
+	kGain    = knob.F("gain", 0.4)
+	kMargin  = knob.F("margin", 0.12)
+	kMargin0 = knob.F("margin0", 0.25)
+	kLast    = knob.F("last", 0.75)
+)
+
+// Viewer is where the viewer stands.
+type Viewer struct {
+	Placed, Queued bool
+}
+
+// Block is one of the base. Its age is a part of the delay.
+type Block struct {
+	Seq    uint32
+	Stripe int
+	Age    float64
+}
+
+// lane is how one stripe comes.
+type lane struct {
+	parent int    // that has granted it
+	from   uint32 // its first segment
+	former int    // that brings those before
+	until  uint32 // but none from this one on
+
+	asked     int // that has yet to answer
+	askedFrom uint32
+	askedAt   mesh.Time
+
+	age    float64 // at which its blocks come, by whatever way; 0 until one has
+	seeded uint32  // the last segment whose block the origin sent unasked
+	seeds  int     // how many in a row it did
+	moved  mesh.Time
+}
+
+// link is what one parent has been told.
+type link struct {
+	told    wire.Lanes
+	from    uint32 // for the next message
+	changed bool
+	toldAt  mesh.Time
+	grant   wire.Grant
+	ever    stream.Stripes // that it has been asked for
+	lag     float64        // how much later than it says its blocks come
+	retired mesh.Time
+}
+
+// Router is one viewer's. Parents are named by their indexes in the table.
+type Router struct {
+	parents *parents.Table
+	window  *window.Window
+	server  *serving.Server
+	rng     *rand.Rand
+
+	viewer  Viewer
+	stripes int
+	lanes   [stream.MaxStripes]lane
+	links   [parents.Max]link
+	ages    [stream.MaxStripes]float64
+	next    mesh.Time // when it next looks for a better way
+}
+
+// New returns a router with no lanes.
+func New(t *parents.Table, w *window.Window, s *serving.Server, rng *rand.Rand) *Router {
+	r := &Router{parents: t, window: w, server: s, rng: rng}
+	for k := range r.lanes {
+		r.lanes[k] = lane{parent: none, former: none, asked: none}
+	}
+	return r
+}
+
+// Forget ends the lanes of a parent that has gone, or has been subscribed to afresh.
+func (r *Router) Forget(i int) {
+	r.links[i] = link{}
+	for k := range r.lanes {
+		l := &r.lanes[k]
+		for _, p := range [...]*int{&l.parent, &l.former, &l.asked} {
+			if *p == i {
+				*p = none
+			}
+		}
+	}
+}
+
+// Retire has a parent's lanes moved elsewhere, and reports whether they have been.
+func (r *Router) Retire(until mesh.Time, i int) bool {
+	r.links[i].retired = until
+	next, _ := r.window.Span()
+	for k := range r.stripes {
+		l := &r.lanes[k]
+		if l.parent == i || l.former == i && r.lacks(k, next, l.until) {
+			return false
+		}
+	}
+	return true
+}
+
+// lacks reports whether any block of a stripe has yet to come, between two segments.
+func (r *Router) lacks(k int, from, until uint32) bool {
+	for seq := from; seq < until; seq++ {
+		if slot := r.window.Slot(seq); slot == nil || r.blocks(slot, k)&^slot.Have != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Router) blocks(slot *serving.Slot, k int) (set stream.Set) {
+	for piece := range slot.Base().All() {
+		if slot.StripeOf(piece) == k {
+			set |= stream.Only(piece)
+		}
+	}
+	return set
+}
+
+// Held returns how many stripes have a lane, and how many there are.
+func (r *Router) Held() (held, all int) {
+	for k := range r.stripes {
+		if r.lanes[k].parent != none || r.isSeeded(k) {
+			held++
+		}
+	}
+	return held, r.stripes
+}
+
+// Ages returns the age at which the viewer has each stripe that it offers, and 0 for the rest.
+func (r *Router) Ages() *[stream.MaxStripes]float64 { return &r.ages }
+
+// MayBring reports whether a parent has been asked for a stripe.
+func (r *Router) MayBring(i, stripe int) bool { return r.links[i].ever.Has(stripe) }
+
+// Brings reports whether it has been asked for any.
+func (r *Router) Brings(i int) bool { return r.links[i].ever != 0 }
+
+// isSeeded reports whether the origin has been sending a stripe.
+func (r *Router) isSeeded(k int) bool {
+	l := &r.lanes[k]
+	return l.seeds >= 2 && l.seeded+2 >= r.window.Newest().Seq && r.parents.Has(mesh.Origin)
+}
+
+// Carrier returns the parent that is to bring a stripe's blocks of a segment, or -1.
+func (r *Router) Carrier(stripe int, seq uint32) int {
+	switch l := &r.lanes[stripe]; {
+	case l.parent != none && seq >= l.from:
+		return l.parent
+	case l.former != none && seq < l.until:
+		return l.former
+	case l.asked != none && seq >= l.askedFrom:
+		return l.asked
+	case r.isSeeded(stripe) && seq > l.seeded:
+		return r.parents.Index(mesh.Origin)
+	}
+	return none
+}
+
+// Awaits reports whether to go on waiting for a block that has a carrier. Age is its segment's.
+// Those that feed others repair it first, so that the rest need not.
+func (r *Router) Awaits(b Block, begun bool, age float64) bool {
+	l, margin := &r.lanes[b.Stripe], kMargin0
+	if r.server.Fed(b.Stripe) > 0 {
+		margin = kMargin
+	}
+	usual := l.age
+	if i := r.Carrier(b.Stripe, b.Seq); !r.parents.At(i).IsOrigin() {
+		usual = max(usual, r.promise(i, b.Stripe))
+	}
+	if begun {
+		return b.Age < usual+2*margin && age < 0.9
+	}
+	return b.Age < usual+margin && (age < kLast || b.Age < usual+margin/4 && age < 0.85)
+}
+
+// Came notes a block, who sent it, and whether that was unasked.
+func (r *Router) Came(now mesh.Time, b Block, from int, unasked bool) {
+	l, carrier := &r.lanes[b.Stripe], r.Carrier(b.Stripe, b.Seq)
+	b.Age = max(b.Age, 1.0/wire.AgeParts)
+	switch {
+	case unasked && r.parents.At(from).IsOrigin():
+		knob.Count("came: seeded")
+		if b.Seq > l.seeded+2 {
+			l.seeds = 0
+		}
+		l.seeded, l.seeds = max(l.seeded, b.Seq), l.seeds+1
+	case unasked:
+		knob.Count("came: lane")
+	case carrier == none:
+		knob.Count("came: pulled")
+	default:
+		knob.Count("came: repaired")
+	}
+	if carrier != none && !r.parents.At(carrier).IsOrigin() && !r.parents.At(from).IsOrigin() && b.Seq >= l.from {
+		link, lag := &r.links[carrier], b.Age-r.offered(carrier, b.Stripe)
+		if from != carrier {
+			lag += kMargin
+		}
+		link.lag += kGain / 2 * (lag - link.lag)
+	}
+	if l.age == 0 {
+		l.age = b.Age
+	}
+	if b.Seq >= l.from || l.parent == none {
+		l.age += kGain * (b.Age - l.age)
+	}
+}
+
+// offered returns the age at which a parent says that it sends a stripe.
+func (r *Router) offered(i, k int) float64 { return float64(r.links[i].grant.Ages[k]) / wire.AgeParts }
+
+// promise returns the age at which the stripe should then come.
+func (r *Router) promise(i, k int) float64 {
+	trip := float64(r.parents.At(i).RTT()) / 2 / float64(r.window.Format().Delay)
+	return r.offered(i, k) + max(r.links[i].lag, trip)
+}
+
+// Hear takes in what a parent grants, and reports whether that calls for a message.
+func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
+	link := &r.links[i]
+	link.grant = *g
+	if g.Turn != link.told.Turn || link.changed {
+		link.grant.Room = 0
+		return false
+	}
+	for k := range link.told.Stripes.All() {
+		switch l := &r.lanes[k]; {
+		case l.asked == i && g.Stripes.Has(k):
+			r.leave(k, l.askedFrom)
+			l.parent, l.from, l.asked, l.moved = i, l.askedFrom, none, now
+			l.age, news = r.promise(i, k), true
+		case l.asked == i:
+			l.asked, news = none, true
+		case l.parent == i && !g.Stripes.Has(k):
+			l.parent, l.former, l.until, news = none, i, r.window.Newest().Seq+1, true
+		}
+	}
+	link.told.Stripes &= g.Stripes
+	return news
+}
+
+// leave gives up a stripe's lane, from a segment on.
+func (r *Router) leave(k int, from uint32) {
+	if l := &r.lanes[k]; l.parent != none {
+		r.change(l.parent, from)
+		l.parent, l.former, l.until = none, l.parent, from
+	}
+}
+
+// ask wants a stripe of a parent, from a segment on.
+func (r *Router) ask(now mesh.Time, i, k int, from uint32) {
+	l, link := &r.lanes[k], &r.links[i]
+	r.change(i, from)
+	l.asked, l.askedFrom, l.askedAt = i, link.from, now
+	link.ever |= stream.Stripe(k)
+	link.grant.Room -= min(link.grant.Room, 1)
+}
+
+// change notes that a parent is to be told. One message has one first segment for all its changes.
+func (r *Router) change(i int, from uint32) {
+	if link := &r.links[i]; !link.changed {
+		link.changed, link.from = true, from
+	}
+}
+
+// HasNews reports whether a parent is owed a message.
+func (r *Router) HasNews(i int) bool { return r.links[i].changed }
+
+// Tell returns the lanes for a Request that is being sent, and whether they are news.
+func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
+	link := &r.links[i]
+	m := wire.Lanes{Turn: link.told.Turn, Placed: r.viewer.Placed, From: link.told.From}
+	for k := range r.stripes {
+		if l := &r.lanes[k]; l.parent == i || l.asked == i {
+			m.Stripes |= stream.Stripe(k)
+			m.Feeds[k] = uint8(min(r.server.Fed(k), 255))
+		}
+	}
+	if m == link.told && !link.changed || r.parents.At(i).IsOrigin() {
+		return wire.Lanes{}, false
+	}
+	if link.changed {
+		m.Turn, m.From = m.Turn+1, link.from
+	} else {
+		m.From = r.window.Newest().Seq + 1
+	}
+	link.told, link.changed, link.toldAt = m, false, now
+	return m, true
+}

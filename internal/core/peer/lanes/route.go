@@ -1,0 +1,175 @@
+package lanes
+
+// The choice. Each stripe has a cost at each parent, and the viewer makes whichever single change lowers the sum most.
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/knob"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+var (
+	kRank   = knob.F("rank", 0.5)
+	kLoad   = knob.F("load", 0.2)
+	kSteep  = knob.F("steep", 2)
+	kKnee   = knob.F("knee", 0.4)
+	kHyst   = knob.F("hyst", 0.08)
+	kEvery  = knob.F("every", 1)
+	kSettle = knob.F("settle", 2)
+	kLayer  = knob.F("layer", 0.02)
+	kOn     = knob.F("on", 1)
+)
+
+// Review seeks the lanes that are lacking, and better ones. It is to be called several times a second.
+func (r *Router) Review(now mesh.Time, v Viewer) {
+	if kOn == 0 {
+		return
+	}
+	r.viewer, r.stripes = v, r.window.Format().Stripes()
+	for k := range r.stripes {
+		r.tend(now, k)
+	}
+	for r.seek(now) {
+	}
+	if now >= r.next {
+		r.next = now + time.Duration(kEvery*(0.5+r.rng.Float64())*float64(time.Second))
+		r.improve(now)
+		for i := range r.parents.All() {
+			r.links[i].lag *= 0.95
+		}
+	}
+}
+
+// tend ends a stripe's lane if it is dead or needless, and decides whether to offer the stripe.
+func (r *Router) tend(now mesh.Time, k int) {
+	l, next := &r.lanes[k], r.window.Newest().Seq+1
+	if l.asked != none && now-l.askedAt > answerWait {
+		r.change(l.asked, l.askedFrom)
+		l.asked = none
+	}
+	if l.parent != none && (!r.wants(k) || r.parents.At(l.parent).Quiet(now)) {
+		r.leave(k, next)
+	}
+	r.ages[k] = 0
+	if !r.viewer.Queued && (l.parent != none || r.isSeeded(k) || r.server.Fed(k) > 0 || r.parents.Has(mesh.Origin)) {
+		r.ages[k] = l.age
+	}
+	if l.parent != none && r.feeds(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
+		r.change(l.parent, next)
+	}
+}
+
+func (r *Router) feeds(k int) int { return r.server.Fed(k) }
+
+func (r *Router) wants(k int) bool { return !r.viewer.Queued && !r.isSeeded(k) }
+
+// cost returns what it costs to have a stripe from a parent, or infinity if that will not do.
+func (r *Router) cost(now mesh.Time, i, k int) float64 {
+	l, link, q := &r.lanes[k], &r.links[i], r.parents.At(i)
+	if link.grant.Ages[k] == wire.NoAge || q.Quiet(now) {
+		return math.Inf(1)
+	}
+	if i != l.parent {
+		// Whoever has it later than the viewer may be having it from the viewer.
+		if r.feeds(k) > 0 && r.offered(i, k) > l.age+0.02 || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
+			return math.Inf(1)
+		}
+		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
+			return math.Inf(1)
+		}
+	}
+	age := r.promise(i, k)
+	cost := age*(1+kRank*float64(min(r.feeds(k), 12))) + kSteep*max(age-kKnee, 0)
+	if now < link.retired {
+		cost++
+	}
+	return cost
+}
+
+// toll returns what it costs the mesh to have a lane more, or fewer, with a parent.
+func (r *Router) toll(i int, more float64) float64 {
+	q := r.parents.At(i)
+	load := r.links[i].grant.Load + more*r.window.Format().StripeRate()/max(q.Report().Upload, 1)
+	return kLoad*math.Pow(load, 4) + kLayer*float64(q.Report().Aim)
+}
+
+// seek asks for the cheapest lane of those that are lacking, and reports whether there was any.
+func (r *Router) seek(now mesh.Time) bool {
+	parent, stripe, least := none, 0, math.Inf(1)
+	for k := range r.stripes {
+		if l := &r.lanes[k]; l.parent != none || l.asked != none || !r.wants(k) {
+			continue
+		}
+		for i := range r.parents.All() {
+			if r.links[i].grant.Room == 0 || r.offered(i, k) > kLast {
+				continue
+			}
+			if cost := (r.cost(now, i, k) + r.toll(i, 1)) / float64(1+r.feeds(k)*r.feeds(k)); cost < least {
+				parent, stripe, least = i, k, cost
+			}
+		}
+	}
+	if parent != none {
+		knob.Count("seeks")
+		r.ask(now, parent, stripe, r.firstAwaited(parent, stripe))
+	}
+	return parent != none
+}
+
+// firstAwaited returns the first segment from which on the viewer lacks a stripe, and a parent has yet to have it.
+func (r *Router) firstAwaited(i, k int) uint32 {
+	from := r.window.Newest().Seq + 1
+	for slot := r.window.Slot(from - 1); slot != nil && (r.lanes[k].former == none || from > r.lanes[k].until); slot = r.window.Slot(from - 1) {
+		if blocks := r.blocks(slot, k); blocks&(slot.Have|r.window.Offered(slot.Seq)) != 0 || r.window.Aim(slot.Seq) == 0 {
+			break
+		}
+		from--
+	}
+	return from
+}
+
+// improve moves a lane to another parent, or has two parents swap their stripes, if that gains enough.
+func (r *Router) improve(now mesh.Time) {
+	var movable stream.Stripes
+	for k := range r.stripes {
+		if l := &r.lanes[k]; l.parent != none && l.asked == none && (now-l.moved).Seconds() > kSettle && !r.links[l.parent].changed {
+			movable |= stream.Stripe(k)
+		}
+	}
+	most, stripe, to, other := kHyst, none, none, none
+	for k := range movable.All() {
+		from := r.lanes[k].parent
+		here := min(r.cost(now, from, k), 100)
+		for i := range r.parents.All() {
+			gain := here - r.cost(now, i, k)
+			if i == from || math.IsInf(gain, -1) || r.links[i].changed {
+				continue
+			}
+			if moved := gain + r.toll(from, 0) - r.toll(i, 1); r.links[i].grant.Room > 0 && moved > most {
+				most, stripe, to, other = moved, k, i, none
+			}
+			for j := range (r.links[i].told.Stripes & movable).All() {
+				if swapped := gain + min(r.cost(now, i, j), 100) - r.cost(now, from, j); swapped > most && r.lanes[j].parent == i {
+					most, stripe, to, other = swapped, k, i, j
+				}
+			}
+		}
+	}
+	if stripe == none {
+		return
+	}
+	next, from := r.window.Newest().Seq+1, r.lanes[stripe].parent
+	if other != none {
+		knob.Count("swaps")
+		r.leave(stripe, next)
+		r.leave(other, next)
+		r.ask(now, from, other, next)
+	} else {
+		knob.Count("moves")
+	}
+	r.ask(now, to, stripe, next)
+}

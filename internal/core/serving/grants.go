@@ -1,0 +1,217 @@
+package serving
+
+// A parent grants no more lanes than its upload carries. A child with a place may take the lanes of one without, and never the other way round.
+
+import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/knob"
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+var (
+	// The upload that can be granted follows the estimate over uploadMemory seconds.
+	uploadMemory = knob.F("upmem", 3)
+	kUse         = knob.F("use", 1)
+	kShed        = knob.F("shed", 2)
+	kOver        = knob.F("over", 0.5)
+	kPos         = knob.F("pos", 0.5)
+)
+
+// lanes is what a parent has granted one child.
+type lanes struct {
+	turn      uint8
+	placed    bool
+	held      stream.Stripes
+	spans     [stream.MaxStripes]span // the segments for which each is to be sent
+	feeds     [stream.MaxStripes]uint8
+	cancelled [8]wire.Ref // the latest
+}
+
+type span struct{ from, until uint32 }
+
+func (l *lanes) carries(stripe int, seq uint32) bool {
+	return l.spans[stripe].from <= seq && seq < l.spans[stripe].until
+}
+
+// grants is what it has granted them all.
+type grants struct {
+	slots    float64 // the lanes that its upload carries
+	all      int
+	fed      [stream.MaxStripes]int
+	ages     [stream.MaxStripes]float64 // at which it has each stripe's blocks, or 0 if it offers none
+	reviewed mesh.Time
+	shedAt   mesh.Time
+}
+
+// Fed returns how many children a stripe is granted to.
+func (s *Server) Fed(stripe int) int { return s.grants.fed[stripe] }
+
+// Granted returns how many lanes are granted, and how many the upload carries.
+func (s *Server) Granted() (lanes int, slots float64) { return s.grants.all, s.grants.slots }
+
+// Offer says what video the viewer can send, in bytes a second, and at what age it has each stripe. It is to be called several times a second.
+func (s *Server) Offer(now mesh.Time, goodput float64, ages *[stream.MaxStripes]float64) {
+	g, f := &s.grants, s.newest.Format
+	slots := kUse * goodput / f.StripeRate()
+	if g.reviewed == 0 || slots == 0 {
+		g.slots = slots
+	}
+	g.slots += min((now-g.reviewed).Seconds()/uploadMemory, 1) * (slots - g.slots)
+	g.ages, g.reviewed = *ages, now
+	for _, c := range s.children {
+		for k := range c.lanes.held.All() {
+			if ages[k] == 0 {
+				knob.Count("revoked: not offered")
+				s.revoke(now, c, k)
+			}
+		}
+	}
+	if float64(g.all) > g.slots+kOver && s.backlog(now) > kShed*float64(1) && now-g.shedAt > f.Segment/2 {
+		g.shedAt = now
+		knob.Count("revoked: shed")
+		c, k := s.leastValued(true)
+		s.revoke(now, c, k)
+	}
+}
+
+// leastValued returns the lane to give up first, or nil: one of a child without a place, and one that feeds the fewest.
+func (s *Server) leastValued(evenPlaced bool) (child *Child, stripe int) {
+	least := math.MaxInt
+	for _, c := range s.children {
+		for k := range c.lanes.held.All() {
+			value := int(c.lanes.feeds[k])
+			if c.lanes.placed {
+				value += math.MaxUint8
+			}
+			if value <= least && (evenPlaced || c.lanes.yields(k)) {
+				child, stripe, least = c, k, value
+			}
+		}
+	}
+	return child, stripe
+}
+
+// yields reports whether a lane may be taken for a child with a place.
+func (l *lanes) yields(stripe int) bool { return !l.placed && l.feeds[stripe] < 2 }
+
+// room returns how many more lanes a child could have.
+func (s *Server) room(c *Child) int {
+	room := int(s.grants.slots) - s.grants.all
+	if !c.lanes.placed {
+		return max(room, 0)
+	}
+	for _, other := range s.children {
+		for k := range other.lanes.held.All() {
+			if other.lanes.yields(k) {
+				room++
+			}
+		}
+	}
+	return max(room, 0)
+}
+
+// grant gives a child as many as it can of the lanes that it wants. It may always change one for another.
+func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
+	l := &c.lanes
+	l.turn, l.placed, l.feeds = m.Turn, m.Placed, m.Feeds
+	added, given := m.Stripes&^l.held, (l.held &^ m.Stripes).Len()
+	s.release(c, l.held&^m.Stripes, m.From)
+	for k := range added.All() {
+		given--
+		if s.grants.ages[k] == 0 || c.Throttled || given < 0 && !s.makeRoom(now, c) {
+			knob.Count("refused")
+			continue
+		}
+		knob.Count("granted")
+		s.open(now, c, k, m.From)
+	}
+	if added != 0 && s.ChargeAnswer(now, c.Addr) == nil {
+		s.tellGrant(now, c)
+	}
+}
+
+// makeRoom reports whether a child can have one more lane, if need be another's.
+func (s *Server) makeRoom(now mesh.Time, c *Child) bool {
+	if s.room(c) == 0 {
+		return false
+	}
+	if s.grants.all >= int(s.grants.slots) {
+		other, k := s.leastValued(false)
+		knob.Count("revoked: taken")
+		s.revoke(now, other, k)
+	}
+	return true
+}
+
+// open begins a lane, with any of its blocks that have crossed with the request.
+func (s *Server) open(now mesh.Time, c *Child, stripe int, from uint32) {
+	c.lanes.held |= stream.Stripe(stripe)
+	c.lanes.spans[stripe] = span{from, math.MaxUint32}
+	s.grants.all++
+	s.grants.fed[stripe]++
+	for slot := range s.All() {
+		for piece := range (slot.Have & slot.Base()).All() {
+			if slot.StripeOf(piece) == stripe && slot.Seq+1 >= s.last {
+				s.pass(now, c, slot, piece)
+			}
+		}
+	}
+}
+
+// release ends some of a child's lanes before a segment.
+func (s *Server) release(c *Child, stripes stream.Stripes, until uint32) {
+	for k := range stripes.All() {
+		c.lanes.spans[k].until = until
+		s.grants.all--
+		s.grants.fed[k]--
+	}
+	c.lanes.held &^= stripes
+	for i := len(s.queue) - 1; i >= 0 && stripes != 0; i-- {
+		if r := &s.queue[i]; r.lane && r.child == c && r.sent == 0 && r.held() && !c.lanes.carries(r.slot.StripeOf(r.Piece), r.Seq) {
+			s.remove(i)
+		}
+	}
+}
+
+// revoke takes a lane back. It still brings the segments that are under way.
+func (s *Server) revoke(now mesh.Time, c *Child, stripe int) {
+	s.release(c, stream.Stripe(stripe), s.last+1)
+	s.tellGrant(now, c)
+}
+
+func (s *Server) tellGrant(now mesh.Time, c *Child) {
+	c.reported = now - reportGap
+	s.Tell(now, c)
+}
+
+// grantFor returns what a child is to be told of its lanes.
+func (s *Server) grantFor(c *Child) wire.Grant {
+	g := &s.grants
+	m := wire.Grant{Turn: c.lanes.turn, Stripes: c.lanes.held}
+	if g.slots == 0 {
+		return m
+	}
+	m.Room, m.Load = uint8(min(s.room(c), stream.MaxStripes)), float64(g.all)/g.slots
+	f := s.newest.Format
+	block := float64(time.Duration(float64(f.Segment)/max(g.slots, 1))) / float64(f.Delay)
+	for k, age := range g.ages {
+		if age > 0 {
+			ahead := g.fed[k]
+			if c.lanes.held.Has(k) {
+				ahead--
+			}
+			m.Ages[k] = uint8(min(max((age+block*(1+kPos*float64(ahead)))*wire.AgeParts, 1), math.MaxUint8))
+		}
+	}
+	return m
+}
+
+// Feeds reports whether a stripe is granted to a node.
+func (s *Server) Feeds(addr mesh.Addr, stripe int) bool {
+	c := s.Child(addr)
+	return c != nil && c.lanes.held.Has(stripe)
+}
