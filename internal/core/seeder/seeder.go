@@ -111,6 +111,8 @@ type Seeder struct {
 	newest     uint32 // that has been announced
 	line       line
 	draws      [stream.MaxStripes]uint64 // that decide who has each stripe of the base
+	rooted     [stream.MaxStripes]uint32 // the segment after which each stripe's roots can be judged
+	copies     int                       // of each stripe, on lanes
 	nextTick   mesh.Time
 	announced  mesh.Time // when a segment was that has yet to be offered, or never
 	catchUp    mesh.Time // until when it is seeding a backlog
@@ -154,6 +156,8 @@ func (s *Seeder) Announce(now mesh.Time, seg stream.Segment) {
 	}
 	held := float64(seg.Due-now) < (1-ripeAge)*float64(seg.Format.Delay)
 	s.seeds = append(s.seeds, seed{Slot: slot, due: seg.Due, seq: seg.Seq, held: held, block: make([]block, len(seg.Pieces))})
+	s.chooseRoots(now)
+	s.countLanes(now, &s.seeds[len(s.seeds)-1])
 	slices.SortFunc(s.seeds, func(a, b seed) int { return cmp.Compare(a.seq, b.seq) })
 	s.seeds = slices.DeleteFunc(s.seeds, func(sd seed) bool { return s.server.Slot(sd.seq) == nil })
 	for _, c := range s.server.Children() {
@@ -313,6 +317,9 @@ func (s *Seeder) makeRoom(now mesh.Time, newcomer mesh.Addr, m wire.Subscribe) b
 	}
 	if len(juniors) == 0 {
 		return false
+	}
+	if leaves := slices.DeleteFunc(slices.Clone(juniors), func(c *serving.Child) bool { return c.Roots != 0 }); len(leaves) > 0 {
+		juniors = leaves
 	}
 	oldest := slices.MinFunc(juniors, bySince)
 	s.displaced = slices.DeleteFunc(s.displaced, func(d displaced) bool { return now-d.at > cooldown })

@@ -64,7 +64,7 @@ func (s *Server) Offer(now mesh.Time, goodput float64, ages *[stream.MaxStripes]
 	g.ages, g.reviewed = *ages, now
 	for _, c := range s.children {
 		for k := range c.lanes.held.All() {
-			if ages[k] == 0 {
+			if !s.offers(c, k) {
 				knob.Count("revoked: not offered")
 				s.revoke(now, c, k)
 			}
@@ -76,6 +76,11 @@ func (s *Server) Offer(now mesh.Time, goodput float64, ages *[stream.MaxStripes]
 		c, k := s.leastValued(true)
 		s.revoke(now, c, k)
 	}
+}
+
+// offers reports whether a child may have a stripe, if there is room.
+func (s *Server) offers(c *Child, stripe int) bool {
+	return s.grants.ages[stripe] > 0 && !c.Throttled && (c.Offered == nil || c.Roots.Has(stripe))
 }
 
 // leastValued returns the lane to give up first, or nil: one of a child without a place, and one that feeds the fewest.
@@ -100,6 +105,9 @@ func (l *lanes) yields(stripe int) bool { return !l.placed && l.feeds[stripe] < 
 
 // room returns how many more lanes a child could have.
 func (s *Server) room(c *Child) int {
+	if c.Offered != nil {
+		return (c.Roots &^ c.lanes.held).Len()
+	}
 	room := int(s.grants.slots) - s.grants.all
 	if !c.lanes.placed {
 		return max(room, 0)
@@ -122,7 +130,7 @@ func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	s.release(c, l.held&^m.Stripes, m.From)
 	for k := range added.All() {
 		given--
-		if s.grants.ages[k] == 0 || c.Throttled || given < 0 && !s.makeRoom(now, c) {
+		if !s.offers(c, k) || given < 0 && !s.makeRoom(now, c) {
 			knob.Count("refused")
 			continue
 		}
@@ -139,7 +147,7 @@ func (s *Server) makeRoom(now mesh.Time, c *Child) bool {
 	if s.room(c) == 0 {
 		return false
 	}
-	if s.grants.all >= int(s.grants.slots) {
+	if s.grants.all >= int(s.grants.slots) && c.Offered == nil {
 		other, k := s.leastValued(false)
 		knob.Count("revoked: taken")
 		s.revoke(now, other, k)
@@ -188,6 +196,22 @@ func (s *Server) tellGrant(now mesh.Time, c *Child) {
 	s.Tell(now, c)
 }
 
+// ahead returns how many children would be sent a stripe's block before one.
+func (s *Server) ahead(c *Child, stripe int) (n float64) {
+	if s.grants.fed[stripe] == 0 {
+		return 0
+	}
+	own := c.lanes.feeds[stripe]
+	for _, other := range s.children {
+		if feeds := other.lanes.feeds[stripe]; other != c && other.lanes.held.Has(stripe) && feeds > own {
+			n++
+		} else if other != c && other.lanes.held.Has(stripe) && feeds == own {
+			n += 0.5
+		}
+	}
+	return n
+}
+
 // grantFor returns what a child is to be told of its lanes.
 func (s *Server) grantFor(c *Child) wire.Grant {
 	g := &s.grants
@@ -196,15 +220,14 @@ func (s *Server) grantFor(c *Child) wire.Grant {
 		return m
 	}
 	m.Room, m.Load = uint8(min(s.room(c), stream.MaxStripes)), float64(g.all)/g.slots
+	if c.Offered != nil {
+		m.Load = 0
+	}
 	f := s.newest.Format
 	block := float64(time.Duration(float64(f.Segment)/max(g.slots, 1))) / float64(f.Delay)
 	for k, age := range g.ages {
-		if age > 0 {
-			ahead := g.fed[k]
-			if c.lanes.held.Has(k) {
-				ahead--
-			}
-			m.Ages[k] = uint8(min(max((age+block*(1+kPos*float64(ahead)))*wire.AgeParts, 1), math.MaxUint8))
+		if s.offers(c, k) {
+			m.Ages[k] = uint8(min(max((age+block*(1+kPos+s.ahead(c, k)))*wire.AgeParts, 1), math.MaxUint8))
 		}
 	}
 	return m

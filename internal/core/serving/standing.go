@@ -24,7 +24,7 @@ func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
 		m.Wants = append(m.Wants, wire.Want{Ref: wire.Ref{Seq: m.Manifests}})
 	}
 	c.manifests = m.Manifests
-	if m.HasLanes && c.Offered == nil {
+	if m.HasLanes {
 		s.grant(now, c, &m.Lanes)
 	}
 }
@@ -47,9 +47,9 @@ func (s *Server) passNew(now mesh.Time) {
 func (s *Server) pass(now mesh.Time, c *Child, slot *Slot, piece int) {
 	ref := wire.Ref{Seq: slot.Seq, Piece: piece}
 	switch {
-	case c.Offered != nil || c.Throttled:
+	case c.Throttled:
 	case piece == stream.ManifestPiece:
-		if c.manifests != 0 && c.manifests <= slot.Seq {
+		if c.manifests != 0 && c.manifests <= slot.Seq && c.Offered == nil {
 			s.accept(now, c, slot, wire.Want{Ref: ref})
 		}
 	case c.lanes.carries(slot.StripeOf(piece), slot.Seq) && !slices.Contains(c.lanes.cancelled[:], ref) && s.queued(c, ref) < 0:

@@ -3,6 +3,7 @@ package wire
 // A lane is a standing request for one stripe of the base, which the parent has granted out of its upload.
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"layermesh/internal/core/stream"
@@ -14,23 +15,18 @@ type Lanes struct {
 	Placed  bool  // the child has a place, so it may take lanes from those that have none
 	Stripes stream.Stripes
 	From    uint32                   // the first segment for which the change holds
-	Feeds   [stream.MaxStripes]uint8 // how many children it feeds with each of them
+	Feeds   [stream.MaxStripes]uint8 // how many children it feeds with each stripe
 }
 
 func (m *Lanes) append(b []byte) []byte {
 	b = be.AppendUint16(append(b, m.Turn, flagByte(m.Placed)), uint16(m.Stripes))
 	b = binary.AppendUvarint(b, uint64(m.From))
-	for k := range m.Stripes.All() {
-		b = append(b, m.Feeds[k])
-	}
-	return b
+	return appendEach(b, m.Feeds)
 }
 
 func (r *reader) lanes() Lanes {
 	m := Lanes{Turn: r.u8(), Placed: r.flag(), Stripes: stream.Stripes(r.u16()), From: r.seq()}
-	for k := range m.Stripes.All() {
-		m.Feeds[k] = r.u8()
-	}
+	m.Feeds = r.each()
 	return m
 }
 
@@ -51,16 +47,21 @@ type Grant struct {
 }
 
 func (m *Grant) append(b []byte) []byte {
-	ages := m.Ages[:]
-	for len(ages) > 0 && ages[len(ages)-1] == NoAge {
-		ages = ages[:len(ages)-1]
-	}
 	b = be.AppendUint16(append(b, m.Turn), uint16(m.Stripes))
-	return append(append(b, m.Room, fractionByte(m.Load), byte(len(ages))), ages...)
+	return appendEach(append(b, m.Room, fractionByte(m.Load)), m.Ages)
 }
 
 func (r *reader) grant() Grant {
-	m := Grant{Turn: r.u8(), Stripes: stream.Stripes(r.u16()), Room: r.u8(), Load: r.fraction()}
-	copy(m.Ages[:], r.take(r.upto(stream.MaxStripes)))
-	return m
+	return Grant{Turn: r.u8(), Stripes: stream.Stripes(r.u16()), Room: r.u8(), Load: r.fraction(), Ages: r.each()}
+}
+
+// appendEach adds a byte for each stripe, up to the last that is not 0.
+func appendEach(b []byte, each [stream.MaxStripes]uint8) []byte {
+	used := bytes.TrimRight(each[:], "\x00")
+	return append(append(b, byte(len(used))), used...)
+}
+
+func (r *reader) each() (each [stream.MaxStripes]uint8) {
+	copy(each[:], r.take(r.upto(stream.MaxStripes)))
+	return each
 }

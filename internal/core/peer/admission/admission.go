@@ -15,8 +15,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 )
+
+var kAll = knob.F("all", 0)
 
 // Rates are in base layers, and times are in delays.
 const (
@@ -177,6 +180,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
 	next := g.next(tried, shortfall, span, r)
+	if kAll > 0 {
+		next, g.full = Placed, false
+	}
 	if moved = (next == Queued) != (g.state == Queued); moved {
 		g.since = now
 	}

@@ -91,6 +91,7 @@ func (rs *requests) askedOf(ref wire.Ref) (set parents.Set) {
 type pending struct {
 	open     stream.Set
 	expected stream.Set // those of them that should come in time
+	lanes    stream.Set // and those that should on lanes
 }
 
 // outlook is a ring of those, as long as the window, as of one round.
@@ -105,6 +106,13 @@ func (o outlook) add(ref wire.Ref, expected bool) {
 	if p.open |= stream.Only(ref.Piece); expected {
 		p.expected |= stream.Only(ref.Piece)
 	}
+}
+
+// await notes a block that a lane should bring in time.
+func (o outlook) await(ref wire.Ref) {
+	p := &o[int(ref.Seq)&(len(o)-1)]
+	p.expected |= stream.Only(ref.Piece)
+	p.lanes |= stream.Only(ref.Piece)
 }
 
 // lacks reports whether some of a holding could be asked for, and was not on its way at the last round.

@@ -52,8 +52,8 @@ func (f *Fetcher) standFor(i int, seq uint32) {
 
 // stands reports whether a parent may send a block unasked.
 func (f *Fetcher) stands(now mesh.Time, i int, slot *serving.Slot, piece int) bool {
-	if f.Parents.At(i).IsOrigin() {
-		return f.seeded.stands(now)
+	if f.Parents.At(i).IsOrigin() && f.seeded.stands(now) {
+		return true
 	}
 	return slot.Base().Has(piece) && f.Lanes.MayBring(i, slot.StripeOf(piece))
 }
@@ -123,7 +123,7 @@ func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, 
 	b := lanes.Block{Seq: slot.Seq, Stripe: slot.StripeOf(piece), Age: f.travelled(now, slot.Manifest)}
 	carrier := f.Lanes.Carrier(b.Stripe, b.Seq)
 	f.Lanes.Came(now, b, i, unasked)
-	if s := &f.subscriptions[max(carrier, 0)]; carrier >= 0 && carrier != i && !f.Parents.At(carrier).IsOrigin() && len(s.cancels) < wire.MaxWants/4 {
+	if s := &f.subscriptions[max(carrier, 0)]; carrier >= 0 && carrier != i && len(s.cancels) < wire.MaxWants/4 {
 		knob.Count("cancels")
 		s.cancels, s.changed = append(s.cancels, wire.Want{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, Cancel: true}), true
 	}
@@ -146,7 +146,7 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 			}
 			begun := f.arriving(carrier, ref) >= 0
 			if f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)) {
-				f.outlook.add(ref, true)
+				f.outlook.await(ref)
 			}
 		}
 	}

@@ -6,8 +6,8 @@ import "fmt"
 func (r *Router) Dump() (s string) {
 	for k := range r.stripes {
 		l := &r.lanes[k]
-		s += fmt.Sprintf(" [p%d %.2f f%d", l.parent, l.age, r.feeds(k))
-		if r.isSeeded(k) {
+		s += fmt.Sprintf(" [p%d %.2f/%.2f f%d", l.parent, l.reckoned, l.age, r.feeds(k))
+		if l.parent >= 0 && r.parents.At(l.parent).IsOrigin() {
 			s += " O"
 		}
 		s += "]"

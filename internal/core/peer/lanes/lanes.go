@@ -25,10 +25,13 @@ const (
 )
 
 var (
-	kGain    = knob.F("gain", 0.4)
-	kMargin  = knob.F("margin", 0.12)
-	kMargin0 = knob.F("margin0", 0.25)
-	kLast    = knob.F("last", 0.75)
+	kMissGain = knob.F("missgain", 0.15)
+	kMiss     = knob.F("miss", 0.5)
+	kRelax    = knob.F("relax", 0.005)
+	kGain     = knob.F("gain", 0.4)
+	kMargin   = knob.F("margin", 0.12)
+	kMargin0  = knob.F("margin0", 0.25)
+	kLast     = knob.F("last", 0.75)
 )
 
 // Viewer is where the viewer stands.
@@ -54,10 +57,10 @@ type lane struct {
 	askedFrom uint32
 	askedAt   mesh.Time
 
-	age    float64 // at which its blocks come, by whatever way; 0 until one has
-	seeded uint32  // the last segment whose block the origin sent unasked
-	seeds  int     // how many in a row it did
-	moved  mesh.Time
+	age      float64 // at which its blocks come, by whatever way; 0 until one has
+	reckoned float64 // the age that its way implies, which is steadier, and follows a change at once
+	floor    float64 // the least that that has lately been
+	moved    mesh.Time
 }
 
 // link is what one parent has been told.
@@ -144,7 +147,7 @@ func (r *Router) blocks(slot *serving.Slot, k int) (set stream.Set) {
 // Held returns how many stripes have a lane, and how many there are.
 func (r *Router) Held() (held, all int) {
 	for k := range r.stripes {
-		if r.lanes[k].parent != none || r.isSeeded(k) {
+		if r.lanes[k].parent != none {
 			held++
 		}
 	}
@@ -160,12 +163,6 @@ func (r *Router) MayBring(i, stripe int) bool { return r.links[i].ever.Has(strip
 // Brings reports whether it has been asked for any.
 func (r *Router) Brings(i int) bool { return r.links[i].ever != 0 }
 
-// isSeeded reports whether the origin has been sending a stripe.
-func (r *Router) isSeeded(k int) bool {
-	l := &r.lanes[k]
-	return l.seeds >= 2 && l.seeded+2 >= r.window.Newest().Seq && r.parents.Has(mesh.Origin)
-}
-
 // Carrier returns the parent that is to bring a stripe's blocks of a segment, or -1.
 func (r *Router) Carrier(stripe int, seq uint32) int {
 	switch l := &r.lanes[stripe]; {
@@ -175,8 +172,6 @@ func (r *Router) Carrier(stripe int, seq uint32) int {
 		return l.former
 	case l.asked != none && seq >= l.askedFrom:
 		return l.asked
-	case r.isSeeded(stripe) && seq > l.seeded:
-		return r.parents.Index(mesh.Origin)
 	}
 	return none
 }
@@ -188,10 +183,10 @@ func (r *Router) Awaits(b Block, begun bool, age float64) bool {
 	if r.server.Fed(b.Stripe) > 0 {
 		margin = kMargin
 	}
-	usual := l.age
-	if i := r.Carrier(b.Stripe, b.Seq); !r.parents.At(i).IsOrigin() {
-		usual = max(usual, r.promise(i, b.Stripe))
+	if kMargin > 0.9 {
+		return true
 	}
+	usual := max(l.age, l.reckoned)
 	if begun {
 		return b.Age < usual+2*margin && age < 0.9
 	}
@@ -205,10 +200,6 @@ func (r *Router) Came(now mesh.Time, b Block, from int, unasked bool) {
 	switch {
 	case unasked && r.parents.At(from).IsOrigin():
 		knob.Count("came: seeded")
-		if b.Seq > l.seeded+2 {
-			l.seeds = 0
-		}
-		l.seeded, l.seeds = max(l.seeded, b.Seq), l.seeds+1
 	case unasked:
 		knob.Count("came: lane")
 	case carrier == none:
@@ -216,12 +207,12 @@ func (r *Router) Came(now mesh.Time, b Block, from int, unasked bool) {
 	default:
 		knob.Count("came: repaired")
 	}
-	if carrier != none && !r.parents.At(carrier).IsOrigin() && !r.parents.At(from).IsOrigin() && b.Seq >= l.from {
-		link, lag := &r.links[carrier], b.Age-r.offered(carrier, b.Stripe)
+	if carrier != none && b.Seq >= l.from {
+		link, missed := &r.links[carrier], 0.0
 		if from != carrier {
-			lag += kMargin
+			missed = 1
 		}
-		link.lag += kGain / 2 * (lag - link.lag)
+		link.lag += kMissGain * (missed - link.lag)
 	}
 	if l.age == 0 {
 		l.age = b.Age
@@ -237,7 +228,7 @@ func (r *Router) offered(i, k int) float64 { return float64(r.links[i].grant.Age
 // promise returns the age at which the stripe should then come.
 func (r *Router) promise(i, k int) float64 {
 	trip := float64(r.parents.At(i).RTT()) / 2 / float64(r.window.Format().Delay)
-	return r.offered(i, k) + max(r.links[i].lag, trip)
+	return r.offered(i, k) + trip
 }
 
 // Hear takes in what a parent grants, and reports whether that calls for a message.
@@ -253,7 +244,7 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 		case l.asked == i && g.Stripes.Has(k):
 			r.leave(k, l.askedFrom)
 			l.parent, l.from, l.asked, l.moved = i, l.askedFrom, none, now
-			l.age, news = r.promise(i, k), true
+			l.age, news = max(l.age+r.promise(i, k)-l.reckoned, r.promise(i, k)), true
 		case l.asked == i:
 			l.asked, news = none, true
 		case l.parent == i && !g.Stripes.Has(k):
@@ -298,10 +289,10 @@ func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 	for k := range r.stripes {
 		if l := &r.lanes[k]; l.parent == i || l.asked == i {
 			m.Stripes |= stream.Stripe(k)
-			m.Feeds[k] = uint8(min(r.server.Fed(k), 255))
 		}
+		m.Feeds[k] = uint8(min(r.server.Fed(k), 255))
 	}
-	if m == link.told && !link.changed || r.parents.At(i).IsOrigin() {
+	if m == link.told && !link.changed {
 		return wire.Lanes{}, false
 	}
 	if link.changed {

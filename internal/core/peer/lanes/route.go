@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	kRetire = knob.F("retire", 0.3)
 	kRank   = knob.F("rank", 0.5)
 	kLoad   = knob.F("load", 0.2)
 	kSteep  = knob.F("steep", 2)
@@ -54,9 +55,18 @@ func (r *Router) tend(now mesh.Time, k int) {
 	if l.parent != none && (!r.wants(k) || r.parents.At(l.parent).Quiet(now)) {
 		r.leave(k, next)
 	}
+	switch {
+	case l.parent != none && r.offered(l.parent, k) > 0:
+		l.reckoned = r.promise(l.parent, k)
+	default:
+		l.reckoned = max(l.reckoned, l.age)
+	}
+	if l.floor = min(l.floor+kRelax, l.reckoned); r.feeds(k) == 0 && l.parent != none {
+		l.floor = l.reckoned
+	}
 	r.ages[k] = 0
-	if !r.viewer.Queued && (l.parent != none || r.isSeeded(k) || r.server.Fed(k) > 0 || r.parents.Has(mesh.Origin)) {
-		r.ages[k] = l.age
+	if !r.viewer.Queued && (l.parent != none || r.server.Fed(k) > 0) {
+		r.ages[k] = l.reckoned
 	}
 	if l.parent != none && r.feeds(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
 		r.change(l.parent, next)
@@ -65,7 +75,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 
 func (r *Router) feeds(k int) int { return r.server.Fed(k) }
 
-func (r *Router) wants(k int) bool { return !r.viewer.Queued && !r.isSeeded(k) }
+func (r *Router) wants(k int) bool { return !r.viewer.Queued }
 
 // cost returns what it costs to have a stripe from a parent, or infinity if that will not do.
 func (r *Router) cost(now mesh.Time, i, k int) float64 {
@@ -73,9 +83,9 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 	if link.grant.Ages[k] == wire.NoAge || q.Quiet(now) {
 		return math.Inf(1)
 	}
-	if i != l.parent {
+	if i != l.parent && !q.IsOrigin() {
 		// Whoever has it later than the viewer may be having it from the viewer.
-		if r.feeds(k) > 0 && r.offered(i, k) > l.age+0.02 || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
+		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+0.06 || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
 			return math.Inf(1)
 		}
 		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
@@ -83,9 +93,12 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 		}
 	}
 	age := r.promise(i, k)
-	cost := age*(1+kRank*float64(min(r.feeds(k), 12))) + kSteep*max(age-kKnee, 0)
+	cost := age*(1+kRank*float64(min(r.feeds(k), 12))) + kSteep*max(age-kKnee, 0) + kMiss*link.lag*link.lag
 	if now < link.retired {
-		cost++
+		cost += kRetire
+	}
+	if q.IsOrigin() {
+		return cost - 1
 	}
 	return cost
 }
@@ -163,6 +176,11 @@ func (r *Router) improve(now mesh.Time) {
 		return
 	}
 	next, from := r.window.Newest().Seq+1, r.lanes[stripe].parent
+	if most > 10 {
+		knob.Count("fled")
+	} else if most > 0.9 {
+		knob.Count("big")
+	}
 	if other != none {
 		knob.Count("swaps")
 		r.leave(stripe, next)
