@@ -80,20 +80,12 @@ func (p *Peer) waited(now mesh.Time) float64 {
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
-	base, cover := p.window.Format().Rate(1), p.cover()
-	lonely := p.parents.Trusted().Len() < parents.Few
-	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {
-		cover = max(cover, told) // its own links are a poor corner, so its going would make room for nobody
-	}
-	if lonely {
-		cover = max(cover, p.parents.Supply(now)/base) // few votes can be old ones, from an outage
-	}
-	wanted := p.parents.Wanted()
-	links := p.parents.Supply(now) * max(float64(wanted)/float64(max(wanted-p.parents.Short(), 1)), 1)
+	held, all := p.lanes.Held()
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
-		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Lateness: p.parents.Lateness(),
-		Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Delay: p.window.Format().Delay, Lacking: all - held, Room: p.lanes.Room(), InHand: p.plan.InHand(now), Watching: p.playout.Watching(),
+		Brings: p.budget.Goodput() / p.window.Format().Rate(1), Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Served:  p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Excused: p.parents.Alive(now) < parents.Few && p.playout.Watching() || p.congestion.Choked(now) || p.plan.CatchingUp(now),
 	}
 }
 

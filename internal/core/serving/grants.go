@@ -13,6 +13,10 @@ import (
 )
 
 var (
+	kNew    = knob.F("new", 0.96)
+	kDrip   = knob.F("drip", 0.01)
+	kBucket = knob.F("bucket", 2)
+	kDelay  = knob.F("delay", 0.5)
 	// The upload that can be granted follows the estimate over uploadMemory seconds.
 	uploadMemory = knob.F("upmem", 3)
 	kUse         = knob.F("use", 1)
@@ -43,12 +47,24 @@ type grants struct {
 	all      int
 	fed      [stream.MaxStripes]int
 	ages     [stream.MaxStripes]float64 // at which it has each stripe's blocks, or 0 if it offers none
+	spare    float64                    // bytes that it may send of the base ahead of its lanes
+	delay    float64                    // how long its lanes' last blocks wait, in segments
 	reviewed mesh.Time
 	shedAt   mesh.Time
 }
 
 // Fed returns how many children a stripe is granted to.
 func (s *Server) Fed(stripe int) int { return s.grants.fed[stripe] }
+
+// Reach returns how many viewers have a stripe by way of this one, as far as its children say.
+func (s *Server) Reach(stripe int) (n int) {
+	for _, c := range s.children {
+		if c.lanes.held.Has(stripe) {
+			n += 1 + int(c.lanes.feeds[stripe])
+		}
+	}
+	return min(n, math.MaxUint8)
+}
 
 // Granted returns how many lanes are granted, and how many the upload carries.
 func (s *Server) Granted() (lanes int, slots float64) { return s.grants.all, s.grants.slots }
@@ -61,6 +77,9 @@ func (s *Server) Offer(now mesh.Time, goodput float64, ages *[stream.MaxStripes]
 		g.slots = slots
 	}
 	g.slots += min((now-g.reviewed).Seconds()/uploadMemory, 1) * (slots - g.slots)
+	g.spare += (max(g.slots-float64(g.all), 0) + kDrip*g.slots) * f.StripeRate() * min(now-g.reviewed, time.Second).Seconds()
+	g.spare = min(g.spare, kBucket*f.StripeRate()*f.Segment.Seconds())
+	g.delay += min(float64(now-g.reviewed)/float64(2*f.Segment), 1) * (s.backlog(now) - g.delay)
 	g.ages, g.reviewed = *ages, now
 	for _, c := range s.children {
 		for k := range c.lanes.held.All() {
@@ -108,10 +127,10 @@ func (s *Server) room(c *Child) int {
 	if c.Offered != nil {
 		return (c.Roots &^ c.lanes.held).Len()
 	}
-	room := int(s.grants.slots) - s.grants.all
 	if !c.lanes.placed {
-		return max(room, 0)
+		return max(int(kNew*s.grants.slots)-s.grants.all, 0)
 	}
+	room := int(s.grants.slots) - s.grants.all
 	for _, other := range s.children {
 		for k := range other.lanes.held.All() {
 			if other.lanes.yields(k) {
@@ -225,9 +244,10 @@ func (s *Server) grantFor(c *Child) wire.Grant {
 	}
 	f := s.newest.Format
 	block := float64(time.Duration(float64(f.Segment)/max(g.slots, 1))) / float64(f.Delay)
+	wait := kDelay * g.delay * float64(f.Segment) / float64(f.Delay)
 	for k, age := range g.ages {
 		if s.offers(c, k) {
-			m.Ages[k] = uint8(min(max((age+block*(1+kPos+s.ahead(c, k)))*wire.AgeParts, 1), math.MaxUint8))
+			m.Ages[k] = uint8(min(max((age+block*(1+kPos+s.ahead(c, k))+wait/(1+float64(c.lanes.feeds[k])))*wire.AgeParts, 1), math.MaxUint8))
 		}
 	}
 	return m

@@ -4,6 +4,7 @@ package serving
 // Any child may have one for manifests. One for blocks is a lane, and must be granted (grants.go).
 
 import (
+	"math"
 	"slices"
 
 	"layermesh/internal/core/knob"
@@ -12,10 +13,7 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// A child goes ahead by half a segment for each that it feeds with a block, up to mostLead of them.
-const mostLead = 6
-
-var kBehind = knob.F("behind", 1)
+var kLead = knob.F("lead", 0.8)
 
 // stand replaces a child's standing requests by those in a message.
 func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
@@ -72,14 +70,13 @@ func (s *Server) leaveOut(c *Child, ref wire.Ref) {
 }
 
 // turn orders the blocks of the base, lowest first: the oldest, but those that have further to go before those that end here.
-func (r *request) turn() int {
-	turn := 2 * stream.MaxStripes * int(r.Seq)
+func (r *request) turn() float64 {
+	turn := float64(r.Seq)
 	if r.held() {
-		feeds := int(r.child.lanes.feeds[r.slot.StripeOf(r.Piece)])
-		turn -= stream.MaxStripes*min(feeds, mostLead) + min(feeds, stream.MaxStripes-1)
+		turn -= kLead * math.Log2(1+float64(r.child.lanes.feeds[r.slot.StripeOf(r.Piece)]))
 	}
 	if r.sent > 0 {
-		turn -= stream.MaxStripes / 2
+		turn -= kLead / 2
 	}
 	return turn
 }
@@ -101,7 +98,7 @@ func (s *Server) firstOfBase(now mesh.Time) int {
 			}
 		}
 	}
-	if lane >= 0 && repair >= 0 && s.queue[repair].turn() < s.queue[lane].turn() && (s.queue[repair].sent > 0 || s.backlog(now) < kBehind) {
+	if lane >= 0 && repair >= 0 && s.queue[repair].turn() < s.queue[lane].turn() && (s.queue[repair].sent > 0 || s.grants.spare > 0) {
 		return repair
 	}
 	return lane

@@ -1,17 +1,11 @@
 // Package admission decides who has a place in the mesh, and who waits for one.
 //
-// Parents serve the base to viewers who have a place before they serve it to anyone else. A newcomer has
-// none. It asks on standby, and so gets only what the others leave, besides what it pays for with its own upload.
-// Meanwhile its parents count it when they divide their upload, so the cover comes to include it, and everyone
-// who came with it. If that is still enough, it takes a place. If not, it is queued, and tries again later.
-//
-// The cover is only what uplinks promise. What the mesh delivers shows in its lateness: the age of the blocks that viewers
-// with a place ask for. A late mesh opens no places, and one that is later still takes them back, in a fixed order.
-// So a stale or false cover costs those who are watching nothing. journal/places.md and journal/lateness-and-places.md have the reasons for the numbers.
+// A place is a lane for every stripe of the base. Parents grant a newcomer only upload that nobody with a place needs, and take
+// that back for anyone who has one. So a viewer goes by what it has been granted, and by what it has been sent, and by nobody's
+// opinion of the mesh. One that cannot get a whole set gives up what it has, so that others can.
 package admission
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -19,58 +13,28 @@ import (
 	"layermesh/internal/core/mesh"
 )
 
-var kAll = knob.F("all", 0)
-
-// Rates are in base layers, and times are in delays.
+// Rates are in base layers.
 const (
-	// There are places while the cover is at least openCover, and as much more as the lateness exceeds timely:
-	// a deep or hurried mesh cannot use all of its upload.
-	openCover = 1.035
-	timely    = 0.45
-	// A viewer that can send paysItsWay brings as much as it costs, and has a place at any cover.
+	// A viewer that can send paysItsWay brings as much as it costs, and always has a place.
 	paysItsWay = 1.12
-	// So has one that keeps ampleHand of the base on standby. No full mesh could give it that, whatever parents say.
+	// So has one that keeps ampleHand of the base by plain requests. No full mesh could give it that.
 	ampleHand = 0.65
-	// smoothing is the weight of the latest reading of the cover, and of what is in hand.
+	// smoothing is the weight of the latest reading of what is in hand, and of the upload.
 	smoothing = 0.3
-
-	// A cover that is falling has further to fall. It is expected to settle foresight times as far below the latest reading as the
-	// smoothed one is above it, but not below what the viewer's own links show.
-	foresight = 2.5
-
-	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
-	leastTrial   = 0.4
-	longestTrial = 1.25
-	// Until then, a viewer with no picture joins the queue with a chance each second of quitRate, times the cover's
-	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
-	quitRate = 10
-
-	// The pressure on a place is what its viewer lacks, times shedRate, times the lateness beyond tooLate. A mesh that is
-	// catching up needs no more room, so relief of the cover beyond evenCover is taken off that lateness.
-	tooLate   = 0.6
-	shedRate  = 10
-	evenCover = 0.97
-	relief    = 2.0 / 3
-	// A viewer withstands a pressure of its lot and leastRank more, once it has watched for well over seniority.
-	// It withstands any while it has safeHand in hand, whatever its parents say.
-	leastRank = 0.1
-	seniority = 4
-	safeHand  = 0.4
-	// A skip in a full mesh also costs a place. But a crowd on standby takes a while to leave, so one
-	// that has long been watching waits out forbearance of a shortfall.
-	forbearance = 0.7
-	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
-	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
-	// That goes by the most that the viewer has shown, since a new estimate of an uplink can halve for several seconds.
-	heavyLack  = 0.75
-	heavyTrial = 2
-
-	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
-	// wait, up to mostDoublings, unless it has lost a place.
-	// That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
+	// A viewer waits in the queue for about queueWait times the square of what it lacks of paying its way, and twice as long for each earlier
+	// wait, up to mostDoublings.
+	queueWait     = 16 * time.Second
 	mostDoublings = 3
-	hopeStep      = 0.05
-	leastHope     = 0.1
+)
+
+var (
+	kAll = knob.F("all", 0)
+	// A newcomer gives up when it has gained no lane for about patience.
+	patience = time.Duration(knob.F("patience", 4) * float64(time.Second))
+	// One with a place gives it up when it has lacked a lane for about forbearance, and has under bareHand of the base.
+	forbearance = time.Duration(knob.F("forbear", 8) * float64(time.Second))
+	bareHand    = knob.F("bare", 0.25)
+	kSteady     = time.Duration(knob.F("steady", 1) * float64(time.Second))
 )
 
 // State is where a viewer stands.
@@ -80,24 +44,20 @@ type State uint8
 const (
 	Standby State = iota // it fetches the stream, but its base comes after that of all who have a place
 	Placed               // it has one
-	Queued               // it fetches only a few blocks, to pass them on
+	Queued               // it fetches only a stripe or two, to pass them on
 )
 
 // Reading is what a decision goes by. Rates are in base layers.
 type Reading struct {
 	Delay    time.Duration
-	Cover    float64
-	Links    float64 // the cover by its own links alone, which is prompt but rough
+	Lacking  int     // stripes for which it has no lane
+	Room     int     // lanes that its parents would grant it
 	Brings   float64 // the video that the viewer can send
 	Measured bool    // which is more than a guess
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
-	Backlog  bool    // it is fetching what an outage held back
-	Lonely   bool    // it has too few parents to go by
-	Choked   bool    // even its requests are queueing in its own uplink
-	Lateness float64 // the age of the blocks that its parents are asked for, by those with a place
+	Excused  bool    // an outage, lost parents or its own uplink explain any shortfall
 	InHand   float64 // the part of the delay until the first base that it lacks is due
-	Dark     int     // segments wanted and skipped, in a row
 }
 
 // Gate is one viewer's place in the mesh.
@@ -107,25 +67,19 @@ type Gate struct {
 
 	state State
 	since mesh.Time
-	waits int     // how often it has been queued
-	wait  float64 // what is left of the present one
+	waits int       // how often it has been queued
+	until mesh.Time // the end of the present wait
 
-	readAt        mesh.Time
-	openAt        mesh.Time // when the cover was last enough
-	readings      int
-	cover, inHand float64 // smoothed
-	lateness      float64 // likewise
-	brings        float64
-	shown         float64 // the most that it has been measured to bring, after leastTrial
-	watching      bool
-	behind        bool // see heavyLack
-	seated        bool // it has ever watched from a place
-	full          bool // there is no place for this viewer
+	inHand, brings float64   // smoothed
+	fewest         int       // the stripes that it lacked at its best, in this trial
+	gained         mesh.Time // when that was, or when it last had no reason to give up
+	lacked         mesh.Time // when it last lacked any
+	secure         bool
 }
 
 // New returns the gate of a viewer that has just arrived.
 func New(now mesh.Time, rng *rand.Rand) *Gate {
-	return &Gate{rng: rng, lot: rng.Float64(), since: now, readAt: now}
+	return &Gate{rng: rng, lot: rng.Float64(), since: now, gained: now}
 }
 
 // State returns where the viewer stands.
@@ -140,104 +94,57 @@ func (g *Gate) Introduced(at mesh.Time) { g.since = at }
 // EverQueued reports whether the viewer has had to wait.
 func (g *Gate) EverQueued() bool { return g.waits > 0 }
 
-// Full reports whether the viewer has no place, and there is none for it. A picture would not last.
-func (g *Gate) Full() bool { return g.full && g.state != Placed }
-
-// Brings returns the video that the viewer can send, in base layers. A mere guess does not pay its way.
-func (g *Gate) Brings() float64 { return g.brings }
+// Full reports whether a picture might not last.
+func (g *Gate) Full() bool { return !g.secure }
 
 // Review takes a reading, about twice a second and at each skip. It reports whether the viewer has joined or left the queue.
 func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
-	span, tried := min(now-g.readAt, time.Second), float64(now-g.since)/float64(r.Delay)
-	if g.readAt, g.readings = now, g.readings+1; !r.Measured {
+	if !r.Measured {
 		r.Brings = min(r.Brings, 1)
 	}
-	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
-		r.Cover = max(r.Cover, g.cover)
+	g.brings = max(g.brings+smoothing*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
+	g.inHand += smoothing * (r.InHand - g.inHand)
+	if r.Lacking > 0 {
+		g.lacked = now
 	}
-	weight := max(smoothing, 1/float64(g.readings))
-	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
-	if r.Measured && tried > leastTrial {
-		g.shown = max(g.shown, r.Brings)
+	if r.Lacking < g.fewest && g.state == Standby || r.Lacking == 0 || r.Excused || !r.Served {
+		g.fewest, g.gained = r.Lacking, now
 	}
-	g.cover += weight * (r.Cover - g.cover)
-	g.inHand += weight * (r.InHand - g.inHand)
-	g.lateness += weight * (r.Lateness - g.lateness)
-	lack, needed := paysItsWay-g.brings, min(openCover+max(g.lateness-timely, 0), paysItsWay)
-	expected, shortfall := g.cover, openCover-max(g.cover, r.Cover)
-	if lack > heavyLack { // a crowd of such viewers overfills a mesh long before the cover shows it
-		expected = min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
-	}
-	if r.Cover < TightCover && !r.Lonely {
-		shortfall += g.cover - expected
-	}
-	shortfall = max(shortfall, needed-max(g.cover, r.Cover))
-	if g.full = (expected < openCover || g.cover < needed) && lack > 0 && (tried < 1 || g.inHand < ampleHand); g.cover >= needed {
-		g.openAt = now
-	}
-	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
+	g.secure = now-g.lacked >= kSteady || now-g.since > r.Delay && g.inHand >= ampleHand
 
-	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
-
-	next := g.next(tried, shortfall, span, r)
+	next := g.next(now, r)
 	if kAll > 0 {
-		next, g.full = Placed, false
+		next = Placed
 	}
 	if moved = (next == Queued) != (g.state == Queued); moved {
-		g.since = now
+		g.since, g.gained, g.fewest, g.inHand = now, now, r.Lacking, 0
 	}
 	if moved && next == Queued {
-		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
-			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
+		if g.state == Placed {
+			knob.Count("resigned")
 		}
+		lack := paysItsWay - g.brings
+		g.until = now + time.Duration(lack*lack*(0.5+g.rng.Float64())*float64(queueWait<<min(g.waits, mostDoublings)))
 		g.waits++
 	}
-	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
+	g.state = next
 	return moved
 }
 
-// pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.
-func (g *Gate) pressure(r Reading) float64 {
-	if !g.full || !r.Watching || r.Lonely || r.Backlog || g.inHand >= safeHand {
-		return 0
-	}
-	return (paysItsWay - g.brings) * shedRate * (g.lateness - tooLate - relief*max(r.Cover-evenCover, 0))
-}
-
-// next holds every change of state. Tried is the time since [Gate.Since].
-func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) State {
-	lack, skips := paysItsWay-g.brings, r.Dark
-	if !r.Watching && tried < longestTrial {
-		skips = 0 // of segments that it only went back for
-	}
-	juniority := math.Exp(-tried / seniority)
-	lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
-	switch g.state {
-	case Queued:
-		if tried > leastTrial && (g.wait < 0 || lack <= 0) {
-			return Standby
-		}
-	case Placed:
-		if g.pressure(r) > (1-juniority)*(1-juniority)*(leastRank+g.lot) {
-			return Queued // and not on standby, where it would take back all that it gave
-		}
-		if g.behind || g.full && (!r.Watching || lasting && skips > 0 || min(lack, paysItsWay-g.shown) > heavyLack && tried < heavyTrial) {
-			return Standby
-		}
-	case Standby:
-		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
-		switch {
-		case g.seated && (r.Lonely || r.Choked) && skips > 0: // losing its parents or its uplink says nothing of the mesh
-		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
-			return Queued
-		case g.behind && skips > 0:
-			return Queued
-		case g.behind, g.full:
-		case r.Watching && !g.watching && !Room(g.cover).Roomy(): // there a first picture waits for a place
-			return Placed
-		case tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
-			return Placed
-		}
+// next holds every change of state.
+func (g *Gate) next(now mesh.Time, r Reading) State {
+	stuck := float64(now-g.gained) / (0.5 + g.lot)
+	switch {
+	case g.brings >= paysItsWay:
+		return Placed
+	case g.state == Queued && (now > g.until || r.Room >= r.Lacking):
+		return Standby
+	case g.state == Standby && (g.secure || r.Lacking == 0):
+		return Placed
+	case g.state == Standby && stuck > float64(patience) && g.inHand < ampleHand:
+		return Queued
+	case g.state == Placed && stuck > float64(forbearance)*g.brings && g.inHand < bareHand:
+		return Queued
 	}
 	return g.state
 }

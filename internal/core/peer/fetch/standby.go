@@ -1,23 +1,8 @@
 package fetch
 
-// A viewer without a place pays its way as far as it can. It fetches a few rare blocks of each base, its seeds, and passes
-// each on several times. One that is queued fetches nothing else, which raises the cover and so shortens its wait.
-
 import (
-	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
-)
-
-const (
-	// It fetches enough to fill its uplink if it sends each seedCopies times, from segments younger
-	// than seedAge. One that is queued has nothing else to ask for, and goes on to queuedAge.
-	seedCopies = 3.15
-	seedAge    = 0.35
-	queuedAge  = 0.8
-	// With fewer than queuedChildren who are watching, that one would take more than it passed on.
-	queuedChildren = 4
 )
 
 // onStandby reports whether the next block of a base is to be asked for on standby. A viewer without
@@ -28,29 +13,4 @@ func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set,
 	}
 	base := slot.Base()
 	return p.Standby && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
-}
-
-// nextSeed returns the rarest block of a base that is on offer, if the viewer is to have another seed of it.
-func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Policy) (rarest stream.Set) {
-	base, coming := slot.Base(), slot.Have|f.outlook.at(slot.Seq).expected
-	quota := int(p.Brings*float64(base.Len())/seedCopies + 0.5)
-	switch {
-	case p.Aim > 0 && (!p.Standby || p.Room.Roomy() || age > seedAge), age >= queuedAge:
-		return 0
-	case p.Aim == 0 && f.Server.Watching() < queuedChildren:
-		quota = 0
-	}
-	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && (oldest || p.Aim > 0 && p.Room < 1) && f.Parents.Serving(now) == 0 {
-		quota = 1 // one of its parents must show that it is in the mesh, or it would not believe that there is no room
-	}
-	if (base & coming).Len() >= quota {
-		return 0
-	}
-	fewest := parents.Max << 8
-	for piece := range (base & f.Window.Offered(slot.Seq) &^ coming).All() {
-		if n := f.Window.Holders(slot.Seq, piece).Len()<<8 + f.Rand.IntN(1<<8); n < fewest {
-			rarest, fewest = stream.Only(piece), n
-		}
-	}
-	return rarest
 }

@@ -1,6 +1,17 @@
 package lanes
 
-import "fmt"
+import (
+	"fmt"
+	"layermesh/internal/core/mesh"
+)
+
+func (r *Router) Measured(k int) float64 { return r.lanes[k].age }
+func (r *Router) ParentOf(k int) mesh.Addr {
+	if r.lanes[k].parent < 0 {
+		return 0
+	}
+	return r.parents.At(r.lanes[k].parent).Addr()
+}
 
 // Dump is scaffolding.
 func (r *Router) Dump() (s string) {

@@ -6,6 +6,7 @@
 package lanes
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -29,14 +30,15 @@ var (
 	kMiss     = knob.F("miss", 0.5)
 	kRelax    = knob.F("relax", 0.005)
 	kGain     = knob.F("gain", 0.4)
-	kMargin   = knob.F("margin", 0.12)
-	kMargin0  = knob.F("margin0", 0.25)
-	kLast     = knob.F("last", 0.75)
+	kMargin   = knob.F("margin", 0.08)
+	kCurve    = knob.F("curve", 0.5)
+	kFinal    = knob.F("final", 0.85)
+	kLast     = knob.F("last", 0.7)
 )
 
 // Viewer is where the viewer stands.
 type Viewer struct {
-	Placed, Queued bool
+	Placed, Queued, Roomy bool
 }
 
 // Block is one of the base. Its age is a part of the delay.
@@ -59,6 +61,8 @@ type lane struct {
 
 	age      float64 // at which its blocks come, by whatever way; 0 until one has
 	reckoned float64 // the age that its way implies, which is steadier, and follows a change at once
+	fedFrom  uint32
+	reach    int
 	floor    float64 // the least that that has lately been
 	moved    mesh.Time
 }
@@ -84,6 +88,7 @@ type Router struct {
 
 	viewer  Viewer
 	stripes int
+	homes   stream.Stripes // that it offers while it has no place
 	lanes   [stream.MaxStripes]lane
 	links   [parents.Max]link
 	ages    [stream.MaxStripes]float64
@@ -154,6 +159,24 @@ func (r *Router) Held() (held, all int) {
 	return held, r.stripes
 }
 
+// Room returns how many more lanes the parents would grant.
+func (r *Router) Room() (n int) {
+	for i := range r.parents.All() {
+		n += int(r.links[i].grant.Room)
+	}
+	return n
+}
+
+// Owed returns the blocks of a segment that the viewer's children count on.
+func (r *Router) Owed(slot *serving.Slot) (blocks stream.Set) {
+	for k := range r.stripes {
+		if r.server.Fed(k) > 0 && slot.Seq >= r.lanes[k].fedFrom {
+			blocks |= r.blocks(slot, k)
+		}
+	}
+	return blocks
+}
+
 // Ages returns the age at which the viewer has each stripe that it offers, and 0 for the rest.
 func (r *Router) Ages() *[stream.MaxStripes]float64 { return &r.ages }
 
@@ -179,18 +202,13 @@ func (r *Router) Carrier(stripe int, seq uint32) int {
 // Awaits reports whether to go on waiting for a block that has a carrier. Age is its segment's.
 // Those that feed others repair it first, so that the rest need not.
 func (r *Router) Awaits(b Block, begun bool, age float64) bool {
-	l, margin := &r.lanes[b.Stripe], kMargin0
-	if r.server.Fed(b.Stripe) > 0 {
-		margin = kMargin
-	}
-	if kMargin > 0.9 {
-		return true
-	}
-	usual := max(l.age, l.reckoned)
+	l, delay := &r.lanes[b.Stripe], r.window.Format().Delay.Seconds()
+	usual, last := max(l.age, l.reckoned), min(0.4+kLast/delay, 0.8)
+	overdue := usual + max((last-usual)/math.Pow(1+float64(l.reach), kCurve), kMargin)
 	if begun {
-		return b.Age < usual+2*margin && age < 0.9
+		overdue += kMargin
 	}
-	return b.Age < usual+margin && (age < kLast || b.Age < usual+margin/4 && age < 0.85)
+	return b.Age < overdue && age < kFinal
 }
 
 // Came notes a block, who sent it, and whether that was unasked.
@@ -290,7 +308,7 @@ func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 		if l := &r.lanes[k]; l.parent == i || l.asked == i {
 			m.Stripes |= stream.Stripe(k)
 		}
-		m.Feeds[k] = uint8(min(r.server.Fed(k), 255))
+		m.Feeds[k] = uint8(r.feeds(k))
 	}
 	if m == link.told && !link.changed {
 		return wire.Lanes{}, false

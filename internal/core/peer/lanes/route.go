@@ -13,12 +13,13 @@ import (
 )
 
 var (
+	kHome   = knob.F("home", 5)
 	kRetire = knob.F("retire", 0.3)
-	kRank   = knob.F("rank", 0.5)
+	kRank   = knob.F("rank", 0.6)
 	kLoad   = knob.F("load", 0.2)
 	kSteep  = knob.F("steep", 2)
 	kKnee   = knob.F("knee", 0.4)
-	kHyst   = knob.F("hyst", 0.08)
+	kHyst   = knob.F("hyst", 0.05)
 	kEvery  = knob.F("every", 1)
 	kSettle = knob.F("settle", 2)
 	kLayer  = knob.F("layer", 0.02)
@@ -31,10 +32,12 @@ func (r *Router) Review(now mesh.Time, v Viewer) {
 		return
 	}
 	r.viewer, r.stripes = v, r.window.Format().Stripes()
+	r.chooseHomes()
 	for k := range r.stripes {
 		r.tend(now, k)
 	}
-	for r.seek(now) {
+	for more := true; more; {
+		more = !(v.Queued && r.homes == 0 && r.asking()) && r.seek(now)
 	}
 	if now >= r.next {
 		r.next = now + time.Duration(kEvery*(0.5+r.rng.Float64())*float64(time.Second))
@@ -45,9 +48,48 @@ func (r *Router) Review(now mesh.Time, v Viewer) {
 	}
 }
 
+func (r *Router) asking() bool {
+	for k := range r.stripes {
+		if r.lanes[k].asked != none {
+			return true
+		}
+	}
+	return false
+}
+
+// homesWanted returns how many stripes the viewer's upload can pass on many times each.
+func (r *Router) homesWanted() int {
+	_, slots := r.server.Granted()
+	if slots < 3 {
+		return 0
+	}
+	return int(math.Ceil(slots / kHome))
+}
+
+// chooseHomes picks the stripes that a viewer without a place offers, and keeps if it is queued: those that feed most, or else are earliest.
+func (r *Router) chooseHomes() {
+	r.homes = 0
+	for range r.homesWanted() {
+		best, most := none, math.Inf(-1)
+		for k := range r.stripes {
+			l := &r.lanes[k]
+			if worth := float64(r.server.Fed(k)) - l.reckoned; !r.homes.Has(k) && (l.parent != none || r.server.Fed(k) > 1) && worth > most {
+				best, most = k, worth
+			}
+		}
+		if best != none {
+			r.homes |= stream.Stripe(best)
+		}
+	}
+}
+
 // tend ends a stripe's lane if it is dead or needless, and decides whether to offer the stripe.
 func (r *Router) tend(now mesh.Time, k int) {
 	l, next := &r.lanes[k], r.window.Newest().Seq+1
+	l.reach = r.server.Reach(k)
+	if l.reach == 0 {
+		l.fedFrom = next - 1
+	}
 	if l.asked != none && now-l.askedAt > answerWait {
 		r.change(l.asked, l.askedFrom)
 		l.asked = none
@@ -65,7 +107,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 		l.floor = l.reckoned
 	}
 	r.ages[k] = 0
-	if !r.viewer.Queued && (l.parent != none || r.server.Fed(k) > 0) {
+	if (r.viewer.Placed || r.homes.Has(k)) && (l.parent != none || r.server.Fed(k) > 0) {
 		r.ages[k] = l.reckoned
 	}
 	if l.parent != none && r.feeds(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
@@ -73,9 +115,13 @@ func (r *Router) tend(now mesh.Time, k int) {
 	}
 }
 
-func (r *Router) feeds(k int) int { return r.server.Fed(k) }
+func (r *Router) feeds(k int) int { return r.lanes[k].reach }
 
-func (r *Router) wants(k int) bool { return !r.viewer.Queued }
+func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.feeds(k)), kRank) }
+
+func (r *Router) wants(k int) bool {
+	return !r.viewer.Queued || r.homes.Has(k) || r.homes == 0 && r.homesWanted() > 0
+}
 
 // cost returns what it costs to have a stripe from a parent, or infinity if that will not do.
 func (r *Router) cost(now mesh.Time, i, k int) float64 {
@@ -93,7 +139,7 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 		}
 	}
 	age := r.promise(i, k)
-	cost := age*(1+kRank*float64(min(r.feeds(k), 12))) + kSteep*max(age-kKnee, 0) + kMiss*link.lag*link.lag
+	cost := age*r.weight(k) + kSteep*max(age-kKnee, 0) + kMiss*link.lag*link.lag
 	if now < link.retired {
 		cost += kRetire
 	}
@@ -118,7 +164,7 @@ func (r *Router) seek(now mesh.Time) bool {
 			continue
 		}
 		for i := range r.parents.All() {
-			if r.links[i].grant.Room == 0 || r.offered(i, k) > kLast {
+			if r.links[i].grant.Room == 0 || r.offered(i, k) > 0.75 {
 				continue
 			}
 			if cost := (r.cost(now, i, k) + r.toll(i, 1)) / float64(1+r.feeds(k)*r.feeds(k)); cost < least {
@@ -153,12 +199,12 @@ func (r *Router) improve(now mesh.Time) {
 			movable |= stream.Stripe(k)
 		}
 	}
-	most, stripe, to, other := kHyst, none, none, none
+	most, stripe, to, other := 0.0, none, none, none
 	for k := range movable.All() {
 		from := r.lanes[k].parent
 		here := min(r.cost(now, from, k), 100)
 		for i := range r.parents.All() {
-			gain := here - r.cost(now, i, k)
+			gain := here - r.cost(now, i, k) - kHyst*r.weight(k)
 			if i == from || math.IsInf(gain, -1) || r.links[i].changed {
 				continue
 			}
@@ -166,7 +212,7 @@ func (r *Router) improve(now mesh.Time) {
 				most, stripe, to, other = moved, k, i, none
 			}
 			for j := range (r.links[i].told.Stripes & movable).All() {
-				if swapped := gain + min(r.cost(now, i, j), 100) - r.cost(now, from, j); swapped > most && r.lanes[j].parent == i {
+				if swapped := gain + min(r.cost(now, i, j), 100) - r.cost(now, from, j) - kHyst*(r.weight(j)-1); swapped > most && r.lanes[j].parent == i {
 					most, stripe, to, other = swapped, k, i, j
 				}
 			}

@@ -65,8 +65,7 @@ type Want struct {
 	Age         float64       // the part of its delay that has passed
 	Progress    float64       // the part of its layer that is held
 	Endangered  bool          // it is base, and nearly due
-	Seed        bool          // it is base that a viewer without a place will pass on several times
-	Standby     bool          // it is base that such a viewer asks for behind those with one
+	Standby     bool          // it is base that a viewer without a place asks for behind those with one
 	Holders     parents.Set   // the sources that hold it
 	Free        parents.Set   // those of them that may be asked
 	Tried       parents.Set   // those that have had their turn, since a request for it came to nothing
