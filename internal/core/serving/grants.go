@@ -4,6 +4,7 @@ package serving
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/knob"
@@ -30,16 +31,48 @@ type lanes struct {
 	turn      uint8
 	placed    bool
 	held      stream.Stripes
-	spans     [stream.MaxStripes]span // the segments for which each is to be sent
+	before    stream.Stripes // that it held before the changes
+	changes   []change       // the latest, oldest first
 	feeds     [stream.MaxStripes]uint8
-	cancelled [8]wire.Ref // the latest
+	cancelled [16]wire.Ref // the latest
 }
 
-type span struct{ from, until uint32 }
+// change begins or ends some lanes, from a segment on.
+type change struct {
+	from    uint32
+	stripes stream.Stripes
+	begins  bool
+}
+
+const mostChanges = 32
+
+func (l *lanes) change(c change, oldest uint32) {
+	if c.begins {
+		l.held |= c.stripes
+	} else {
+		l.held &^= c.stripes
+	}
+	l.changes = append(l.changes, c)
+	for len(l.changes) > mostChanges || len(l.changes) > 0 && l.changes[0].from <= oldest {
+		first := l.changes[0]
+		if l.before &^= first.stripes; first.begins {
+			l.before |= first.stripes
+		}
+		l.changes = l.changes[1:]
+	}
+}
 
 func (l *lanes) carries(stripe int, seq uint32) bool {
-	return l.spans[stripe].from <= seq && seq < l.spans[stripe].until
+	for _, c := range slices.Backward(l.changes) {
+		if c.from <= seq && c.stripes.Has(stripe) {
+			return c.begins
+		}
+	}
+	return l.before.Has(stripe)
 }
+
+// oldest returns the number of the oldest segment that the cache can hold.
+func (s *Server) oldest0() uint32 { return s.last - min(s.last, uint32(len(s.slots))) }
 
 // grants is what it has granted them all.
 type grants struct {
@@ -176,13 +209,12 @@ func (s *Server) makeRoom(now mesh.Time, c *Child) bool {
 
 // open begins a lane, with any of its blocks that have crossed with the request.
 func (s *Server) open(now mesh.Time, c *Child, stripe int, from uint32) {
-	c.lanes.held |= stream.Stripe(stripe)
-	c.lanes.spans[stripe] = span{from, math.MaxUint32}
+	c.lanes.change(change{from, stream.Stripe(stripe), true}, s.oldest0())
 	s.grants.all++
 	s.grants.fed[stripe]++
 	for slot := range s.All() {
 		for piece := range (slot.Have & slot.Base()).All() {
-			if slot.StripeOf(piece) == stripe && slot.Seq+1 >= s.last {
+			if slot.StripeOf(piece) == stripe && slot.Seq >= from {
 				s.pass(now, c, slot, piece)
 			}
 		}
@@ -192,11 +224,12 @@ func (s *Server) open(now mesh.Time, c *Child, stripe int, from uint32) {
 // release ends some of a child's lanes before a segment.
 func (s *Server) release(c *Child, stripes stream.Stripes, until uint32) {
 	for k := range stripes.All() {
-		c.lanes.spans[k].until = until
 		s.grants.all--
 		s.grants.fed[k]--
 	}
-	c.lanes.held &^= stripes
+	if stripes != 0 {
+		c.lanes.change(change{until, stripes, false}, s.oldest0())
+	}
 	for i := len(s.queue) - 1; i >= 0 && stripes != 0; i-- {
 		if r := &s.queue[i]; r.lane && r.child == c && r.sent == 0 && r.held() && !c.lanes.carries(r.slot.StripeOf(r.Piece), r.Seq) {
 			s.remove(i)

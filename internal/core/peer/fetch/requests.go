@@ -92,6 +92,7 @@ type pending struct {
 	open     stream.Set
 	expected stream.Set // those of them that should come in time
 	lanes    stream.Set // and those that should on lanes
+	queued   stream.Set // those that are late on lanes, in their parents' queues
 }
 
 // outlook is a ring of those, as long as the window, as of one round.
@@ -114,6 +115,8 @@ func (o outlook) await(ref wire.Ref) {
 	p.expected |= stream.Only(ref.Piece)
 	p.lanes |= stream.Only(ref.Piece)
 }
+
+func (o outlook) queue(ref wire.Ref) { o[int(ref.Seq)&(len(o)-1)].queued |= stream.Only(ref.Piece) }
 
 // lacks reports whether some of a holding could be asked for, and was not on its way at the last round.
 func (o outlook) lacks(h wire.Holding, slot *serving.Slot) bool {

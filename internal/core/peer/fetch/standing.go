@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/lanes"
+	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
@@ -121,12 +122,39 @@ func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, 
 		return
 	}
 	b := lanes.Block{Seq: slot.Seq, Stripe: slot.StripeOf(piece), Age: f.travelled(now, slot.Manifest)}
-	carrier := f.Lanes.Carrier(b.Stripe, b.Seq)
 	f.Lanes.Came(now, b, i, unasked)
-	if s := &f.subscriptions[max(carrier, 0)]; carrier >= 0 && carrier != i && len(s.cancels) < wire.MaxWants/4 {
-		knob.Count("cancels")
-		s.cancels, s.changed = append(s.cancels, wire.Want{Ref: wire.Ref{Seq: slot.Seq, Piece: piece}, Cancel: true}), true
+	if unasked && f.subscriptions[i].noteLane(now, f.queue) {
+		f.news = true
 	}
+	f.takeOff(i, wire.Ref{Seq: slot.Seq, Piece: piece})
+}
+
+// takeOff has a block's lane leave it out, since it is being had from another parent.
+func (f *Fetcher) takeOff(other int, ref wire.Ref) {
+	slot := f.Window.Slot(ref.Seq)
+	if slot == nil || !slot.Base().Has(ref.Piece) || f.Window.OffLanes(ref.Seq).Has(ref.Piece) {
+		return
+	}
+	carrier := f.Lanes.Carrier(slot.StripeOf(ref.Piece), ref.Seq)
+	if carrier < 0 || carrier == other || len(f.subscriptions[carrier].cancels) >= wire.MaxWants/4 {
+		return
+	}
+	knob.Count("cancels")
+	f.Window.TakeOffLane(ref.Seq, ref.Piece)
+	s := &f.subscriptions[carrier]
+	s.cancels, s.changed = append(s.cancels, wire.Want{Ref: ref, Cancel: true}), true
+}
+
+var kIdle = time.Duration(knob.F("idle", 150)) * time.Millisecond
+
+// unhurried returns the parents whose queues are short.
+func (f *Fetcher) unhurried(now mesh.Time) (set parents.Set) {
+	for i, q := range f.Parents.All() {
+		if f.subscriptions[i].ready < now+kIdle && (q.Report().Grant.Room > 0 || q.IsOrigin()) {
+			set |= parents.Only(i)
+		}
+	}
+	return set
 }
 
 // awaitLanes finds the blocks that lanes can be expected to bring. The rest are asked for like any other.
@@ -136,6 +164,7 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 		if missing == 0 || !f.Window.Contains(slot.Seq) {
 			continue
 		}
+		missing &^= f.Window.OffLanes(slot.Seq)
 		b := lanes.Block{Seq: slot.Seq, Age: f.travelled(now-f.queue, slot.Manifest)}
 		for piece := range missing.All() {
 			ref := wire.Ref{Seq: slot.Seq, Piece: piece}
@@ -147,6 +176,8 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 			begun := f.arriving(carrier, ref) >= 0
 			if f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)) {
 				f.outlook.await(ref)
+			} else if begun || f.Window.Holders(slot.Seq, piece).Has(carrier) {
+				f.outlook.queue(ref)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -15,6 +16,20 @@ const (
 	// recency is how much slower than the quickest a later slice may be, and still be the one reported.
 	recency = 5 * time.Millisecond
 )
+
+var (
+	staleReceipt  = time.Duration(knob.F("stale", 100)) * time.Millisecond
+	laneReceipt   = time.Duration(knob.F("urgent", 100)) * time.Millisecond
+	laneKeepalive = time.Duration(knob.F("keep", 1400)) * time.Millisecond
+)
+
+// noteLane notes a block that no request will follow. Its parent measures its uplink by fresh receipts.
+func (s *subscription) noteLane(now mesh.Time, lag time.Duration) (owed bool) {
+	since := now - s.told
+	owed = since > laneKeepalive || since > urgentReceipt && s.receipt.Delay > laneReceipt+lag
+	s.changed = s.changed || owed
+	return owed
+}
 
 // subscription is the state of the conversation with one parent.
 type subscription struct {
@@ -75,7 +90,7 @@ func (s *subscription) abandon(until mesh.Time) { s.earned, s.owing = s.earned-1
 
 // time keeps a slice's delay for the next receipt. The quickest met the least besides the parent's queue.
 func (s *subscription) time(r wire.Receipt) {
-	if s.stuck = 0; !s.hasReceipt || r.Delay <= s.receipt.Delay+recency {
+	if s.stuck = 0; !s.hasReceipt || r.Delay <= s.receipt.Delay+recency || r.Sent.Since(s.receipt.Sent) > staleReceipt {
 		s.hasReceipt, s.receipt = true, r
 	}
 }

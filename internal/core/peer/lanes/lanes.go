@@ -8,6 +8,7 @@ package lanes
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/knob"
@@ -28,7 +29,7 @@ const (
 var (
 	kMissGain = knob.F("missgain", 0.15)
 	kMiss     = knob.F("miss", 0.5)
-	kRelax    = knob.F("relax", 0.005)
+	kRelax    = knob.F("relax", 0.003)
 	kGain     = knob.F("gain", 0.4)
 	kMargin   = knob.F("margin", 0.08)
 	kCurve    = knob.F("curve", 0.5)
@@ -52,8 +53,7 @@ type Block struct {
 type lane struct {
 	parent int    // that has granted it
 	from   uint32 // its first segment
-	former int    // that brings those before
-	until  uint32 // but none from this one on
+	past   []turn // who brings which segments, oldest first
 
 	asked     int // that has yet to answer
 	askedFrom uint32
@@ -65,6 +65,26 @@ type lane struct {
 	reach    int
 	floor    float64 // the least that that has lately been
 	moved    mesh.Time
+}
+
+// turn says who brings a stripe from a segment on, if anyone.
+type turn struct {
+	from   uint32
+	parent int
+}
+
+func (l *lane) hand(from uint32, parent int) {
+	l.parent, l.from = parent, from
+	l.past = append(l.past[len(l.past)/8:], turn{from, parent})
+}
+
+func (l *lane) bringer(seq uint32) int {
+	for _, t := range slices.Backward(l.past) {
+		if t.from <= seq {
+			return t.parent
+		}
+	}
+	return none
 }
 
 // link is what one parent has been told.
@@ -99,7 +119,7 @@ type Router struct {
 func New(t *parents.Table, w *window.Window, s *serving.Server, rng *rand.Rand) *Router {
 	r := &Router{parents: t, window: w, server: s, rng: rng}
 	for k := range r.lanes {
-		r.lanes[k] = lane{parent: none, former: none, asked: none}
+		r.lanes[k] = lane{parent: none, asked: none}
 	}
 	return r
 }
@@ -109,7 +129,12 @@ func (r *Router) Forget(i int) {
 	r.links[i] = link{}
 	for k := range r.lanes {
 		l := &r.lanes[k]
-		for _, p := range [...]*int{&l.parent, &l.former, &l.asked} {
+		for j := range l.past {
+			if l.past[j].parent == i {
+				l.past[j].parent = none
+			}
+		}
+		for _, p := range [...]*int{&l.parent, &l.asked} {
 			if *p == i {
 				*p = none
 			}
@@ -120,24 +145,19 @@ func (r *Router) Forget(i int) {
 // Retire has a parent's lanes moved elsewhere, and reports whether they have been.
 func (r *Router) Retire(until mesh.Time, i int) bool {
 	r.links[i].retired = until
-	next, _ := r.window.Span()
 	for k := range r.stripes {
-		l := &r.lanes[k]
-		if l.parent == i || l.former == i && r.lacks(k, next, l.until) {
+		if r.lanes[k].parent == i {
 			return false
 		}
 	}
-	return true
-}
-
-// lacks reports whether any block of a stripe has yet to come, between two segments.
-func (r *Router) lacks(k int, from, until uint32) bool {
-	for seq := from; seq < until; seq++ {
-		if slot := r.window.Slot(seq); slot == nil || r.blocks(slot, k)&^slot.Have != 0 {
-			return true
+	for slot := range r.window.All() {
+		for piece := range (slot.Base() &^ slot.Have).All() {
+			if r.Carrier(slot.StripeOf(piece), slot.Seq) == i {
+				return false
+			}
 		}
 	}
-	return false
+	return true
 }
 
 func (r *Router) blocks(slot *serving.Slot, k int) (set stream.Set) {
@@ -188,15 +208,12 @@ func (r *Router) Brings(i int) bool { return r.links[i].ever != 0 }
 
 // Carrier returns the parent that is to bring a stripe's blocks of a segment, or -1.
 func (r *Router) Carrier(stripe int, seq uint32) int {
-	switch l := &r.lanes[stripe]; {
-	case l.parent != none && seq >= l.from:
-		return l.parent
-	case l.former != none && seq < l.until:
-		return l.former
-	case l.asked != none && seq >= l.askedFrom:
+	l := &r.lanes[stripe]
+	i := l.bringer(seq)
+	if i == none && seq >= l.askedFrom {
 		return l.asked
 	}
-	return none
+	return i
 }
 
 // Awaits reports whether to go on waiting for a block that has a carrier. Age is its segment's.
@@ -261,12 +278,14 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 		switch l := &r.lanes[k]; {
 		case l.asked == i && g.Stripes.Has(k):
 			r.leave(k, l.askedFrom)
-			l.parent, l.from, l.asked, l.moved = i, l.askedFrom, none, now
+			l.hand(l.askedFrom, i)
+			l.asked, l.moved = none, now
 			l.age, news = max(l.age+r.promise(i, k)-l.reckoned, r.promise(i, k)), true
 		case l.asked == i:
 			l.asked, news = none, true
 		case l.parent == i && !g.Stripes.Has(k):
-			l.parent, l.former, l.until, news = none, i, r.window.Newest().Seq+1, true
+			l.hand(r.window.Newest().Seq+1, none)
+			news = true
 		}
 	}
 	link.told.Stripes &= g.Stripes
@@ -277,7 +296,7 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 func (r *Router) leave(k int, from uint32) {
 	if l := &r.lanes[k]; l.parent != none {
 		r.change(l.parent, from)
-		l.parent, l.former, l.until = none, l.parent, from
+		l.hand(r.links[l.parent].from, none)
 	}
 }
 

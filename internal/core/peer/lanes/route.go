@@ -13,6 +13,7 @@ import (
 )
 
 var (
+	kSlack  = knob.F("slack", 0.02)
 	kHome   = knob.F("home", 5)
 	kRetire = knob.F("retire", 0.3)
 	kRank   = knob.F("rank", 0.6)
@@ -103,7 +104,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 	default:
 		l.reckoned = max(l.reckoned, l.age)
 	}
-	if l.floor = min(l.floor+kRelax, l.reckoned); r.feeds(k) == 0 && l.parent != none {
+	if l.floor = min(l.floor+kRelax/r.window.Format().Delay.Seconds(), l.reckoned); r.feeds(k) == 0 && l.parent != none {
 		l.floor = l.reckoned
 	}
 	r.ages[k] = 0
@@ -131,7 +132,7 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 	}
 	if i != l.parent && !q.IsOrigin() {
 		// Whoever has it later than the viewer may be having it from the viewer.
-		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+0.06 || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
+		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+kSlack/r.window.Format().Delay.Seconds() && !r.ahead(i, k) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
 			return math.Inf(1)
 		}
 		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
@@ -149,6 +150,18 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 	return cost
 }
 
+// ahead reports whether a parent holds a recent block of a stripe that the viewer lacks.
+func (r *Router) ahead(i, k int) bool {
+	for slot := range r.window.All() {
+		for piece := range (slot.Base() &^ slot.Have).All() {
+			if slot.StripeOf(piece) == k && slot.Seq >= r.lanes[k].fedFrom && r.window.Contains(slot.Seq) && r.window.Holders(slot.Seq, piece).Has(i) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // toll returns what it costs the mesh to have a lane more, or fewer, with a parent.
 func (r *Router) toll(i int, more float64) float64 {
 	q := r.parents.At(i)
@@ -164,7 +177,7 @@ func (r *Router) seek(now mesh.Time) bool {
 			continue
 		}
 		for i := range r.parents.All() {
-			if r.links[i].grant.Room == 0 || r.offered(i, k) > 0.75 {
+			if r.links[i].grant.Room == 0 || r.links[i].changed && r.links[i].from < r.firstAwaited(i, k) || r.offered(i, k) > 0.75 {
 				continue
 			}
 			if cost := (r.cost(now, i, k) + r.toll(i, 1)) / float64(1+r.feeds(k)*r.feeds(k)); cost < least {
@@ -182,7 +195,7 @@ func (r *Router) seek(now mesh.Time) bool {
 // firstAwaited returns the first segment from which on the viewer lacks a stripe, and a parent has yet to have it.
 func (r *Router) firstAwaited(i, k int) uint32 {
 	from := r.window.Newest().Seq + 1
-	for slot := r.window.Slot(from - 1); slot != nil && (r.lanes[k].former == none || from > r.lanes[k].until); slot = r.window.Slot(from - 1) {
+	for slot := r.window.Slot(from - 1); slot != nil && r.lanes[k].bringer(from-1) == none && from+1 > r.window.Newest().Seq; slot = r.window.Slot(from - 1) {
 		if blocks := r.blocks(slot, k); blocks&(slot.Have|r.window.Offered(slot.Seq)) != 0 || r.window.Aim(slot.Seq) == 0 {
 			break
 		}
