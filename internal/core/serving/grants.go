@@ -14,6 +14,7 @@ import (
 )
 
 var (
+	kBack   = knob.F("back", 0)
 	kNew    = knob.F("new", 0.96)
 	kDrip   = knob.F("drip", 0.01)
 	kBucket = knob.F("bucket", 2)
@@ -29,6 +30,7 @@ var (
 // lanes is what a parent has granted one child.
 type lanes struct {
 	turn      uint8
+	whole     bool
 	placed    bool
 	held      stream.Stripes
 	before    stream.Stripes // that it held before the changes
@@ -105,7 +107,7 @@ func (s *Server) Granted() (lanes int, slots float64) { return s.grants.all, s.g
 // Offer says what video the viewer can send, in bytes a second, and at what age it has each stripe. It is to be called several times a second.
 func (s *Server) Offer(now mesh.Time, goodput float64, ages *[stream.MaxStripes]float64) {
 	g, f := &s.grants, s.newest.Format
-	slots := kUse * goodput / f.StripeRate()
+	slots := kUse * goodput / f.StripeRate() * (1 - min(kBack*max(g.delay-0.5, 0), 0.3))
 	if g.reviewed == 0 || slots == 0 {
 		g.slots = slots
 	}
@@ -178,6 +180,7 @@ func (s *Server) room(c *Child) int {
 func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	l := &c.lanes
 	l.turn, l.placed, l.feeds = m.Turn, m.Placed, m.Feeds
+	l.whole = m.Whole
 	added, given := m.Stripes&^l.held, (l.held &^ m.Stripes).Len()
 	s.release(c, l.held&^m.Stripes, m.From)
 	for k := range added.All() {
@@ -280,7 +283,7 @@ func (s *Server) grantFor(c *Child) wire.Grant {
 	wait := kDelay * g.delay * float64(f.Segment) / float64(f.Delay)
 	for k, age := range g.ages {
 		if s.offers(c, k) {
-			m.Ages[k] = uint8(min(max((age+block*(1+kPos+s.ahead(c, k))+wait/(1+float64(c.lanes.feeds[k])))*wire.AgeParts, 1), math.MaxUint8))
+			m.Ages[k] = uint8(min(max(1+(age+block*(1+kPos+s.ahead(c, k))+wait/(1+float64(c.lanes.feeds[k])))*wire.AgeParts, 1), math.MaxUint8))
 		}
 	}
 	return m

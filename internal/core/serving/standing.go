@@ -61,6 +61,9 @@ func (s *Server) queued(c *Child, ref wire.Ref) int {
 
 // leaveOut keeps a lane from bringing a block that the child has had from elsewhere.
 func (s *Server) leaveOut(c *Child, ref wire.Ref) {
+	if slot := s.Slot(ref.Seq); slot != nil && slot.Base().Has(ref.Piece) && c.lanes.carries(slot.StripeOf(ref.Piece), ref.Seq) {
+		s.grants.spare += float64(slot.Len(ref.Piece))
+	}
 	if i := s.queued(c, ref); i >= 0 {
 		s.remove(i)
 		return

@@ -13,19 +13,20 @@ import (
 type Lanes struct {
 	Turn    uint8 // counts these messages, so that the child can tell which one a Grant answers
 	Placed  bool  // the child has a place, so it may take lanes from those that have none
+	Whole   bool  // all its base is on lanes and on time, so it is in no hurry for adverts
 	Stripes stream.Stripes
 	From    uint32                   // the first segment for which the change holds
 	Feeds   [stream.MaxStripes]uint8 // how many children it feeds with each stripe
 }
 
 func (m *Lanes) append(b []byte) []byte {
-	b = be.AppendUint16(append(b, m.Turn, flagByte(m.Placed)), uint16(m.Stripes))
+	b = be.AppendUint16(append(b, m.Turn, flagByte(m.Placed), flagByte(m.Whole)), uint16(m.Stripes))
 	b = binary.AppendUvarint(b, uint64(m.From))
 	return appendEach(b, m.Feeds)
 }
 
 func (r *reader) lanes() Lanes {
-	m := Lanes{Turn: r.u8(), Placed: r.flag(), Stripes: stream.Stripes(r.u16()), From: r.seq()}
+	m := Lanes{Turn: r.u8(), Placed: r.flag(), Whole: r.flag(), Stripes: stream.Stripes(r.u16()), From: r.seq()}
 	m.Feeds = r.each()
 	return m
 }

@@ -41,7 +41,7 @@ func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 			continue // it would not take the offer
 		}
 		var needed stream.Set
-		for piece := range (slot.Upto(f.Window.Aim(slot.Seq)) &^ slot.Have &^ f.outlook.at(slot.Seq).lanes).All() {
+		for piece := range (slot.Upto(f.Window.Aim(slot.Seq)) &^ slot.Have &^ f.outlook.at(slot.Seq).lanes &^ f.outlook.at(slot.Seq).queued).All() {
 			if f.Window.Holders(slot.Seq, piece)&serving == 0 || schedule.LateBase(slot.LayerOf(piece), age) {
 				needed |= stream.Only(piece)
 			}

@@ -126,7 +126,15 @@ func (f *Fetcher) noteBase(now mesh.Time, i int, slot *serving.Slot, piece int, 
 	if unasked && f.subscriptions[i].noteLane(now, f.queue) {
 		f.news = true
 	}
-	f.takeOff(i, wire.Ref{Seq: slot.Seq, Piece: piece})
+	ref := wire.Ref{Seq: slot.Seq, Piece: piece}
+	f.takeOff(i, ref)
+	for other := range f.requests.askedOf(ref).All() {
+		if unasked {
+			knob.Count("lane won")
+			f.requests.close(other, ref)
+			f.subscriptions[other].cancel(ref)
+		}
+	}
 }
 
 // takeOff has a block's lane leave it out, since it is being had from another parent.
@@ -141,16 +149,34 @@ func (f *Fetcher) takeOff(other int, ref wire.Ref) {
 	}
 	knob.Count("cancels")
 	f.Window.TakeOffLane(ref.Seq, ref.Piece)
-	s := &f.subscriptions[carrier]
-	s.cancels, s.changed = append(s.cancels, wire.Want{Ref: ref, Cancel: true}), true
+	f.subscriptions[carrier].cancel(ref)
 }
 
+var kAny = knob.F("any", 0)
 var kIdle = time.Duration(knob.F("idle", 150)) * time.Millisecond
+
+// Needed returns the parents that have granted more lanes than the fewest.
+func (f *Fetcher) Needed() (set parents.Set) {
+	fewest := stream.MaxStripes
+	for i, q := range f.Parents.All() {
+		if q.Proven() && !q.Queued() && !q.IsOrigin() {
+			fewest = min(fewest, f.Lanes.From(i))
+		}
+	}
+	for i := range f.Parents.All() {
+		if f.Lanes.From(i) > min(fewest, kKeep) {
+			set |= parents.Only(i)
+		}
+	}
+	return set
+}
+
+var kKeep = int(knob.F("keepn", 1))
 
 // unhurried returns the parents whose queues are short.
 func (f *Fetcher) unhurried(now mesh.Time) (set parents.Set) {
 	for i, q := range f.Parents.All() {
-		if f.subscriptions[i].ready < now+kIdle && (q.Report().Grant.Room > 0 || q.IsOrigin()) {
+		if f.subscriptions[i].ready < now+kIdle && (q.Report().Grant.Room > 0 || q.IsOrigin() || kAny > 0) {
 			set |= parents.Only(i)
 		}
 	}
@@ -174,9 +200,10 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 				continue
 			}
 			begun := f.arriving(carrier, ref) >= 0
-			if f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)) {
+			switch wait := f.Lanes.Awaits(b, begun, f.Clock.Age(now, slot.Manifest)); {
+			case wait == lanes.OnTime:
 				f.outlook.await(ref)
-			} else if begun || f.Window.Holders(slot.Seq, piece).Has(carrier) {
+			case wait == lanes.Late || begun || f.Window.Holders(slot.Seq, piece).Has(carrier):
 				f.outlook.queue(ref)
 			}
 		}

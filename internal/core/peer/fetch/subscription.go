@@ -63,6 +63,13 @@ func (s *subscription) renew(now mesh.Time, aim int) {
 	s.manifests, s.cancels = 0, nil
 }
 
+// cancel has the parent told that a block is no longer wanted, if there is room in the next message.
+func (s *subscription) cancel(ref wire.Ref) {
+	if len(s.cancels) < wire.MaxWants/4 {
+		s.cancels, s.changed = append(s.cancels, wire.Want{Ref: ref, Cancel: true}), true
+	}
+}
+
 func (s *subscription) name(seq uint32) { s.named = max(s.named, seq) }
 
 func (s *subscription) show(now mesh.Time) { s.shown = now }

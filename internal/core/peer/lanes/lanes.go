@@ -27,6 +27,9 @@ const (
 )
 
 var (
+	kWhole    = time.Duration(knob.F("whole", 2000)) * time.Millisecond
+	kHold     = time.Duration(knob.F("hold", 1000)) * time.Millisecond
+	kEarly    = knob.F("early", 0.1)
 	kMissGain = knob.F("missgain", 0.15)
 	kMiss     = knob.F("miss", 0.5)
 	kRelax    = knob.F("relax", 0.003)
@@ -64,6 +67,7 @@ type lane struct {
 	fedFrom  uint32
 	reach    int
 	floor    float64 // the least that that has lately been
+	heldDown mesh.Time
 	moved    mesh.Time
 }
 
@@ -108,6 +112,7 @@ type Router struct {
 
 	viewer  Viewer
 	stripes int
+	pulled  mesh.Time
 	homes   stream.Stripes // that it offers while it has no place
 	lanes   [stream.MaxStripes]lane
 	links   [parents.Max]link
@@ -179,6 +184,9 @@ func (r *Router) Held() (held, all int) {
 	return held, r.stripes
 }
 
+// From returns how many lanes a parent has granted.
+func (r *Router) From(i int) int { return r.links[i].told.Stripes.Len() }
+
 // Room returns how many more lanes the parents would grant.
 func (r *Router) Room() (n int) {
 	for i := range r.parents.All() {
@@ -216,16 +224,30 @@ func (r *Router) Carrier(stripe int, seq uint32) int {
 	return i
 }
 
-// Awaits reports whether to go on waiting for a block that has a carrier. Age is its segment's.
-// Those that feed others repair it first, so that the rest need not.
-func (r *Router) Awaits(b Block, begun bool, age float64) bool {
+// Wait is how long to go on waiting for a block that has a carrier.
+type Wait uint8
+
+// The ways.
+const (
+	OnTime  Wait = iota
+	Late         // a parent with nothing else to do may be asked for it
+	Overdue      // any may
+)
+
+// Awaits returns that. Age is its segment's. Those that feed others repair it first, so that the rest need not.
+func (r *Router) Awaits(b Block, begun bool, age float64) Wait {
 	l, delay := &r.lanes[b.Stripe], r.window.Format().Delay.Seconds()
 	usual, last := max(l.age, l.reckoned), min(0.4+kLast/delay, 0.8)
-	overdue := usual + max((last-usual)/math.Pow(1+float64(l.reach), kCurve), kMargin)
-	if begun {
-		overdue += kMargin
+	overdue := usual + max((last-usual)/math.Pow(1+float64(r.claim(b.Stripe)), kCurve), kMargin)
+	switch {
+	case begun && b.Age < overdue+2*kMargin:
+		return OnTime
+	case b.Age > overdue || age > kFinal:
+		return Overdue
+	case b.Age > l.reckoned+kEarly+0.3/delay:
+		return Late
 	}
-	return b.Age < overdue && age < kFinal
+	return OnTime
 }
 
 // Came notes a block, who sent it, and whether that was unasked.
@@ -248,6 +270,9 @@ func (r *Router) Came(now mesh.Time, b Block, from int, unasked bool) {
 			missed = 1
 		}
 		link.lag += kMissGain * (missed - link.lag)
+	}
+	if !unasked {
+		r.pulled = now
 	}
 	if l.age == 0 {
 		l.age = b.Age
@@ -305,6 +330,9 @@ func (r *Router) ask(now mesh.Time, i, k int, from uint32) {
 	l, link := &r.lanes[k], &r.links[i]
 	r.change(i, from)
 	l.asked, l.askedFrom, l.askedAt = i, link.from, now
+	if l.reach == 0 && r.offered(i, k) > l.floor && l.floor > 0 {
+		l.heldDown, r.ages[k] = now+kHold, 0
+	}
 	link.ever |= stream.Stripe(k)
 	link.grant.Room -= min(link.grant.Room, 1)
 }
@@ -322,12 +350,12 @@ func (r *Router) HasNews(i int) bool { return r.links[i].changed }
 // Tell returns the lanes for a Request that is being sent, and whether they are news.
 func (r *Router) Tell(now mesh.Time, i int) (wire.Lanes, bool) {
 	link := &r.links[i]
-	m := wire.Lanes{Turn: link.told.Turn, Placed: r.viewer.Placed, From: link.told.From}
+	m := wire.Lanes{Turn: link.told.Turn, Placed: r.viewer.Placed, Whole: now-r.pulled > kWhole, From: link.told.From}
 	for k := range r.stripes {
 		if l := &r.lanes[k]; l.parent == i || l.asked == i {
 			m.Stripes |= stream.Stripe(k)
 		}
-		m.Feeds[k] = uint8(r.feeds(k))
+		m.Feeds[k] = uint8(r.claim(k))
 	}
 	if m == link.told && !link.changed {
 		return wire.Lanes{}, false

@@ -13,7 +13,9 @@ import (
 )
 
 var (
-	kSlack  = knob.F("slack", 0.02)
+	kPot    = knob.F("pot", 2)
+	kReal   = knob.F("real", 0.3)
+	kSlack  = knob.F("slack", 0)
 	kHome   = knob.F("home", 5)
 	kRetire = knob.F("retire", 0.3)
 	kRank   = knob.F("rank", 0.6)
@@ -88,6 +90,9 @@ func (r *Router) chooseHomes() {
 func (r *Router) tend(now mesh.Time, k int) {
 	l, next := &r.lanes[k], r.window.Newest().Seq+1
 	l.reach = r.server.Reach(k)
+	if l.parent == none && !r.viewer.Queued {
+		r.pulled = now
+	}
 	if l.reach == 0 {
 		l.fedFrom = next - 1
 	}
@@ -100,7 +105,7 @@ func (r *Router) tend(now mesh.Time, k int) {
 	}
 	switch {
 	case l.parent != none && r.offered(l.parent, k) > 0:
-		l.reckoned = r.promise(l.parent, k)
+		l.reckoned = max(r.promise(l.parent, k), kReal*l.age)
 	default:
 		l.reckoned = max(l.reckoned, l.age)
 	}
@@ -108,17 +113,28 @@ func (r *Router) tend(now mesh.Time, k int) {
 		l.floor = l.reckoned
 	}
 	r.ages[k] = 0
-	if (r.viewer.Placed || r.homes.Has(k)) && (l.parent != none || r.server.Fed(k) > 0) {
+	if now < l.heldDown && l.reach == 0 {
+		l.floor = 1
+	} else if (r.viewer.Placed || r.homes.Has(k)) && (l.parent != none || r.server.Fed(k) > 0) {
 		r.ages[k] = l.reckoned
 	}
-	if l.parent != none && r.feeds(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
+	if l.parent != none && r.claim(k) > 2*int(r.links[l.parent].told.Feeds[k])+1 {
 		r.change(l.parent, next)
 	}
 }
 
 func (r *Router) feeds(k int) int { return r.lanes[k].reach }
 
-func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.feeds(k)), kRank) }
+// claim returns how many the viewer feeds with a stripe, or could if that is a home.
+func (r *Router) claim(k int) int {
+	if !r.homes.Has(k) {
+		return r.feeds(k)
+	}
+	granted, slots := r.server.Granted()
+	return min(r.feeds(k)+int(kPot*max(slots-float64(granted), 0))/r.homes.Len(), math.MaxUint8)
+}
+
+func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), kRank) }
 
 func (r *Router) wants(k int) bool {
 	return !r.viewer.Queued || r.homes.Has(k) || r.homes == 0 && r.homesWanted() > 0
@@ -132,7 +148,7 @@ func (r *Router) cost(now mesh.Time, i, k int) float64 {
 	}
 	if i != l.parent && !q.IsOrigin() {
 		// Whoever has it later than the viewer may be having it from the viewer.
-		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+kSlack/r.window.Format().Delay.Seconds() && !r.ahead(i, k) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
+		if r.feeds(k) > 0 && r.offered(i, k) > l.floor+kSlack/r.window.Format().Delay.Seconds() && (l.parent != none || !r.ahead(i, k)) || r.server.Feeds(q.Addr(), k) || q.Unreliable() {
 			return math.Inf(1)
 		}
 		if !q.Proven() && (r.feeds(k) > 0 || link.told.Stripes != 0 || link.changed) {
