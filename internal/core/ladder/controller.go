@@ -38,9 +38,9 @@ const (
 	// Any other change waits riseEvery after the last, goes by the worst of that time, and adds at most riseStep to the total.
 	riseEvery = 10 * time.Second
 	riseStep  = 0.15
-	// It must gain leastGain, and have done so for long enough to come to price: 3% for 20 s, or 6% for 10 s.
+	// It must gain leastGain, and have done so for long enough to come to price: 3% for half a minute, or 10% for 10 s.
 	leastGain = 0.025
-	price     = 0.6
+	price     = 1
 	// While it is resting, it changes for the downloads' sake only if that gains urgentGain, beyond
 	// the oneViewer that a single viewer's change of mind can be worth in an audience of one.
 	urgentGain = 0.1

@@ -321,7 +321,9 @@ func TestItSteersFromWhatIsReallyMade(t *testing.T) {
 		t.Errorf("with an encoder that does not follow: %+v", s)
 	}
 	m.made.Top = 1000 // as another member has advised
-	m.run(12 * time.Second)
+	for waited := 0; waited < 12 && m.Advice() != m.made; waited++ {
+		m.run(time.Second)
+	}
 	if s := m.Status(); s.Ignored || s.Advice != m.made {
 		t.Errorf("once the rates have changed: %+v", s)
 	}
