@@ -156,6 +156,9 @@ func TestItComesDownWithinSecondsAndRisesSlowly(t *testing.T) {
 		if changes := m.run(10 * time.Second); changes > 1 || float64(m.made.Total()) > 1.15*float64(before) {
 			t.Errorf("it went from %d to %+v in %d changes", before, m.made, changes)
 		}
+		if why := m.Status().Why; m.made.Total() < 3000 && why != ladder.Rising {
+			t.Errorf("at %+v, on its way up, the reason is %q", m.made, why)
+		}
 	}
 	m.wantTotal(3900, 4000, ladder.Limit)
 }

@@ -1,5 +1,7 @@
 package ladder
 
+import "time"
+
 // Status is what a controller advises, and why.
 type Status struct {
 	Advice  Rates // zero if the ladder is fixed, or not yet known
@@ -24,24 +26,38 @@ const (
 	Downloads Why = "downloads" // theirs
 )
 
-// How close a rate must come to a limit, and to an estimate, for that to be the reason for it.
-const atLimit, nearly = 1 - leastGain, 0.92
+const (
+	// A total is at its limit from atLimit of that, and as high as an estimate allows from nearly that.
+	atLimit = 1 - leastGain
+	nearly  = 0.9
+	// One that could be higher is on its way up, unless it has stood still for stuckAfter.
+	stuckAfter = 45 * time.Second
+)
 
+// explain compares the advice with the best that the supply and the downloads allow. It leaves the tide out, since that trails each rise.
 func (c *Controller) explain(a *audience, most int, in room) Why {
-	present := c.status.Advice
-	total := float64(present.Total())
-	ideal := a.best(present, most, in.times(aimUse))
-	switch short := total < nearly*float64(ideal.Total()); {
-	case total >= atLimit*float64(most) && most < c.cfg.MostKbps:
-		return Origin
-	case total >= atLimit*float64(most):
-		return Limit
-	case nearly*a.served(present, 1, in.times(aimUse)) <= 1:
-		return Supply
-	case short && total >= nearly*float64(c.caution.most(c.reviewed, most)):
+	in = room{aimUse * in.mean, boundless.total}
+	ideal := a.best(c.status.Advice, most, in)
+	total := float64(c.status.Advice.Total())
+	short := total < nearly*float64(ideal.Total())
+	switch {
+	case short && c.caution.resting(c.reviewed) && total >= nearly*float64(c.caution.ceiling):
 		return Resting
-	case ideal.Total() > present.Total() && (c.regret > 0 || c.reviewed-c.changed < riseEvery):
+	case short && c.reviewed-c.changed < stuckAfter:
+		return Rising
+	case total >= atLimit*float64(most):
+		return c.limit(most)
+	case short && a.tide*nearly*aimUse < total, nearly*a.served(ideal, spareDownload, in) <= 1:
+		return Supply
+	case !short && float64(ideal.Total()) >= atLimit*float64(most):
 		return Rising
 	}
 	return Downloads
+}
+
+func (c *Controller) limit(most int) Why {
+	if most < c.cfg.MostKbps {
+		return Origin
+	}
+	return Limit
 }

@@ -8,7 +8,7 @@ import { h, size, write } from "./view.js";
 
 // What is chosen where data costs money is kept apart, so that a choice on Wi-Fi cannot run up a bill.
 const KEY = "layermesh.quality", SPARING_KEY = "layermesh.quality.mobile";
-// On mobile data the default is at most this, which is 720p in the usual ladder, and is never the top layer. So it is the base until the ladder is known.
+// On mobile data the default is at most this. It is never the top layer of a fixed ladder, so it is the base until the ladder is known.
 const MOBILE_KBPS = 1600;
 // A phone's screen has a shorter side of under so many CSS pixels.
 const PHONE = 600;
@@ -32,6 +32,8 @@ export class Qualities {
   /** @type {Quality[]} Those of the broadcast, lowest first. */
   offered = [];
   maxKbps = Infinity;
+  // A ladder that keeps a layer's place follows the audience. It is told of the cap, so a cap that followed it in turn would never be given a rendition.
+  #follows = false;
   #ui; #changed;
 
   /**
@@ -80,6 +82,7 @@ export class Qualities {
   review(offered = this.offered) {
     const before = this.maxKbps, spelt = () => JSON.stringify(this.offered, ["lines", "kbps"]), listed = spelt();
     this.offered = offered;
+    this.#follows ||= this.ladder > offered.length;
     this.maxKbps = this.#standing();
     if (this.maxKbps === before && spelt() === listed) return;
     this.#show();
@@ -89,7 +92,8 @@ export class Qualities {
   #standing() {
     const usual = recalled(KEY) ?? Infinity;
     if (!isSparing()) return usual;
-    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS, this.offered.at(-2)?.kbps ?? 0));
+    const belowTop = this.#follows ? Infinity : this.offered.at(-2)?.kbps ?? 0;
+    return recalled(SPARING_KEY) ?? (navigator.connection?.saveData ? 0 : Math.min(usual, MOBILE_KBPS, belowTop));
   }
 
   #show() {
