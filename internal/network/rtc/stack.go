@@ -96,7 +96,7 @@ func Listen(cfg Config) (*Stack, error) {
 		mux: m, budget: newBudget(max(cfg.Upload, cfg.Capacity)), finder: &finder{cfg: cfg, mux: m}, dialer: newDialer(),
 		certificate: certificate, fingerprint: sha256.Sum256(certificate.Certificate[0]),
 	}
-	s.Caller = &Caller{Local: ":0", Fallback: s.Socket, pipes: &s.pipes, sent: func(bytes int) { m.uplink.sent.Add(int64(bytes)) }}
+	s.Caller = &Caller{Local: ":0", Fallback: s.Socket, pipes: &s.pipes, sent: m.uplink.spend}
 	for _, server := range cfg.ICE {
 		// pion would ask STUN from a port of its own. The finder asks from ours.
 		if uri, err := stun.ParseURI(server.URL); err == nil && uri.Scheme != stun.SchemeTypeSTUN {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/transport"
 )
 
 func TestNothingLeavesFasterThanTheLimit(t *testing.T) {
@@ -68,4 +70,23 @@ func TestATrackersSocketIsCounted(t *testing.T) {
 	if got, want := u.sent.Load()-before, int64(100+2*(headersIPv6+tcpExtra)); got != want {
 		t.Errorf("a message and the acknowledgement of its answer cost %d bytes, not %d", got, want)
 	}
+}
+
+func TestAVisitByUDPIsChargedToTheUploadLimit(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l := newLobby(t, "127.0.0.1:0", 1e6)
+		stack := certain(Listen(Config{Listen: "127.0.0.1:0", Upload: 1000}))
+		defer stack.Close()
+		u := &stack.mux.uplink
+		u.spend(1)
+		before := u.paid
+		pipe := stack.Call("", l.direct(), transport.Events{Opened: func() {}, Message: func(transport.Lane, []byte) {}, Closed: func() {}})
+		defer pipe.Close()
+		time.Sleep(10 * time.Millisecond)
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		if owed := u.paid - before; stack.Sent() < 500 || owed < u.cost(int(stack.Sent()))/2 {
+			t.Errorf("it sent %d bytes, and owes %v", stack.Sent(), owed)
+		}
+	})
 }
