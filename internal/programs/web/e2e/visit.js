@@ -15,14 +15,15 @@ function call() {
   const pipe = new Visit(url, direct, (kind, message) => {
     if (kind === CONTROL) writer.write(/** @type {Bytes} */ (message));
     if (kind === CLOSED) writer.write(undefined);
-  });
+  }, notes);
   return { pipe, next: async () => (await reader.read()).value };
 }
 
 let { pipe, next } = call(), challenge = await next();
 if (!challenge) {
-  notes.Waited = await reserve(url, direct);
+  notes.Waited = await reserve(url, direct, notes);
   await sleep(notes.Waited);
+  new Visit(url, direct, () => {}).close(); // another player in the page, which must not take this one's turn
   ({ pipe, next } = call());
   challenge = await next();
 }

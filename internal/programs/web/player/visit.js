@@ -18,7 +18,7 @@ const LEAST_GAIN = 3000;
 
 /**
  * @typedef {{ ip: string, port: number }} Port
- * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number }} Turn
+ * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number, owner?: object }} Turn
  */
 
 const time = () => 1000 * now();
@@ -140,8 +140,9 @@ function book(direct, turn) {
  * reserve books a turn at a door that has had no room. It resolves to the wait in ms, or to -1.
  * @param {string} url of the tracker's socket
  * @param {string} direct or nothing
+ * @param {object} owner who alone may keep the turn
  */
-export async function reserve(url, direct) {
+export async function reserve(url, direct, owner) {
   if (!direct) {
     const { hostname, port, protocol } = new URL(url);
     const turn = await knock({ ip: hostname.replace(/[[\]]/g, ""), port: Number(port) || (protocol === "wss:" ? 443 : 80) });
@@ -154,7 +155,7 @@ export async function reserve(url, direct) {
     const again = await ask(direct);
     if (again && again.at < turn.at) turn = again;
   }
-  turns.push({ ...turn, direct, reserved: true });
+  turns.push({ ...turn, direct, owner, reserved: true });
   // With no wait there is no queue, and the peer just calls again.
   return turn.reserved || turn.at > turn.told ? Math.max(turn.at - time(), 0) : -1;
 }
@@ -176,22 +177,26 @@ export class Visit {
    * @param {string} url
    * @param {string} direct or nothing
    * @param {PipeListener} listener
+   * @param {object} [owner] of any turn that it is to keep
    */
-  constructor(url, direct, listener) {
+  constructor(url, direct, listener, owner) {
     this.listener = listener;
     this.#url = url;
     // A page that came from the tracker has had a socket open since before this script was here.
     if (!direct || hasHint(url)) this.#trySocket();
-    else this.#call(direct).catch(() => this.#trySocket());
+    else this.#call(direct, owner).catch(() => this.#trySocket());
   }
 
   get isDirect() {
     return this.#winner instanceof Channel;
   }
 
-  /** @param {string} direct */
-  async #call(direct) {
-    const held = recall(direct, ({ reserved, at }) => reserved && time() >= at - EARLY && time() < at + LATE);
+  /**
+   * @param {string} direct
+   * @param {object} [owner]
+   */
+  async #call(direct, owner) {
+    const held = recall(direct, (turn) => turn.owner === owner && turn.reserved && time() >= turn.at - EARLY && time() < turn.at + LATE);
     const asking = held ?? ask(direct), channel = this.#enter((listener) => new Channel([], "", listener));
     // A busy page may take long to make its first connection, and the knock has not left until then.
     if (noUDP && !held) this.#trySocket();
@@ -205,7 +210,7 @@ export class Visit {
     }
     channel.drop();
     if (!turn) noUDP = Boolean(this.#winner);
-    if (waits) turns.push({ ...turn, direct });
+    if (waits) turns.push({ ...turn, direct, owner });
     if (waits && !this.#winner) this.close();
     else this.#trySocket();
   }
