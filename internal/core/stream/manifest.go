@@ -19,6 +19,7 @@ const (
 	// A manifest's version is plainVersion, plus a flag for each optional part that it has. Without one, it spares every viewer those bytes.
 	plainVersion   = 3
 	filed, coded   = 1, 2
+	sliced         = 4 // a flag with no part
 	signingContext = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
@@ -62,7 +63,7 @@ type Heading struct {
 	Run    Run
 	Filing
 	// Extras is signed with the segment, for whatever must reach the player with its picture.
-	// The mesh does not read it.
+	// The mesh does not read it, but for [Heading.File].
 	Extras []byte
 }
 
@@ -75,7 +76,9 @@ type Filing struct {
 
 // options returns the version of the heading's manifest, and the bytes that come before its extras.
 func (h Heading) options() (version byte, raw []byte) {
-	version = plainVersion
+	if version = plainVersion; h.Format.Sliced {
+		version += sliced
+	}
 	if h.Filing != (Filing{}) {
 		version, raw = version+filed, appendMs(binary.BigEndian.AppendUint32(raw, h.Match), h.Omitted, 2)
 	}
@@ -87,10 +90,11 @@ func (h Heading) options() (version byte, raw []byte) {
 
 // readOptions takes in those of a manifest, and returns what follows them. It reports false if the manifest is too short, or of an unknown version.
 func (h *Heading) readOptions(raw []byte) (rest []byte, ok bool) {
-	if len(raw) < fixedLen+filingLen+codingLen || raw[0]-plainVersion > filed+coded {
+	if len(raw) < fixedLen+filingLen+codingLen || raw[0]-plainVersion > filed+coded+sliced {
 		return nil, false
 	}
 	parts, rest := raw[0]-plainVersion, raw[fixedLen:]
+	h.Format.Sliced = parts&sliced != 0
 	if parts&filed != 0 {
 		h.Filing = Filing{binary.BigEndian.Uint32(rest), time.Duration(readUint(rest[4:filingLen])) * time.Millisecond}
 		rest = rest[filingLen:]

@@ -50,6 +50,8 @@ type Format struct {
 	// Clock names the clock that the origin signs by. An origin that comes back on another
 	// gives another name, and whatever anyone knew of the time is then in doubt.
 	Clock uint32
+	// Sliced says that each segment is one of a CDN's files, and its layers are that file's slices. See [Slice].
+	Sliced bool `json:",omitzero"`
 }
 
 // Validate says what, if anything, makes the format unusable.
@@ -57,6 +59,8 @@ func (f Format) Validate() error {
 	switch {
 	case len(f.Ladder) < 1 || len(f.Ladder) > MaxLayers:
 		return fmt.Errorf("the ladder has %d layers; use 1 to %d", len(f.Ladder), MaxLayers)
+	case f.Sliced && len(f.Ladder) != Slices:
+		return fmt.Errorf("the ladder has %d layers; a stream of files has %d", len(f.Ladder), Slices)
 	case f.Segment < 100*time.Millisecond || f.Segment > time.Minute || f.Segment%time.Millisecond != 0:
 		return fmt.Errorf("a segment lasts %v; use whole milliseconds from 100ms to 1m", f.Segment)
 	case f.Delay < f.Segment || f.Delay > MaxWindow*f.Segment || f.Delay%time.Millisecond != 0:
@@ -148,5 +152,5 @@ func (f Format) MayBecome(ladder []int) bool {
 
 // Equal reports whether two formats have the same settings, whenever they began.
 func (f Format) Equal(g Format) bool {
-	return f.Segment == g.Segment && f.Delay == g.Delay && slices.Equal(f.Ladder, g.Ladder)
+	return f.Segment == g.Segment && f.Delay == g.Delay && f.Sliced == g.Sliced && slices.Equal(f.Ladder, g.Ladder)
 }
