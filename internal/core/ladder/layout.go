@@ -1,18 +1,44 @@
 package ladder
 
-import "layermesh/internal/core/stream"
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
 
 // Layout is how a segment's renditions are cut into layers.
 type Layout struct {
-	Kbps []int         // each layer's own nominal rate
+	Kbps []int         // each layer's own rate
 	Adds stream.Layers // as in [stream.Coding]
 }
 
-// LayoutOf returns a segment's.
+// LayoutOf returns a segment's, at the ladder's nominal rates.
 func LayoutOf(m *stream.Manifest) Layout { return Layout{m.Format.Ladder, m.Run.Adds} }
+
+// MadeLayout returns a segment's at the rates that it really has. A still picture takes far less than the ladder allows.
+func MadeLayout(m *stream.Manifest) Layout {
+	const least = 2 // or the layer would pass for omitted
+	l := Layout{slices.Clone(m.Format.Ladder), m.Run.Adds}
+	for j, size := range m.Sizes {
+		if !l.Omits(j) {
+			l.Kbps[j] = max(int(float64(size)/m.Length().Seconds()/mesh.Kbps), least)
+		}
+	}
+	return l
+}
 
 // Omits is [stream.Format.Omits].
 func (l Layout) Omits(layer int) bool { return stream.Format{Ladder: l.Kbps}.Omits(layer) }
+
+// Like reports whether two layouts differ only in their rates.
+func (l Layout) Like(other Layout) bool {
+	like := l.Adds == other.Adds && len(l.Kbps) == len(other.Kbps)
+	for j := range l.Kbps {
+		like = like && l.Omits(j) == other.Omits(j)
+	}
+	return like
+}
 
 // Shown returns the kbit/s of the picture that so many layers give. The rest of them are carried, and not shown.
 func (l Layout) Shown(layers int) (kbps int) {

@@ -58,12 +58,12 @@ func (a audience) watched(l ladder.Layout) (rate float64) {
 }
 
 // played returns the bytes a second that are carried to them for that.
-func (a audience) played(f stream.Format) (rate float64) {
+func (a audience) played(l ladder.Layout) (rate float64) {
 	if a.Reports == 0 {
 		return 0
 	}
 	for layers, n := range a.Layers {
-		rate += float64(n) * f.Rate(layers)
+		rate += float64(n) * stream.Format{Ladder: l.Kbps}.Rate(layers)
 	}
 	return rate
 }

@@ -130,7 +130,7 @@ type Dashboard struct {
 
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)
-	adds       atomic.Uint32 // the last segment's [stream.Coding.Adds]
+	segments   segments
 	relayAddrs atomic.Pointer[map[mesh.Addr]bool]
 
 	mu       sync.Mutex
@@ -319,7 +319,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
-		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder, "ladder": viewLadder(s, d.layout(s)),
+		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder, "ladder": viewLadder(s, d.nominal(s)),
 		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
 		"actions": d.actions, "summary": d.relays.told != nil, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),

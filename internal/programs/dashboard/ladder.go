@@ -2,21 +2,78 @@ package dashboard
 
 import (
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
 	"layermesh/internal/core/ladder"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
-// Signed takes each new segment's manifest, which says which of its layers are renditions. It never waits.
-func (d *Dashboard) Signed(m *stream.Manifest) { d.adds.Store(uint32(m.Run.Adds)) }
+// measuredOver is how much of the video that has come on screen the rates are the mean of.
+// That is about as old as the census's reports, and is whole groups, whose first segments are the larger.
+const measuredOver = 8 * time.Second
 
-// layout returns that of a snapshot.
-func (d *Dashboard) layout(s Snapshot) ladder.Layout {
-	return ladder.Layout{Kbps: s.Format.Ladder, Adds: stream.Layers(d.adds.Load())}
+// segments is the layouts of those that are on screen, lately were or soon will be, oldest first. It is safe for concurrent use.
+type segments struct {
+	mu  sync.Mutex
+	all []segment
 }
 
-// picture is the video of the mean viewer who has any, in bytes a second at the ladder's rates.
+type segment struct {
+	ladder.Layout // as it was made
+	due           mesh.Time
+}
+
+// Signed takes each new segment's manifest, which says how large its layers are, and which are renditions. It never waits.
+func (d *Dashboard) Signed(m *stream.Manifest) {
+	s := &d.segments
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = slices.DeleteFunc(s.all, func(old segment) bool { return old.due >= m.Due || old.due < m.Due-m.Format.Delay-2*measuredOver })
+	s.all = append(s.all, segment{ladder.MadeLayout(m), m.Due})
+}
+
+// nominal returns a snapshot's layout at the rates that the encoder may use.
+func (d *Dashboard) nominal(s Snapshot) ladder.Layout {
+	d.segments.mu.Lock()
+	defer d.segments.mu.Unlock()
+	l := ladder.Layout{Kbps: s.Format.Ladder}
+	if all := d.segments.all; len(all) > 0 {
+		l.Adds = all[len(all)-1].Adds
+	}
+	return l
+}
+
+// layout returns that of the video that is on screen at a snapshot, at the rates that it really has. Until it has seen a segment, it goes by the ladder.
+func (d *Dashboard) layout(s Snapshot) ladder.Layout {
+	d.segments.mu.Lock()
+	defer d.segments.mu.Unlock()
+	all := d.segments.all
+	if len(all) == 0 {
+		return ladder.Layout{Kbps: s.Format.Ladder}
+	}
+	if next := slices.IndexFunc(all[1:], func(one segment) bool { return one.due > s.At }); next >= 0 {
+		all = all[:1+next]
+	}
+	last := all[len(all)-1]
+	mean, n := ladder.Layout{Kbps: make([]int, len(last.Kbps)), Adds: last.Adds}, 0
+	for _, one := range all {
+		if one.due > last.due-measuredOver && one.Like(last.Layout) {
+			n++
+			for j, kbps := range one.Kbps {
+				mean.Kbps[j] += kbps
+			}
+		}
+	}
+	for j := range mean.Kbps {
+		mean.Kbps[j] /= n
+	}
+	return mean
+}
+
+// picture is the video of the mean viewer who has any, in bytes a second.
 type picture struct {
 	Shown   float64 `json:"shown"`
 	Carried float64 `json:"carried"`
@@ -27,7 +84,7 @@ func (a audience) meanPicture(l ladder.Layout) picture {
 	for _, n := range a.Layers[1:] {
 		viewers += float64(n)
 	}
-	return picture{a.watched(l) / max(viewers, 1), a.played(stream.Format{Ladder: l.Kbps}) / max(viewers, 1)}
+	return picture{a.watched(l) / max(viewers, 1), a.played(l) / max(viewers, 1)}
 }
 
 // ladderView is the ladder as the page shows it.

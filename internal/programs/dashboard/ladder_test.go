@@ -2,6 +2,8 @@ package dashboard
 
 import (
 	"encoding/json"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,7 +17,7 @@ import (
 func TestTheLadderIsShownWithItsReason(t *testing.T) {
 	d := New()
 	var signed stream.Manifest
-	signed.Run.Adds = 1 << 3
+	signed.Format.Ladder, signed.Run.Adds = []int{400, 1, 2000, 400}, 1<<3
 	d.Signed(&signed)
 	s := Snapshot{
 		Status: OnAir, Format: stream.Format{Segment: time.Second, Ladder: []int{400, 1, 2000, 400}},
@@ -55,5 +57,44 @@ func TestTheLadderIsShownWithItsReason(t *testing.T) {
 	s.Fixed, s.Ladder = true, ladder.Status{}
 	if fixed := look().Ladder; unfed.Bound != "unknown" || ignored.Bound != "encoder" || fixed.Bound != "fixed" {
 		t.Errorf("with no feed: %+v\nwith an encoder that does not follow: %+v\nwith fixed rates: %+v", unfed, ignored, fixed)
+	}
+}
+
+func TestTheRatesAreThoseOfTheVideoOnScreen(t *testing.T) {
+	d := New()
+	s := Snapshot{
+		Status: OnAir, Format: stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 1, 2400}},
+		Census: tracker.Census{Audience: 10, Reports: 10, Layers: [9]int{1: 2, 3: 8}},
+	}
+	air := func(seconds, base, top int) point {
+		for range seconds {
+			s.At, s.Seq = s.At+time.Second, s.Seq+1
+			key := int(s.Seq%2)*2 - 1 // every other segment has a key frame
+			var m stream.Manifest
+			m.Format, m.Due, m.Sizes = s.Format, s.At+s.Format.Delay, []int{125 * base, 0, 125 * (top + key*top/5)}
+			d.Signed(&m)
+			d.Record(s)
+		}
+		return d.history[len(d.history)-1]
+	}
+	for _, c := range []struct {
+		name               string
+		seconds, base, top int
+		shown, carried     float64
+	}{
+		{"a still picture", 30, 60, 200, 0.2*60 + 0.8*200, 60 + 0.8*201},
+		{"play that is yet to be shown", 7, 400, 2400, 0.2*60 + 0.8*200, 60 + 0.8*201},
+		{"play", 9, 400, 2400, 0.2*400 + 0.8*2400, 400 + 0.8*2401},
+	} {
+		p := air(c.seconds, c.base, c.top)
+		if math.Abs(p.Shown/125-c.shown) > 1 || math.Abs(p.Carried/125-c.carried) > 1 || math.Abs(p.Watched/125-10*c.shown) > 1 {
+			t.Errorf("%s: %+v, and %v watched", c.name, p.picture, p.Watched)
+		}
+		metrics := request(d, "GET", "/metrics", "none").Body.String()
+		for _, want := range []string{fmt.Sprint("played_bytes_per_second ", math.Round(1250*c.carried)), `rendition_bytes_per_second{rendition="2"} 300000`} {
+			if !strings.Contains(metrics, "\nlayermesh_"+want+"\n") {
+				t.Errorf("%s: the metrics lack %s", c.name, want)
+			}
+		}
 	}
 }

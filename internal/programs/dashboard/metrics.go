@@ -68,11 +68,11 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	if p.Spare != nil {
 		one(gauge, "spare_capacity_ratio", "The share of viewers' upload that the base leaves free.", *p.Spare)
 	}
-	one(gauge, "played_bytes_per_second", "What viewers in the mesh are playing, at the ladder's nominal rates.", p.played(s.Format))
+	one(gauge, "played_bytes_per_second", "What viewers in the mesh are playing, by the segments' sizes.", p.played(d.layout(s)))
 	one(gauge, "mean_carried_bytes_per_second", "The same, for the mean viewer who has a picture.", p.Carried)
 	one(gauge, "mean_shown_bytes_per_second", "The part of that which is its picture.", p.Shown)
-	for j, kbps := range d.layout(s).Renditions() {
-		by("rendition", strconv.Itoa(j+1), "rendition_bytes_per_second", "Each rendition's own rate, from the base up.", int(float64(kbps)*mesh.Kbps))
+	for j, kbps := range d.nominal(s).Renditions() {
+		by("rendition", strconv.Itoa(j+1), "rendition_bytes_per_second", "The rate that each rendition may have, from the base up.", int(float64(kbps)*mesh.Kbps))
 	}
 	for bound := range bounds {
 		by("by", bound, "ladder_bound", "1 for what keeps the ladder where it is.", oneIf(bound == s.bound()))

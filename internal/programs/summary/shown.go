@@ -26,7 +26,7 @@ type layout struct {
 
 // Signed takes each new segment's manifest. It never waits for the disk.
 func (c *Clerk) Signed(m *stream.Manifest) {
-	l, next := &c.layouts, layout{madeLayout(m), m.Due}
+	l, next := &c.layouts, layout{ladder.MadeLayout(m), m.Due}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if n := len(l.all); n > 0 && next.from <= l.all[n-1].from {
@@ -36,18 +36,6 @@ func (c *Clerk) Signed(m *stream.Manifest) {
 		l.all = l.all[1:]
 	}
 	l.all = append(l.all, next)
-}
-
-// madeLayout returns a segment's at the rates that it really has. A still picture takes far less than the ladder allows.
-func madeLayout(m *stream.Manifest) ladder.Layout {
-	const least = 2 // or the layer would pass for omitted
-	l := ladder.Layout{Kbps: slices.Clone(m.Format.Ladder), Adds: m.Run.Adds}
-	for j, size := range m.Sizes {
-		if !l.Omits(j) {
-			l.Kbps[j] = max(int(float64(size)/m.Length().Seconds())/bytesPerKbit, least)
-		}
-	}
-	return l
 }
 
 // shown returns the bytes of the pictures that were watched in a span. Before any segment that it has seen, it goes by the first, or else by the format.
