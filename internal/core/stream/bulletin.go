@@ -19,6 +19,7 @@ const (
 	Programme              // what is on, and when
 	Allowance              // what viewers may take from the CDN
 	Marks                  // the dates of breaks that began before the latest discontinuity
+	Tracks                 // for whom a stream that is carried as it is uses the mesh
 	Topics    = 8          // how many there can be
 )
 

@@ -29,6 +29,9 @@ const TrackerPath = "/tracker"
 // LinkPath is where, under its address, an origin gives its link, as a URL reference relative to that address.
 const LinkPath = "/link"
 
+// TrackMark, which no broadcast's own name has, joins that to the name of one of its tracks' swarms.
+const TrackMark = "~"
+
 // MaxTrackers is how many trackers and relays, together, the mesh has addresses for.
 const MaxTrackers = int(mesh.FirstViewer - mesh.FirstTracker)
 

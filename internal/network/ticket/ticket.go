@@ -11,6 +11,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -64,7 +65,8 @@ type Rule struct {
 
 // RuleOf returns the rule of a link's broadcast.
 func RuleOf(l streamlink.Link) Rule {
-	return Rule{l.Issuer, KeyText(l.Stream.Key) + "/" + l.Stream.Name}
+	name, _, _ := strings.Cut(l.Stream.Name, streamlink.TrackMark) // one ticket opens all of a stream's tracks
+	return Rule{l.Issuer, KeyText(l.Stream.Key) + "/" + name}
 }
 
 // KeyText writes a public key as links, tickets and JWKs do.
