@@ -204,6 +204,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |
 | [members-apart](members-apart.md) | In a swarm each member can have a host of its own, so that it can really be killed. |
+| [where-the-time-goes](where-the-time-goes.md) | The main job at full size: each phase against its limit, and who is last. |
 | [cup-final-on-real-sockets](cup-final-on-real-sockets.md) | Whether the cup final holds at 200,000 on real sockets when machines are destroyed. |
 | [fault-explorer](fault-explorer.md) | Thousands of small random scenarios, and what they broke. |
 | [excused-by-flow](excused-by-flow.md) | A trial may miss the base only if a maximum flow shows that it had to. |

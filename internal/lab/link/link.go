@@ -66,6 +66,9 @@ type Config struct {
 // Link is the [mesh.Network] of the machine attached to it. A driver makes one
 // call at a time, with times that never decrease, and asks NextWake after each.
 type Link struct {
+	// Tap, if it is set, sees each frame that the machine sends, or gets from a neighbour.
+	Tap func(now mesh.Time, f mesh.Frame, sent bool)
+
 	now       mesh.Time
 	next      mesh.Time // when anything is next due
 	alarm     mesh.Time // when a machine is
@@ -314,7 +317,20 @@ func (l *Link) Dial(to, via mesh.Addr) {
 }
 
 // Send implements [mesh.Network].
-func (l *Link) Send(to mesh.Addr, f mesh.Frame) { l.wire.Send(to, f) }
+func (l *Link) Send(to mesh.Addr, f mesh.Frame) {
+	if l.Tap != nil {
+		l.Tap(l.now, f, true)
+	}
+	l.wire.Send(to, f)
+}
+
+// deliver hands a neighbour's frame to the machine.
+func (l *Link) deliver(from mesh.Addr, f mesh.Frame) {
+	if l.Tap != nil {
+		l.Tap(l.now, f, false)
+	}
+	l.machine.Receive(l.Clock(l.now), from, f)
+}
 
 // Hangup implements [mesh.Network].
 func (l *Link) Hangup(to mesh.Addr) { l.wire.Hangup(to) }

@@ -91,7 +91,7 @@ func (w *plain) receive(p *Packet) {
 			l.tracker.Receive(l.Clock(l.now), from, p.Frame())
 		}
 	case from.IsTracker() || w.hears(from):
-		l.machine.Receive(l.Clock(l.now), from, p.Frame())
+		l.deliver(from, p.Frame())
 	}
 }
 

@@ -390,7 +390,7 @@ func (w *webrtc) receive(p *Packet) {
 			w.establish(c)
 		}
 		if w.sctp.acknowledge(&c.association, packetsIn(p.len())); c.phase == established {
-			l.machine.Receive(l.Clock(l.now), p.From, p.Frame())
+			l.deliver(p.From, p.Frame())
 		}
 	default:
 		w.sctp.acknowledge(&c.association, 1)

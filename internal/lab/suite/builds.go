@@ -45,7 +45,7 @@ var rules = []rule{
 	{internal("lab/(explore|sim)"), computation, []*build{plain, race}},
 	// It runs many simulations at once, which the race detector has seen in their own package.
 	{internal("lab/causes"), computation, []*build{plain}},
-	{internal("lab/(emulate|score)"), computation, []*build{race}},
+	{internal("lab/(emulate|score|times)"), computation, []*build{race}},
 	{internal("programs/web/e2e"), browsers, []*build{browser}},
 	// Its tests of a failure rate run only without the race detector.
 	{internal("programs/relay"), drivers, []*build{plain, race}},

@@ -57,6 +57,8 @@ type Health struct {
 // Load is shares of the time of all a machine's processors.
 type Load struct {
 	Busy   float64 `json:"busy"`   // by any program, or the kernel
+	Kernel float64 `json:"kernel"` // the part of that in the kernel, which is mostly sending and receiving
+	Disk   float64 `json:"disk"`   // idle, and waiting for a disk
 	Stolen float64 `json:"stolen"` // wanted, but withheld by a hypervisor
 }
 
@@ -68,7 +70,8 @@ func loadBetween(a, b procfs.CPUStat) Load {
 	if all <= 0 {
 		return Load{}
 	}
-	return Load{math.Round(1000*busy/all) / 1000, math.Round(1000*stolen/all) / 1000}
+	share := func(part float64) float64 { return math.Round(1000*part/all) / 1000 }
+	return Load{Busy: share(busy), Kernel: share(busy - (b.User + b.Nice - a.User - a.Nice)), Disk: share(b.Iowait - a.Iowait), Stolen: share(stolen)}
 }
 
 // Lag sums up a [histogram], in milliseconds.
