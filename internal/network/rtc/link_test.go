@@ -125,7 +125,7 @@ func TestBlocksPassThroughTURN(t *testing.T) {
 	w.wrap = func(s *Stack) transport.Stack { return hidden{s} }
 	ann, bob := w.viewer(), w.viewer()
 	ann.meet(bob, w.tracker.addr)
-	f := block(100_000)
+	f := block(transport.MaxMessage)
 	if ann.send(bob.addr, f); !bytes.Equal(bob.want("frame", ann.addr), slices.Concat(f.Head, f.Body)) {
 		t.Error("it was changed")
 	}
@@ -136,7 +136,7 @@ func TestBlocksPassWherePacketsOfOver1200BytesAreDropped(t *testing.T) {
 	p, ann, bob := newPath(t, w, 0)
 	p.lose.Store(new(func(_ int, packet []byte) bool { return headersIPv4+len(packet) > 1200 }))
 	ann.meet(bob, w.tracker.addr)
-	f := block(100_000)
+	f := block(transport.MaxMessage)
 	ann.send(bob.addr, f)
 	if !bytes.Equal(bob.want("frame", ann.addr), slices.Concat(f.Head, f.Body)) {
 		t.Error("it was changed")

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/wire"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
@@ -27,7 +26,9 @@ func (p *party) crash(child mesh.Addr) (kept []transport.Kept) {
 	before := p.stack.Sent()
 	p.loop.Do(func(mesh.Time) {
 		kept = p.net.(*transport.Endpoint).Keep()
-		p.net.Send(child, block(wire.MaxFrame))
+		for range longest {
+			p.net.Send(child, block(transport.MaxMessage))
+		}
 	})
 	for p.stack.Sent() < before+transport.MaxMessage*3/2 {
 		time.Sleep(time.Millisecond)
@@ -50,7 +51,7 @@ func (p *party) rejoin(origin *party) {
 	p.t.Helper()
 	p.want("connected", mesh.Origin)
 	p.chat(origin)
-	f := block(200_000)
+	f := block(transport.MaxMessage)
 	origin.send(p.addr, f)
 	if !bytes.Equal(p.want("frame", mesh.Origin), slices.Concat(f.Head, f.Body)) {
 		p.t.Error("a block was changed")

@@ -18,7 +18,7 @@ func TestFramesOfEveryLengthArriveWhole(t *testing.T) {
 	ann.want("frame", w.tracker.addr)
 	ann.meet(bob, w.tracker.addr)
 	const most = transport.MaxMessage
-	for _, n := range []int{10, 16_800, most, most + 1, 2 * (most - 1), wire.MaxFrame} {
+	for _, n := range []int{10, 16_800, most - 1, most} {
 		f := block(n)
 		ann.send(bob.addr, f)
 		if !bytes.Equal(bob.want("frame", ann.addr), slices.Concat(f.Head, f.Body)) {
@@ -32,15 +32,21 @@ func TestControlOvertakesBulk(t *testing.T) {
 	ann, bob := w.viewer(), w.viewer()
 	ann.meet(bob, w.tracker.addr)
 	ann.loop.Do(func(mesh.Time) {
-		long := block(wire.MaxFrame)
-		ann.net.Send(bob.addr, long)
-		ann.net.Send(bob.addr, long)
+		for range 2 * longest {
+			ann.net.Send(bob.addr, block(transport.MaxMessage))
+		}
 		ann.net.Send(bob.addr, hello)
 	})
-	if first, second := bob.want("frame", ann.addr), bob.want("frame", ann.addr); len(first) > 1 && len(second) > 1 {
-		t.Error("a control frame waited for two megabytes of blocks")
+	for range 2 * longest {
+		if len(bob.want("frame", ann.addr)) == 1 {
+			return
+		}
 	}
+	t.Error("a control frame waited for two megabytes of blocks")
 }
+
+// longest is how many messages the longest block fills.
+const longest = wire.MaxFrame / transport.MaxMessage
 
 func TestNeighboursIntroduceEachOtherWithoutATracker(t *testing.T) {
 	w := newWorld(t)

@@ -113,7 +113,6 @@ func (c *conn) hearRecall(now mesh.Time) {
 	if c.state == open {
 		c.e.tellClosed(c.addr)
 	}
-	c.partial = nil
 	c.shown = "" // the origin may have saved an earlier ticket than the last
 	send(c.pipe, []byte{msgResumed})
 	c.open(now, true)

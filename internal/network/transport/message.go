@@ -17,9 +17,7 @@ const (
 // A message is one of the mesh's frames, unchanged, unless its first byte is
 // one of these.
 const (
-	msgFragment  = 0x80 + iota // part of a long frame
-	msgLast                    // its last part
-	msgChallenge               // from a tracker: sign this
+	msgChallenge = 0x82 + iota // from a tracker: sign this
 	msgProof                   // this address is mine
 	msgRelay                   // pass this signal on to an address
 	msgRelayed                 // a signal, and the address it came from
@@ -34,11 +32,11 @@ const (
 	msgSecret  // from the origin to a lone tracker: make your certificate from this
 )
 
-// What a pipe may have queued on each lane before more is dropped. Bulk is the
-// size of the two longest frames; control is thousands of ordinary ones.
+// What a pipe may have queued on each lane before more is dropped. Bulk is two of
+// the longest blocks; control is thousands of ordinary ones.
 var maxBuffered = [...]int{Control: 256 << 10, Bulk: 2 * wire.MaxFrame}
 
-func isFrame(msg []byte) bool { return msg[0] < msgFragment }
+func isFrame(msg []byte) bool { return msg[0] < 0x80 }
 
 // send queues a message unless the far end has stopped reading.
 func send(p Pipe, msg []byte) {
@@ -47,51 +45,20 @@ func send(p Pipe, msg []byte) {
 	}
 }
 
-// sendFrame queues a whole frame, or none of it.
+// sendFrame queues a frame as one message. Blocks leave in slices, so none is too long for that.
 func sendFrame(p Pipe, f mesh.Frame) {
 	lane := Control
-	if wire.Bulk(f) || f.Len() > MaxMessage {
+	if wire.Bulk(f) {
 		lane = Bulk
 	}
-	if p.Buffered(lane) >= maxBuffered[lane] {
+	if p.Buffered(lane) >= maxBuffered[lane] || f.Len() > MaxMessage {
 		return
 	}
-	if g, ok := p.(Gatherer); ok && f.Len() <= MaxMessage {
+	if g, ok := p.(Gatherer); ok {
 		g.SendParts(lane, slices.Clone(f.Head), f.Body)
-		return
+	} else {
+		p.Send(lane, slices.Concat(f.Head, f.Body))
 	}
-	b := slices.Concat(f.Head, f.Body)
-	if len(b) <= MaxMessage {
-		p.Send(lane, b)
-		return
-	}
-	for len(b) > 0 {
-		kind, n := byte(msgFragment), MaxMessage-1
-		if len(b) <= n {
-			kind, n = msgLast, len(b)
-		}
-		p.Send(lane, append([]byte{kind}, b[:n]...))
-		b = b[n:]
-	}
-}
-
-// assembler joins the fragments that arrive on a bulk lane.
-type assembler []byte
-
-// add returns the frame that a message completes, if any. It is not ok if the
-// message has no place on the lane.
-func (a *assembler) add(msg []byte) (frame []byte, ok bool) {
-	switch {
-	case isFrame(msg):
-		return msg, true
-	case msg[0] > msgLast || len(*a)+len(msg)-1 > wire.MaxFrame:
-		return nil, false
-	}
-	*a = append(*a, msg[1:]...)
-	if msg[0] == msgLast {
-		frame, *a = *a, nil
-	}
-	return frame, true
 }
 
 // envelope wraps a signal with the address that it is for, or from.

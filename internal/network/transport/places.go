@@ -5,6 +5,8 @@ package transport
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -27,8 +29,6 @@ const (
 	// It answers fast enough to find those children in fillTime, up to mostAnswerRate, which takes a third of a core.
 	fillTime       = 30 * time.Second
 	mostAnswerRate = 200
-	// maxAssembling bounds the connections that are in the middle of a long frame, which may be a megabyte.
-	maxAssembling = 16
 )
 
 // payer returns whose share it comes out of when a neighbour or a tracker asks for something. A
@@ -93,27 +93,9 @@ func (e *Endpoint) feeds() float64 {
 // roomToConnect ends a connection if there are too many.
 func (e *Endpoint) roomToConnect(now mesh.Time) {
 	if len(e.conns) >= maxConns+int(e.feeds()) {
-		victim, _ := mostCrowded(e.connsThat(func(*conn) bool { return true }), func(c *conn) mesh.Time { return c.used })
+		victim, _ := mostCrowded(slices.Collect(maps.Values(e.conns)), func(c *conn) mesh.Time { return c.used })
 		victim.fail(now)
 	}
-}
-
-// roomToAssemble ends a connection if too many are in the middle of a long frame.
-func (e *Endpoint) roomToAssemble(now mesh.Time) {
-	unfinished := func(c *conn) bool { return len(c.partial) > 0 }
-	if all := e.connsThat(unfinished); len(all) > maxAssembling {
-		victim, _ := mostCrowded(all, func(c *conn) mesh.Time { return c.begun })
-		victim.fail(now)
-	}
-}
-
-func (e *Endpoint) connsThat(keep func(*conn) bool) (all []*conn) {
-	for _, c := range e.conns {
-		if keep(c) {
-			all = append(all, c)
-		}
-	}
-	return all
 }
 
 // mostCrowded returns the earliest connection of the sources that have most, and how many each has.

@@ -142,18 +142,14 @@ func (r *run) revolve() string {
 }
 
 // pester is children that ask for no block, and send what costs no debt: the longest Needs, empty Requests, Piggybacks,
-// and parts of long frames. They claim to need the first blocks of the segments from so far beyond the newest.
+// and stray bytes on the bulk lane. They claim to need the first blocks of the segments from so far beyond the newest.
 func pester(beyond int) func(*run) string {
 	request := (&wire.Request{Aim: 1, Upload: mesh.Mbps}).Append(nil)
 	requests := append(slices.Repeat([][]byte{request}, 40), append(wire.AppendPiggyback(nil, request), request...))
 	return func(r *run) string {
-		var newest, children atomic.Int64
+		var newest atomic.Int64
 		return r.inside(400, func(s *insider) {
-			// Only a few may leave a frame unfinished and stay, so if all did, few would be left to pester.
-			part := []byte{msgLast, 0}
-			if children.Add(1)%10 == 0 {
-				part[0] = msgFragment
-			}
+			part := []byte{0}
 			s.onAdvert(func(m wire.Advert) {
 				for _, h := range m.Holdings {
 					newest.Store(max(newest.Load(), int64(h.Seq)))

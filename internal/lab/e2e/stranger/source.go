@@ -23,8 +23,6 @@ var be = binary.BigEndian
 
 // The messages of docs/transport.md that a stranger has use for.
 const (
-	msgFragment  = 0x80
-	msgLast      = 0x81
 	msgChallenge = 0x82
 	msgProof     = 0x83
 	msgRelay     = 0x84
