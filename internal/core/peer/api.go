@@ -116,6 +116,8 @@ type Play struct {
 	Held   int // that are whole, which may be more
 	// Left is how long it surely is until the segment is due. In a skip it may be 0.
 	Left time.Duration
+	// Unused is set in a skip whose number no segment is known to have, since a jump passed over it. It is the deadline that went by.
+	Unused mesh.Time
 	// Segment is whole up to Held. Its blocks may be kept, but the slice that
 	// holds them is only lent. In a skip it may be empty.
 	Segment stream.Segment

@@ -108,6 +108,29 @@ func TestAJumpInTheNumbersCostsNoMoreSkipsThanDeadlinesPassedOutsideAPause(t *te
 	}
 }
 
+// Unless the broadcast has had pauses, there is a deadline for every number of a jump, so only the manifests show it.
+func TestNumbersThatWereJumpedOverAreNotSkippedAsSegments(t *testing.T) {
+	t.Parallel()
+	for _, jump := range []uint32{0, 150} {
+		for away := 3 * time.Second; away < 30*time.Second; away += 1300 * time.Millisecond {
+			v := watching(t, ann, bob)
+			v.offAir = v.Now
+			old := v.live()
+			v.run(away)
+			v.offAir, v.show.First = 0, v.show.First+jump
+			next := v.show.Live(v.Now)
+			v.unused, v.oldest = [2]uint32{old.Seq + 1, next}, next
+			v.show.Broke, v.show.Jumped = next-1, true
+			v.Give(ann, v.show.Segment(next), stream.ManifestPiece)
+			v.run(time.Minute)
+			v.wantLately("3333333333")
+			if len(v.skips) > 0 && v.skips[0] < next {
+				t.Errorf("after %v away, the numbers went from %d to %d, and it skipped %v", away, old.Seq, next, v.skips)
+			}
+		}
+	}
+}
+
 // The origin numbers the places that an outage has left empty, so that its timetable has no gap.
 func TestNumbersThatOnlyHoldAPlaceAreSkipped(t *testing.T) {
 	t.Parallel()

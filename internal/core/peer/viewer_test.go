@@ -50,6 +50,7 @@ type viewer struct {
 	picture []byte      // the layers of each segment played, as digits; 0 is a skip
 	last    uint32      // the number of the last of them
 	unused  [2]uint32   // numbers from the first to before the second need no report
+	skips   []uint32    // the numbers that were skipped as segments' own
 	missed  []mesh.Time // the deadlines reported with no number
 	states  []mesh.State
 	reason  status.Reason
@@ -240,6 +241,9 @@ func (v *viewer) Play(_ mesh.Time, p peer.Play) {
 	}
 	v.picture, v.last = append(v.picture, '0'+byte(p.Layers)), p.Seq
 	if p.Layers == 0 {
+		if p.Unused == 0 {
+			v.skips = append(v.skips, p.Seq)
+		}
 		return
 	}
 	genuine := v.show.Segment(p.Seq)

@@ -54,6 +54,10 @@ func (h Heading) After(last Heading, c Contents) Heading {
 	return h
 }
 
+// Jumped reports whether the segment's run began with a jump in the numbers. An origin that has lost count of
+// its breaks takes every number so far for one, so the count is then the run's first number, which it never is otherwise.
+func (h Heading) Jumped() bool { return h.Run.Count > 0 && h.Breaks == h.Seq-h.Run.Count+1 }
+
 // Length returns how long the segment's video lasts.
 func (h Heading) Length() time.Duration {
 	if h.Run.Long {

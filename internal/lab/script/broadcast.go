@@ -22,6 +22,7 @@ type Broadcast struct {
 	Format stream.Format
 	First  uint32 // the number of the segment handed over at Start
 	Broke  uint32 // the number of the last segment before the latest break, such as a pause
+	Jumped bool   // that break was a jump in the numbers
 	// Grouped has key frames above the base only in segments with even numbers.
 	Grouped bool
 
@@ -67,6 +68,9 @@ func (b *Broadcast) Segment(seq uint32) stream.Segment {
 	h := stream.Heading{Seq: seq, Due: due, Format: b.Format, Run: stream.Run{Count: seq, Due: cmp.Or(b.Format.Began, due)}}
 	if seq > b.Broke {
 		h.Run.Count -= b.Broke
+		if b.Jumped {
+			h.Breaks = b.Broke + 1
+		}
 	}
 	if b.Grouped {
 		h.Run.Coding = stream.Grouped(b.Format, int64(seq), 0)

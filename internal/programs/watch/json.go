@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
@@ -88,11 +89,20 @@ type jsonLines struct {
 	*json.Encoder
 	teller explain.Teller
 	late   timed.Latecomer
+	missed mesh.Time     // the last deadline to have had a line with no number
+	length time.Duration // of a segment
 }
 
 func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
+	if p.Unused != 0 {
+		if p.Unused < j.missed+j.length/2 {
+			return nil
+		}
+		return j.Missed(at, p.Unused)
+	}
 	line := PlayLine{Seq: p.Seq, Layers: p.Layers, Unwritten: isUnwritten(p)}
 	if p.Layers > 0 {
+		j.length = p.Segment.Format.Segment
 		digest := sha256.New()
 		for layer := range p.Layers {
 			for _, block := range p.Segment.Layer(layer) {
@@ -113,6 +123,7 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 }
 
 func (j *jsonLines) Missed(at, due mesh.Time) error {
+	j.missed = due
 	return j.Encode(Line{AtMs: at.Milliseconds(), Missed: &MissedLine{due.Milliseconds()}})
 }
 

@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
+
+	"layermesh/internal/core/peer"
 )
 
 func TestAMissedDeadlineIsALineOfItsOwn(t *testing.T) {
@@ -15,6 +18,25 @@ func TestAMissedDeadlineIsALineOfItsOwn(t *testing.T) {
 		t.Fatal(err)
 	}
 	if want := `{"at_ms":26750,"missed":{"due_ms":27000}}` + "\n"; lines.String() != want {
+		t.Errorf("got %q, want %q", &lines, want)
+	}
+}
+
+func TestNumbersThatWereJumpedOverHaveNoLines(t *testing.T) {
+	var lines strings.Builder
+	p, out := newPlayer(nil), &jsonLines{Encoder: json.NewEncoder(&lines), length: time.Second}
+	p.Missed(27*time.Second, 27*time.Second)
+	p.Play(27500*time.Millisecond, peer.Play{Seq: 90, Unused: 27300 * time.Millisecond})
+	p.Play(28300*time.Millisecond, peer.Play{Seq: 91, Unused: 28300 * time.Millisecond})
+	for e, ok := p.take(); ok; e, ok = p.take() {
+		if e.play != nil {
+			*e.play, _ = p.video.play(t.Context(), e.at, *e.play)
+		}
+		if err := e.tell([]Output{out}, Status{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want := `{"at_ms":27000,"missed":{"due_ms":27000}}` + "\n" + `{"at_ms":28300,"missed":{"due_ms":28300}}` + "\n"; lines.String() != want {
 		t.Errorf("got %q, want %q", &lines, want)
 	}
 }

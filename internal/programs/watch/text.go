@@ -39,6 +39,8 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 		t.ladder = len(p.Segment.Sizes)
 	} else if t.layers > 0 && isUnwritten(p) {
 		t.line(fmt.Sprintf("Skipping from segment %d, which came in time, but could not be given to the player.", p.Seq), "\n")
+	} else if t.layers > 0 && p.Unused != 0 {
+		t.line("Skipping the time for which the broadcast was away.", "\n")
 	} else if t.layers > 0 {
 		t.line(fmt.Sprintf("Skipping from segment %d, which did not come in time.", p.Seq), "\n")
 	}
