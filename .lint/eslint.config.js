@@ -21,7 +21,7 @@ export default [
       "no-restricted-properties": ["error", ...["innerHTML", "outerHTML", "insertAdjacentHTML"].map((property) => ({ property, message: "Text must stay text: build nodes." }))],
     },
   },
-  { ignores: node, languageOptions: { globals: { ...globals.browser, MODULE_BYTES: "readonly", trustedTypes: "readonly" } } },
+  { ignores: node, languageOptions: { globals: { ...globals.browser, MODULE_FILE: "readonly", MODULE_BYTES: "readonly", trustedTypes: "readonly" } } },
   { files: node, languageOptions: { globals: globals.node } },
   { files: ["**/e2e/*.js"], languageOptions: { globals: { player: "readonly", video: "readonly" } }, rules: { "no-restricted-properties": "off" } },
 ];

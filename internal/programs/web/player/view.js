@@ -87,18 +87,20 @@ const stage = () => h("div", { id: "stage", tabindex: -1 },
     h("button", { id: "fill" })),
   h("p", { id: "warning", role: "alert" }));
 
+export const consent = () => h("div", { id: "consent" },
+  h("div", { id: "ask", role: "group", "aria-labelledby": "question", hidden },
+    h("p", { id: "asking", role: "status", tabindex: -1 }, h("span", { id: "question" }), " ", h("small", {}, "Either way, those you connect to can see your IP address.")),
+    h("button", { id: "agree", class: "main" }, "Share"),
+    h("button", { id: "refuse", class: "main" }, "Don’t share")),
+  h("p", { id: "notice", tabindex: -1 }),
+  h("button", { id: "reconsider", "aria-describedby": "notice" }, "Share…"),
+  h("select", { id: "sharing", "aria-label": "How much of your upload to share", "aria-describedby": "notice" }));
+
 const bar = () => h("div", { id: "bar", part: "bar" },
   h("span", { id: "label", role: "status" }),
   h("span", { id: "meter", role: "img", "aria-label": "Quality" }),
   h("bdi", { id: "title" }),
-  h("div", { id: "consent" },
-    h("div", { id: "ask", role: "group", "aria-labelledby": "question", hidden },
-      h("p", { id: "asking", role: "status", tabindex: -1 }, h("span", { id: "question" }), " ", h("small", {}, "Either way, those you connect to can see your IP address.")),
-      h("button", { id: "agree", class: "main" }, "Share"),
-      h("button", { id: "refuse", class: "main" }, "Don’t share")),
-    h("p", { id: "notice", tabindex: -1 }),
-    h("button", { id: "reconsider", "aria-describedby": "notice" }, "Share…"),
-    h("select", { id: "sharing", "aria-label": "How much of your upload to share", "aria-describedby": "notice" })),
+  consent(),
   Object.assign(opener("television", "tv", "TV"), { hidden: true }),
   opener("details", "panel", "Details"));
 
@@ -119,15 +121,22 @@ const television = () => sheet("tv", "Watch on a television",
   h("p", { id: "outcome", role: "status" }),
   h("video", { id: "remote", playsinline: "", preload: "metadata", hidden }));
 
-/** @type {CSSStyleSheet | undefined} */
+/** @type {CSSStyleSheet | undefined} The element and the loader are bundled apart, so there is only one. */
 let styles;
 
-// render fills an element, and returns its nodes by their ids.
-/** @param {HTMLElement} host */
-export function render(host) {
+/**
+ * fill gives an element its insides, and returns the nodes by their ids.
+ * @param {HTMLElement} host
+ * @param {string} style
+ * @param {HTMLElement} insides
+ */
+export function fill(host, style, insides) {
   const root = host.attachShadow({ mode: "open" });
-  if (!styles) (styles = new CSSStyleSheet()).replaceSync(css);
+  if (!styles) (styles = new CSSStyleSheet()).replaceSync(style);
   root.adoptedStyleSheets = [styles];
-  root.append(h("div", { id: "frame", role: "group", "aria-label": "Video player" }, stage(), bar(), television(), details()));
+  root.append(insides);
   return /** @type {UI} */ (Object.fromEntries([...root.querySelectorAll("[id]")].map((node) => [node.id, node])));
 }
+
+/** @param {HTMLElement} host */
+export const render = (host) => fill(host, css, h("div", { id: "frame", role: "group", "aria-label": "Video player" }, stage(), bar(), television(), details()));

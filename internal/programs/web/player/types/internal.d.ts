@@ -83,7 +83,8 @@ interface Tracks { video: Track; lowest: Track; sound: Track }
 /** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
 type PipeListener = (kind: number, ...details: unknown[]) => unknown;
 
-// ../../pack supplies these three.
+// ../../pack supplies these four.
+declare const MODULE_FILE: string;
 declare const MODULE_BYTES: number;
 declare module "*.css" {
   const text: string;
