@@ -19,6 +19,8 @@ type Drawn struct {
 	// These add up to Base. The live part is by ward.
 	Replayed float64
 	Live     [wire.Wards]float64
+	// Files is what the CDN would have sent of a sliced stream, had there been no mesh. Less All, that is the saving.
+	Files float64
 	// OneBase is the bytes a second of one viewer's base, by which to tell how many have taken something.
 	OneBase float64
 }
@@ -30,6 +32,7 @@ func (d Drawn) All() float64 { return d.Base + d.Upper }
 func (d Drawn) RateSince(earlier Drawn, elapsed time.Duration) Drawn {
 	rate := func(now, before float64) float64 { return max(now-before, 0) / elapsed.Seconds() }
 	r := Drawn{Base: rate(d.Base, earlier.Base), Upper: rate(d.Upper, earlier.Upper), Replayed: rate(d.Replayed, earlier.Replayed), OneBase: d.OneBase}
+	r.Files = rate(d.Files, earlier.Files)
 	for ward := range r.Live {
 		r.Live[ward] = rate(d.Live[ward], earlier.Live[ward])
 	}
@@ -45,7 +48,12 @@ func (d *Drawn) add(f stream.Format, ward int, before, after wire.Drawn, elapsed
 	grown := func(before, after uint64, rate float64) float64 {
 		return viewers * min(float64(after-min(before, after)), rate*video)
 	}
-	live, replayed := grown(before.Base, after.Base, f.Rate(1)), grown(before.Replayed, after.Replayed, f.Rate(1))
+	base := f.Rate(1)
+	if f.Sliced { // all of its ranges count as the base
+		base = f.Rate(stream.MaxLayers)
+		d.Files += grown(before.Files, after.Files, base)
+	}
+	live, replayed := grown(before.Base, after.Base, base), grown(before.Replayed, after.Replayed, f.Rate(1))
 	d.Base, d.Live[ward], d.Replayed = d.Base+live+replayed, d.Live[ward]+live, d.Replayed+replayed
 	d.OneBase = f.Rate(1)
 	d.Upper += grown(before.Upper, after.Upper, f.Rate(stream.MaxLayers)-f.Rate(1))

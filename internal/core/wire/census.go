@@ -67,10 +67,14 @@ type Drawn struct {
 	Base     uint64 // with the manifests
 	Upper    uint64
 	Replayed uint64 // as Base, but of older video
+	// Files is no part of those. In a sliced stream it is all that the player has been handed, which the CDN would otherwise have sent.
+	Files uint64
 }
 
 func (d Drawn) append(b []byte) []byte {
-	if b = binary.AppendUvarint(binary.AppendUvarint(b, d.Base), d.Upper<<1|min(d.Replayed, 1)); d.Replayed > 0 {
+	if b = binary.AppendUvarint(binary.AppendUvarint(b, d.Base), d.Upper<<1|min(d.Replayed|d.Files, 1)); d.Files > 0 {
+		return binary.AppendUvarint(append(b, 0), d.Files) // such a stream has no replays
+	} else if d.Replayed > 0 {
 		b = binary.AppendUvarint(b, d.Replayed)
 	}
 	return b
@@ -80,8 +84,10 @@ func (r *reader) drawn() Drawn {
 	base, upper := r.uvarint(), r.uvarint()
 	d := Drawn{Base: base, Upper: upper >> 1}
 	if upper&1 != 0 {
-		d.Replayed = r.uvarint()
-		r.require(d.Replayed > 0)
+		if d.Replayed = r.uvarint(); d.Replayed == 0 {
+			d.Files = r.uvarint()
+			r.require(d.Files > 0)
+		}
 	}
 	return d
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTheLargestExperienceFitsInAHello(t *testing.T) {
-	sent := Hello{Drawn: Drawn{math.MaxUint64, math.MaxUint64, math.MaxUint64}, Experience: Experience{Number: 9, Kind: 255, Bytes: [Carriers]int64{1e15, 1e15, 1e15, 1e15}}}
+	sent := Hello{Drawn: Drawn{Base: math.MaxUint64, Upper: math.MaxUint64, Replayed: math.MaxUint64}, Experience: Experience{Number: 9, Kind: 255, Bytes: [Carriers]int64{1e15, 1e15, 1e15, 1e15}}}
 	for _, d := range sent.Experience.times() {
 		*d = 2 * LongestExperience
 	}

@@ -48,6 +48,7 @@ var core = map[string]int{
 	"peer/status":     7,
 	"peer/cdn":        8,
 	"peer/fetch":      8,
+	"peer/files":      8,
 	"peer/neighbours": 8,
 	"peer/playout":    8,
 	"peer/quality":    8,

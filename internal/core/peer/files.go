@@ -1,0 +1,41 @@
+package peer
+
+// The side of a peer that faces somebody else's player, in a sliced stream. It needs [Config.Files].
+
+import (
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/cdn"
+	"layermesh/internal/core/peer/files"
+)
+
+// Want begins the wait for a file, or moves its deadline: the local time by which the player needs all of it.
+// The wait ends in one call of [files.Driver.Done], which may come before Want returns.
+func (p *Peer) Want(now mesh.Time, name string, deadline mesh.Time) {
+	p.shelf.Want(now, name, deadline)
+	p.serveFiles(now)
+}
+
+// Unwant ends the wait for a file, with no result.
+func (p *Peer) Unwant(_ mesh.Time, name string) { p.shelf.Unwant(name) }
+
+// AnswerRange ends a request. The body is never written to again, so the peer may keep it.
+func (p *Peer) AnswerRange(now mesh.Time, r files.Range, outcome files.Outcome, body []byte) {
+	p.shelf.Answer(now, r, outcome, body)
+	p.serveFiles(now)
+}
+
+func (p *Peer) serveFiles(now mesh.Time) {
+	if p.cfg.Files != nil {
+		p.shelf.Round(now, p.parents.Alive(now) > 0 && p.aim() > 0)
+	}
+}
+
+// drawn returns the viewer's dealings with a CDN, by either road.
+func (p *Peer) drawn() cdn.Stats {
+	s := p.Sources.parent.Stats()
+	if p.cfg.Files != nil {
+		s.Drawn = p.shelf.Stats().Drawn
+		s.FromCDN = int64(s.Drawn.Base)
+	}
+	return s
+}

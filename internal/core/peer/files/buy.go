@@ -1,0 +1,144 @@
+package files
+
+// When to stop waiting for the mesh, and which ranges to buy then.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// A range is bought when margin times what its bytes should take is left, beyond a round trip and slack.
+	margin = 1.3
+	slack  = 100 * time.Millisecond
+	// Parents are asked for no more for drain before that, so that what they have yet to send is not bought too.
+	drain = 120 * time.Millisecond
+	// Nothing is waited for once no manifest has come for silence segments.
+	silence = 1.5
+	// The player may hear of a file before the mesh does, by up to manifestWait.
+	manifestWait = 2 * time.Second
+	// The aim for a segment has settled by settledAge.
+	settledAge = 0.3
+)
+
+// NextWake returns when [Shelf.Round] has something to do, unless the mesh brings more first.
+func (s *Shelf) NextWake() mesh.Time { return s.wake }
+
+// Round buys what is due, and hands over what is whole. It should be called several times a second, and after any other call.
+// Fed says that the viewer has parents and a place.
+func (s *Shelf) Round(now mesh.Time, fed bool) {
+	s.wake = mesh.Never
+	for _, w := range slices.Clone(s.wants) {
+		if w.file == nil && !s.useless {
+			w.meet(s.find(w.name))
+		}
+		if w.file != nil {
+			s.complete(now, w, fed)
+		} else if !fed || !s.proven || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
+			s.finish(w, Result{Verdict: NotCarried})
+		}
+	}
+}
+
+// come reports whether a time has, and otherwise has the viewer woken then.
+func (s *Shelf) come(now, at mesh.Time) bool {
+	if now < at {
+		s.wake = min(s.wake, at)
+	}
+	return now >= at
+}
+
+func (s *Shelf) usualSize() int {
+	f := s.Window.Format()
+	return int(f.Rate(stream.MaxLayers) * f.Segment.Seconds())
+}
+
+// lastMoment returns until when a want can wait for the mesh, if so many bytes are to come from the CDN.
+func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
+	for _, earlier := range s.wants[:slices.Index(s.wants, w)] {
+		for _, r := range earlier.open {
+			bytes += r.To - r.From
+		}
+	}
+	needed := slack + s.speed.trip + time.Duration(margin*float64(s.speed.time(bytes)))
+	return min(w.deadline-needed, s.heardAt+time.Duration(silence*float64(s.Window.Format().Segment)))
+}
+
+// complete takes a want whose manifest has come one step on.
+func (s *Shelf) complete(now mesh.Time, w *want, fed bool) {
+	inFlight := s.gather(w.file)
+	missing := (w.blocks()&^w.have | w.end()) &^ w.bought
+	if !s.proven {
+		missing = w.blocks() &^ w.bought
+	}
+	if missing == 0 {
+		if len(w.open) == 0 {
+			s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
+		}
+		return
+	}
+	front, back := w.split(missing)
+	if fed && inFlight && s.proven && s.Clock.Known() && s.expects(now, w, missing) {
+		at := s.lastMoment(w, w.size(front|back))
+		if s.come(now, at-drain) {
+			s.Window.SetElsewhere(w.Seq, w.blocks())
+		} else {
+			s.Window.SetElsewhere(w.Seq, w.bought|w.end())
+		}
+		if !s.come(now, at) {
+			return
+		}
+	}
+	if inFlight {
+		s.Window.SetElsewhere(w.Seq, w.blocks())
+	}
+	s.buy(now, w, front)
+	s.buy(now, w, back)
+}
+
+// expects reports whether the mesh is still being asked for any of some blocks, or may yet be.
+func (s *Shelf) expects(now mesh.Time, w *want, missing stream.Set) bool {
+	missing &^= w.end()
+	return missing&w.Upto(s.Window.Aim(w.Seq)) != 0 || missing != 0 && s.Clock.Age(now, w.Manifest) < settledAge
+}
+
+func (s *Shelf) buy(now mesh.Time, w *want, blocks stream.Set) {
+	if blocks != 0 {
+		s.stats.Ranges++
+		s.Driver.GetRange(w.ask(now, blocks))
+	}
+}
+
+const (
+	// Each answer counts for one part in sampleDivisor.
+	sampleDivisor = 4
+	// Until an answer is quicker, a round trip is taken to be firstTrip.
+	firstTrip = 100 * time.Millisecond
+)
+
+// speed is how soon the CDN answers.
+type speed struct {
+	trip time.Duration
+	rate float64 // bytes a second, after that
+}
+
+// measure takes in an answer. One that is mostly a round trip says little of the rate, and any other says little of the trip.
+func (s *speed) measure(took time.Duration, bytes int) {
+	s.trip = min(cmp.Or(s.trip, firstTrip), took)
+	sample := float64(bytes) / max(took-s.trip, took/2, time.Millisecond).Seconds()
+	if expected := s.time(bytes); s.rate == 0 {
+		s.rate = sample
+	} else if expected < s.trip {
+		s.trip += (max(took-expected, took/2) - s.trip) / sampleDivisor
+	} else {
+		s.rate = min(s.rate+(sample-s.rate)/sampleDivisor, 2*sample)
+	}
+}
+
+func (s *speed) time(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / max(s.rate, 1) * float64(time.Second))
+}

@@ -1,0 +1,101 @@
+package files
+
+import (
+	"math/bits"
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+)
+
+const (
+	// At least leastEnd bytes of each come from the CDN, since the very last may be padding.
+	leastEnd = 4096
+	// A second request is worth it to leave out splitWorth bytes that are held.
+	splitWorth = 30_000
+)
+
+// file outlasts its segment's place in the window.
+type file struct {
+	stream.Segment
+	have stream.Set
+}
+
+func (f *file) put(piece int, block []byte) {
+	f.Pieces[piece], f.have = block, f.have|stream.Only(piece)
+}
+
+func (f *file) blocks() stream.Set {
+	return f.Upto(stream.MaxLayers) &^ stream.Only(stream.ManifestPiece)
+}
+
+// end returns the blocks that are never taken from the mesh.
+func (f *file) end() (blocks stream.Set) {
+	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < leastEnd; piece-- {
+		blocks, bytes = blocks|stream.Only(piece), bytes+f.Len(piece)
+	}
+	return blocks
+}
+
+// span returns the range from the first of some blocks to the last.
+func (f *file) span(blocks stream.Set) Range {
+	first, beyond := bits.TrailingZeros64(uint64(blocks)), bits.Len64(uint64(blocks))
+	return Range{f.File(), f.Offset(first), f.Offset(beyond), beyond == f.Manifest.Pieces()}
+}
+
+func (f *file) size(blocks stream.Set) (bytes int) {
+	for piece := range blocks.All() {
+		bytes += f.Len(piece)
+	}
+	return bytes
+}
+
+// split returns the one or two runs of blocks that cover those which are missing. Two leave out the longest run that is held.
+func (f *file) split(missing stream.Set) (front, back stream.Set) {
+	widest := splitWorth
+	for piece := range missing.All() {
+		before := missing & (stream.Only(piece) - 1)
+		if gap := f.Offset(piece) - f.Offset(max(bits.Len64(uint64(before)), 1)); before != 0 && gap > widest {
+			widest, front = gap, before
+		}
+	}
+	return front.Hull(), (missing &^ front).Hull()
+}
+
+// want is a file that the player waits for.
+type want struct {
+	name            string
+	asked, deadline mesh.Time
+	*file                      // nil until its manifest has come
+	bought          stream.Set // the blocks that have been asked of the CDN
+	open            []request
+	fromCDN         int
+}
+
+type request struct {
+	Range
+	blocks stream.Set
+	at     mesh.Time
+}
+
+func (w *want) move(deadline mesh.Time) { w.deadline = deadline }
+
+func (w *want) meet(f *file) { w.file = f }
+
+// ask opens a request for a run of blocks.
+func (w *want) ask(now mesh.Time, blocks stream.Set) Range {
+	r := request{w.span(blocks), blocks, now}
+	w.open, w.bought = append(w.open, r), w.bought|blocks
+	return r.Range
+}
+
+// answered closes one, if it is open.
+func (w *want) answered(to Range, bytes int) (r request, open bool) {
+	i := slices.IndexFunc(w.open, func(r request) bool { return r.Range == to })
+	if i < 0 {
+		return r, false
+	}
+	r = w.open[i]
+	w.open, w.fromCDN = slices.Delete(w.open, i, i+1), w.fromCDN+bytes
+	return r, true
+}

@@ -1,0 +1,270 @@
+package files_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/files"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/script"
+)
+
+const (
+	ms   = time.Millisecond
+	s    = time.Second
+	size = 750_000
+	trip = 40 * ms
+	rate = 20 * mesh.Mbps
+)
+
+var format = stream.Format{Segment: 2 * s, Delay: 6 * s, Ladder: stream.SlicedLadder(3000), Sliced: true}
+
+// home is a shelf, a CDN and a player. The test plays the mesh.
+type home struct {
+	*testing.T
+	*files.Shelf
+	now    mesh.Time
+	seq    uint32
+	cdn    map[string][]byte
+	answer func(r files.Range) (files.Outcome, []byte)
+	open   map[files.Range]mesh.Time
+	asked  []files.Range
+	done   map[string]files.Result
+	alone  bool
+}
+
+func newHome(t *testing.T) *home {
+	h := &home{T: t, now: script.Start, cdn: map[string][]byte{}, open: map[files.Range]mesh.Time{}, done: map[string]files.Result{}}
+	h.answer = func(r files.Range) (files.Outcome, []byte) {
+		if r.Last {
+			return files.Partial, h.cdn[r.Name][r.From:]
+		}
+		return files.Partial, h.cdn[r.Name][r.From:r.To]
+	}
+	c := new(clock.Clock)
+	c.SetSegment(format.Segment)
+	c.SetDelay(format.Delay)
+	c.ObserveRange(mesh.Tracker(0), h.now-trip, h.now, 0, h.now, h.now)
+	h.Shelf = files.New(files.Config{
+		Driver: h, Verifier: script.Final().Identity, Rand: rand.New(rand.NewPCG(1, 2)), Clock: c, Window: window.New(new(serving.Cache)),
+		Fetched: func(_, _ mesh.Time, _ []byte) {},
+	})
+	return h
+}
+
+// proven returns a home whose first file has come from the CDN.
+func proven(t *testing.T) *home {
+	h := newHome(t)
+	h.get(h.sign(size), s)
+	h.asked = nil
+	return h
+}
+
+// sign has the CDN and the origin publish a file.
+func (h *home) sign(bytes int) stream.Segment {
+	h.seq++
+	name, file := fmt.Sprint(h.seq, ".m4s"), make([]byte, bytes)
+	rand.NewChaCha8([32]byte{byte(h.seq)}).Read(file)
+	h.cdn[name] = slices.Clone(file)
+	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(name)}
+	seg, err := heading.Sign(script.Final().PrivateKey(), "final", stream.Slice(file))
+	if err != nil {
+		h.Fatal(err)
+	}
+	if !h.Window.IsOpen() {
+		h.Window.Open(seg.Manifest)
+	}
+	h.Window.MoveTo(h.seq)
+	h.Window.Add(seg.Manifest, stream.Slices)
+	h.Add(h.now, seg.Manifest)
+	return seg
+}
+
+// bring has the mesh bring some blocks.
+func (h *home) bring(seg stream.Segment, blocks stream.Set) stream.Segment {
+	for piece := range (blocks & seg.Upto(stream.Slices)).All() {
+		h.Window.Put(seg.Seq, piece, seg.Pieces[piece])
+	}
+	return seg
+}
+
+// get asks for a file, and returns its result and how long that took.
+func (h *home) get(seg stream.Segment, within time.Duration) (files.Result, time.Duration) {
+	return h.getName(seg.File(), within)
+}
+
+func (h *home) getName(name string, within time.Duration) (files.Result, time.Duration) {
+	h.Helper()
+	began := h.now
+	delete(h.done, name)
+	for h.Want(h.now, name, h.now+within); h.now < began+time.Minute; h.now += 10 * ms {
+		for _, r := range h.asked {
+			if at, open := h.open[r]; open && at <= h.now {
+				delete(h.open, r)
+				outcome, body := h.answer(r)
+				h.Answer(h.now, r, outcome, body)
+			}
+		}
+		h.Round(h.now, !h.alone)
+		if r, ok := h.done[name]; ok {
+			if r.Blocks != nil && !bytes.Equal(slices.Concat(r.Blocks...), h.cdn[name]) {
+				h.Errorf("%s is not what the CDN has", name)
+			}
+			return r, h.now - began
+		}
+	}
+	h.Fatalf("%s had no result", name)
+	return files.Result{}, 0
+}
+
+func (h *home) GetRange(r files.Range) {
+	h.asked, h.open[r] = append(h.asked, r), h.now+trip+time.Duration(float64(r.To-r.From)/rate*float64(s))
+}
+
+func (h *home) CancelRange(r files.Range) { delete(h.open, r) }
+
+func (h *home) Done(r files.Result) {
+	if _, twice := h.done[r.Name]; twice {
+		h.Errorf("%s had two results", r.Name)
+	}
+	h.done[r.Name] = r
+}
+
+const all = ^stream.Set(0)
+
+func TestTheFirstFileComesWholeFromTheCDNAndThenOnlyTheEndOfEach(t *testing.T) {
+	h := newHome(t)
+	if r, took := h.get(h.bring(h.sign(size), all), 5*s); r.Verdict != files.Whole || r.FromCDN != size || r.FromMesh != 0 || took > s/2 {
+		t.Errorf("the first took %v: %d from the CDN", took, r.FromCDN)
+	}
+	r, took := h.get(h.bring(h.sign(size), all), 5*s)
+	if r.Verdict != files.Whole || r.FromCDN < 4096 || r.FromCDN > size/40 || r.FromMesh+r.FromCDN != size || took > 2*trip {
+		t.Errorf("the second took %v: %d from the CDN", took, r.FromCDN)
+	}
+	if d := h.Stats().Drawn; int(d.Files-d.Base) != r.FromMesh {
+		t.Errorf("it reports %+v, and saved %d", d, r.FromMesh)
+	}
+}
+
+func TestFilesOfEverySizeComeWhole(t *testing.T) {
+	h := proven(t)
+	for _, bytes := range []int{1, 9, 5000, 5_250_000, stream.MaxSegmentBytes} {
+		seg := h.sign(bytes)
+		if r, _ := h.get(h.bring(seg, seg.Upto(3)), 3*s); r.Verdict != files.Whole {
+			t.Errorf("%d bytes: verdict %d", bytes, r.Verdict)
+		}
+	}
+}
+
+func TestTheMeshIsWaitedForUntilTheRestOnlyJustComesInTime(t *testing.T) {
+	h := proven(t)
+	seg := h.sign(size)
+	r, took := h.get(h.bring(seg, seg.Upto(4)), 2500*ms)
+	if r.Verdict != files.Whole || len(h.asked) > 2 || r.FromMesh+r.FromCDN != size || took < 2*s || took > 2500*ms {
+		t.Errorf("after %v and %v, it had %d from the CDN", took, h.asked, r.FromCDN)
+	}
+}
+
+func TestTwoRangesLeaveOutTheLongestRunThatIsHeld(t *testing.T) {
+	h := proven(t)
+	seg := h.sign(size)
+	if r, _ := h.get(h.bring(seg, seg.Upto(7)&^0b10100), 0); r.Verdict != files.Whole || len(h.asked) != 2 || r.FromCDN > size/5 {
+		t.Errorf("it asked for %v", h.asked)
+	}
+}
+
+func TestAViewerIsNeverGivenWhatItsCDNWouldNotGiveIt(t *testing.T) {
+	for name, change := range map[string]func([]byte) []byte{
+		"another end": func(b []byte) []byte { b[len(b)-4000]++; return b },
+		"longer":      func(b []byte) []byte { return append(b, 0) },
+		"shorter":     func(b []byte) []byte { return b[:len(b)-1] },
+	} {
+		h := proven(t)
+		seg := h.bring(h.sign(size), all)
+		h.cdn[seg.File()] = change(h.cdn[seg.File()])
+		if r, _ := h.get(seg, 5*s); r.Verdict != files.Differs || r.Blocks != nil {
+			t.Errorf("%s: verdict %d", name, r.Verdict)
+		}
+		if r, took := h.get(h.bring(h.sign(size), all), 5*s); r.Verdict != files.NotCarried || took > 0 {
+			t.Errorf("%s: the next had verdict %d, after %v", name, r.Verdict, took)
+		}
+	}
+	h := newHome(t)
+	seg := h.bring(h.sign(size), all)
+	h.cdn[seg.File()][size/2]++
+	if r, _ := h.get(seg, 5*s); r.Verdict != files.Differs {
+		t.Errorf("a mark amid the first file had verdict %d", r.Verdict)
+	}
+}
+
+func TestEachWantNeedsTheCDNsConsent(t *testing.T) {
+	h := proven(t)
+	seg := h.bring(h.sign(size), all)
+	h.get(seg, s)
+	h.answer = func(files.Range) (files.Outcome, []byte) { return files.Failed, nil }
+	if r, _ := h.get(seg, s); r.Verdict != files.Unanswered || r.Blocks != nil {
+		t.Errorf("verdict %d", r.Verdict)
+	}
+}
+
+func TestACDNThatIgnoresRangesCostsOneFileNoTime(t *testing.T) {
+	h := proven(t)
+	h.answer = func(r files.Range) (files.Outcome, []byte) { return files.Entire, h.cdn[r.Name] }
+	if r, _ := h.get(h.bring(h.sign(size), all), s); r.Verdict != files.NoRanges || r.Blocks == nil {
+		t.Errorf("verdict %d", r.Verdict)
+	}
+}
+
+func TestNothingIsBoughtUnlessThePlayerAsks(t *testing.T) {
+	h := proven(t)
+	seg := h.sign(size)
+	h.Want(h.now, seg.File(), h.now+5*s)
+	h.Unwant(seg.File())
+	if h.Round(h.now+5*s, true); len(h.asked) > 0 || len(h.done) > 1 {
+		t.Errorf("it asked for %v", h.asked)
+	}
+}
+
+func TestAPlayerThatAsksLateStillHasWhatTheMeshBrought(t *testing.T) {
+	h := proven(t)
+	seg := h.bring(h.sign(size), all)
+	h.Keep(seg.Seq)
+	h.sign(size)
+	if r, took := h.get(seg, 5*s); r.FromCDN > size/40 || took > 2*trip {
+		t.Errorf("it took %v: %d from the CDN", took, r.FromCDN)
+	}
+}
+
+func TestNothingIsWaitedForOnceManifestsHaveStopped(t *testing.T) {
+	h := proven(t)
+	if _, took := h.get(h.sign(size), 20*s); took > 3*format.Segment/2+s/2 {
+		t.Errorf("a signed file took %v", took)
+	}
+	if r, took := h.getName("later.m4s", 20*s); r.Verdict != files.NotCarried || took > 0 {
+		t.Errorf("the next had verdict %d, after %v", r.Verdict, took)
+	}
+}
+
+func TestAFileThatIsNotYetSignedIsWaitedForBriefly(t *testing.T) {
+	h := proven(t)
+	h.Want(h.now, "2.m4s", h.now+5*s)
+	h.Round(h.now, true)
+	if r, _ := h.get(h.bring(h.sign(size), all), 5*s); r.FromMesh == 0 {
+		t.Errorf("verdict %d", r.Verdict)
+	}
+	if r, took := h.getName("advert.m4s", s); r.Verdict != files.NotCarried || took > 700*ms {
+		t.Errorf("an advert had verdict %d, after %v", r.Verdict, took)
+	}
+	h.alone = true
+	if _, took := h.get(h.sign(size), 5*s); took > s/2 {
+		t.Errorf("with no parent, a file took %v", took)
+	}
+}

@@ -1,0 +1,181 @@
+package files
+
+// The files that are held, and those that the player waits for.
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/clock"
+	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/stream"
+)
+
+// A file is kept until keptSegments more have fallen due, since a player may be further behind than the mesh.
+const keptSegments = 3
+
+// Config is what a [Shelf] works with.
+type Config struct {
+	Driver   Driver
+	Verifier stream.Verifier
+	Rand     *rand.Rand
+	Clock    *clock.Clock
+	Window   *window.Window
+	Fetched  func(now, asked mesh.Time, body []byte) // counts an answer against the download
+}
+
+// Shelf is one viewer's files.
+type Shelf struct {
+	Config
+	files   []*file // in the order of their manifests' coming
+	wants   []*want // oldest first
+	heardAt mesh.Time
+	proven  bool // a whole file from the CDN has matched its manifest
+	useless bool // the CDN differs, or ignores ranges
+	speed   speed
+	wake    mesh.Time
+	stats   Stats
+}
+
+// New returns the shelf of a viewer that has just arrived.
+func New(cfg Config) *Shelf { return &Shelf{Config: cfg, wake: mesh.Never} }
+
+// Stats returns a summary.
+func (s *Shelf) Stats() Stats { return s.stats }
+
+// Add takes in a manifest that has been put in the window.
+func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
+	if m == s.Window.Newest() {
+		s.heardAt = now
+	}
+	if m.File() != "" && m.Pieces() > 1 {
+		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}}
+		s.files = append(s.files[max(len(s.files)-m.Format.Window()-keptSegments, 0):], f)
+		s.Window.SetElsewhere(m.Seq, f.end())
+	}
+}
+
+// Keep takes what the mesh has brought of a segment that is about to leave the window.
+func (s *Shelf) Keep(seq uint32) {
+	for _, f := range s.files {
+		if f.Seq == seq {
+			s.gather(f)
+		}
+	}
+}
+
+// gather brings a file up to date, and reports whether the mesh may yet bring more of it.
+func (s *Shelf) gather(f *file) (inFlight bool) {
+	slot := s.Window.Slot(f.Seq)
+	if slot == nil || slot.Manifest != f.Manifest {
+		return false
+	}
+	for piece := range (slot.Have &^ f.have).All() {
+		f.put(piece, slot.Pieces[piece])
+	}
+	return true
+}
+
+// find returns the newest file of a name, or nil.
+func (s *Shelf) find(name string) (found *file) {
+	for _, f := range s.files {
+		if string(f.Extras) == name && (found == nil || f.Seq > found.Seq) {
+			found = f
+		}
+	}
+	return found
+}
+
+// Want begins the wait for a file, or moves its deadline: the local time by which the player needs all of it.
+func (s *Shelf) Want(now mesh.Time, name string, deadline mesh.Time) {
+	if w := s.wanted(name); w != nil {
+		w.move(deadline)
+	} else {
+		s.wants = append(s.wants, &want{name: name, asked: now, deadline: deadline})
+	}
+}
+
+// Unwant ends the wait for a file, with no result.
+func (s *Shelf) Unwant(name string) {
+	if w := s.wanted(name); w != nil {
+		s.drop(w)
+	}
+}
+
+// Close ends every wait, and carries no more files.
+func (s *Shelf) Close() {
+	for s.useless = true; len(s.wants) > 0; {
+		s.finish(s.wants[0], Result{Verdict: NotCarried})
+	}
+}
+
+func (s *Shelf) wanted(name string) *want {
+	if i := slices.IndexFunc(s.wants, func(w *want) bool { return w.name == name }); i >= 0 {
+		return s.wants[i]
+	}
+	return nil
+}
+
+func (s *Shelf) drop(w *want) {
+	s.wants = slices.DeleteFunc(s.wants, func(other *want) bool { return other == w })
+	for _, r := range w.open {
+		s.Driver.CancelRange(r.Range)
+		s.stats.Drawn.Base += uint64(r.To - r.From) // it may all have been sent
+	}
+}
+
+func (s *Shelf) finish(w *want, r Result) {
+	s.drop(w)
+	for _, block := range r.Blocks {
+		s.stats.Drawn.Files += uint64(len(block))
+	}
+	r.Name, r.FromCDN = w.name, w.fromCDN
+	s.Driver.Done(r)
+}
+
+// Answer ends a request.
+func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
+	w := s.wanted(to.Name)
+	if w == nil {
+		return
+	}
+	r, open := w.answered(to, len(body))
+	if !open {
+		return
+	} else if outcome == Failed {
+		s.finish(w, Result{Verdict: Unanswered})
+		return
+	}
+	s.Fetched(now, r.at, body)
+	s.speed.measure(now-r.at, len(body))
+	s.stats.Drawn.Base += uint64(len(body))
+	switch whole := r.blocks == w.blocks(); {
+	case outcome == Entire && !whole:
+		s.finish(w, Result{Verdict: NoRanges, Blocks: [][]byte{body}})
+		s.Close()
+	case !s.take(w.file, r, body):
+		s.finish(w, Result{Verdict: Differs})
+		s.Close()
+	case whole:
+		s.proven = true
+	}
+}
+
+// take keeps the blocks of an answer, for the player and for children, and reports whether it is all as signed.
+func (s *Shelf) take(f *file, r request, body []byte) bool {
+	if len(body) != r.To-r.From {
+		return false
+	}
+	inFlight := s.gather(f)
+	for piece := range r.blocks.All() {
+		block := s.Verifier.Join(f.Manifest, piece, [][]byte{body[:f.Len(piece)]})
+		if body = body[f.Len(piece):]; !s.Verifier.Check(f.Manifest, piece, block) {
+			return false
+		}
+		if f.put(piece, block); inFlight {
+			s.Window.Put(f.Seq, piece, block)
+		}
+	}
+	return true
+}
