@@ -51,8 +51,8 @@ func (c *swarmCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if s.CDN.Fill != "" {
-		return errors.New("a swarm has no CDN; run this scenario with 'layermesh sim', or remove its [cdn] table")
+	if s.NeedsSimulator() {
+		return errors.New("a swarm has no CDN, sites or providers; run this scenario with 'layermesh sim', or remove those tables")
 	}
 	cfg := swarm.Config{Plan: s.Plan(), Secret: c.Secret, Scheduler: c.Scheduler, Out: c.Out, Data: cmp.Or(c.Data, c.Out), Wait: c.Wait, MaxWrites: int(c.MaxWrites)}
 	cfg.Gateway, cfg.Tune, cfg.Short = c.Gateway, published.Tune(c.Scheduler), c.Short

@@ -18,6 +18,8 @@ type Plan struct {
 	Audience []Viewer
 	// OriginRTT is the origin's end of a round trip: the middle of the range.
 	OriginRTT time.Duration
+	// Sites and Providers are each one of the scenario's, in the order of their numbers.
+	Sites, Providers []Place
 }
 
 // Viewer is one member of the audience, and all that will happen to it.
@@ -34,6 +36,18 @@ type Viewer struct {
 	Rates      []Rate
 	Pauses     []Span // in order, without overlaps
 	Partitions []Side
+
+	Site, Provider Seat
+	// Trials are the times at which it crashes if it has been fetching from outside its site, in order.
+	Trials []time.Duration
+}
+
+// NextTrial returns the first of those from some time on, or [mesh.Never].
+func (v *Viewer) NextTrial(from time.Duration) time.Duration {
+	if i, _ := slices.BinarySearch(v.Trials, from); i < len(v.Trials) {
+		return v.Trials[i]
+	}
+	return mesh.Never
 }
 
 // Exit is how a viewer goes.
@@ -100,6 +114,9 @@ func (p *Plan) Unreachable(a, b mesh.Addr) bool {
 	if va == nil || vb == nil {
 		v := cmp.Or(va, vb)
 		return v != nil && v.Class.NAT == Blocked && !a.IsTracker() && !b.IsTracker()
+	}
+	if va.Site.Shares(vb.Site) && va.Class.NAT != Blocked && vb.Class.NAT != Blocked {
+		return va.Site.Place(p.Sites).Split
 	}
 	if !va.Class.NAT.Meets(vb.Class.NAT) {
 		return true

@@ -30,6 +30,9 @@ func (s *Scenario) Plan() *Plan {
 	for i := range p.Audience {
 		p.Audience[i].ID = i
 	}
+	if s.HasPlaces() {
+		p.locate(generator(-1))
+	}
 
 	slices.SortStableFunc(others, func(i, j int) int { return cmp.Compare(s.Events[i].AtS, s.Events[j].AtS) })
 	throttles := map[*Viewer][]throttle{}
@@ -99,6 +102,10 @@ type throttle struct {
 // strike applies the i'th event to the viewers that it picks.
 func (p *Plan) strike(i int, rng *rand.Rand, throttles map[*Viewer][]throttle) {
 	e, unchanged := p.Events[i], 1.0
+	if e.Pick == PickImporters {
+		p.try(seconds(e.AtS))
+		return
+	}
 	picked := p.pick(e, rng)
 	for k, v := range picked {
 		span := Span{e.time(k, len(picked)), p.Duration()}
@@ -124,12 +131,21 @@ func (p *Plan) strike(i int, rng *rand.Rand, throttles map[*Viewer][]throttle) {
 	}
 }
 
+// try gives a trial to every viewer that is in a site at a time.
+func (p *Plan) try(at time.Duration) {
+	for i := range p.Audience {
+		if v := &p.Audience[i]; v.Site.Number != 0 && v.Join < at {
+			v.Trials = append(v.Trials, at)
+		}
+	}
+}
+
 // pick returns the viewers that an event strikes, in the order that it does.
 func (p *Plan) pick(e Event, rng *rand.Rand) []*Viewer {
 	at := seconds(e.AtS)
 	var pool []*Viewer
 	for i := range p.Audience {
-		if v := &p.Audience[i]; v.Join <= at && at < v.Leave && e.MayPick(v.Class.Name) {
+		if v := &p.Audience[i]; v.Join <= at && at < v.Leave && e.MayPick(v.Class.Name, v.Provider.Number) {
 			pool = append(pool, v)
 		}
 	}

@@ -30,6 +30,8 @@ type Scenario struct {
 	CDN         CDN      `toml:"cdn,omitempty"`
 	Network     Network  `toml:"network"`
 	Classes     []Class  `toml:"class"`
+	Sites       []Places `toml:"site,omitempty"`
+	Providers   []Places `toml:"provider,omitempty"`
 	Events      []Event  `toml:"event,omitempty"`
 }
 
@@ -165,9 +167,9 @@ type Event struct {
 	ForS           float64  `toml:"for_s,omitempty"` // a throttle or an origin_loss without it lasts for good
 }
 
-// MayPick reports whether the event can strike viewers of a class.
-func (e Event) MayPick(class string) bool {
-	return e.Pick == "" || e.Pick == PickRandom || e.Pick == PickFastest || e.Pick == class
+// MayPick reports whether the event can strike viewers of a class, in the provider of some number.
+func (e Event) MayPick(class string, provider int) bool {
+	return e.Pick == PickProvider && provider == 1 || e.Pick == "" || e.Pick == PickRandom || e.Pick == PickFastest || e.Pick == class
 }
 
 // Action is what an event does.
@@ -194,10 +196,12 @@ func (a Action) strikesViewers() bool { return !a.StrikesOrigin() && a != CDNOut
 
 // Values of [Event.Pick] and [Event.How].
 const (
-	PickRandom  = "random"
-	PickFastest = "fastest"
-	HowCrash    = "crash"
-	HowBye      = "bye"
+	PickRandom    = "random"
+	PickFastest   = "fastest"
+	PickProvider  = "first_provider" // which is the largest of its table
+	PickImporters = "importers"      // those who turn out to be fetching from outside their sites
+	HowCrash      = "crash"
+	HowBye        = "bye"
 
 	PickLeader   = "leader"
 	PickFollower = "follower"

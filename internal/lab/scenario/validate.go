@@ -100,12 +100,15 @@ func (s *Scenario) Validate() error {
 	c.within("clock_skew_ms", s.Network.ClockSkewMs, 0, maxSeconds*1000)
 
 	classes := c.classes(s.Classes)
+	c.places(s, "site", s.Sites, classes)
+	c.places(s, "provider", s.Providers, classes)
 	audience := float64(s.Viewers)
 	for i, e := range s.Events {
 		c.table = fmt.Sprintf("[[event]] %d: ", i+1)
 		c.event(e, classes)
 		c.that(e.Do != OriginLoss || s.Members() >= 3, "origin_loss needs a group; set members = 3 in [origin], or use origin_crash")
 		c.that(e.Do != CDNOutage || s.CDN.Fill != "", "cdn_outage needs a CDN; add a [cdn] table, or remove the event")
+		c.placed(s, e)
 		if e.Do == Join {
 			audience += e.Share * float64(s.Viewers)
 			c.that(audience <= maxViewers, "share takes the audience past %d; lower it", maxViewers)
@@ -119,7 +122,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 	total := 0.0
 	for i, class := range classes {
 		c.table = fmt.Sprintf("[[class]] %d: ", i+1)
-		taken := append([]string{"", PickRandom, PickFastest}, names...)
+		taken := append([]string{"", PickRandom, PickFastest, PickProvider, PickImporters}, names...)
 		c.that(!slices.Contains(taken, class.Name), "name is %q; give the class a name of its own", class.Name)
 		c.within("share", class.Share, 0, 1)
 		c.pair("upload_mbps", class.UploadMbps, minMbps, maxMbps)
@@ -155,7 +158,7 @@ func (c *checker) event(e Event, classes []string) {
 	if e.Do == OriginLoss {
 		oneOf(c, "pick", e.Pick, PickLeader, PickFollower)
 	} else if given("pick", e.Pick != "") {
-		oneOf(c, "pick", e.Pick, append([]string{PickRandom, PickFastest}, classes...)...)
+		oneOf(c, "pick", e.Pick, slices.Concat([]string{PickRandom, PickFastest}, classes, []string{PickProvider, PickImporters})...)
 	}
 	if e.Do == OriginLoss {
 		oneOf(c, "how", cmp.Or(e.How, HowCrash), Losses...)

@@ -88,7 +88,7 @@ func (s *scorer) auditLeavers(e scenario.Event) {
 	var candidates []*record.Viewer
 	at := math.Round(e.AtS * 1000) // 32.31 s comes to a hair over 32,310 ms
 	for _, v := range s.Viewers {
-		if v.JoinedMs <= at && at <= v.LeftMs && e.MayPick(v.Class) {
+		if v.JoinedMs <= at && at <= v.LeftMs && e.MayPick(v.Class, v.Provider) {
 			candidates = append(candidates, v)
 		}
 	}

@@ -20,6 +20,9 @@ var Glossary = []Term{
 	{"efficiency_worst_10s", "the same, over the worst ten segments in a row"},
 	{"quality", "bits played on time, from wherever, of the most that the downloads allowed"},
 	{"cdn_share", "video fetched from the CDN, for each byte played"},
+	{"crossing_share", "video that entered providers needlessly, for each byte that they played"},
+	{"site_copies", "the most copies of the stream that any site drew in"},
+	{"site_copies_out", "and that any sent out"},
 	{"mean_kbps", "the rate that the average live viewer played"},
 	{"picture_kbps", "what the picture that was shown is worth, as a geometric mean"},
 	{"picture_worst_tenth_kbps", "the same, for the tenth of viewers whose picture was worst"},
@@ -99,6 +102,7 @@ func (s *scorer) summarise() {
 	s.summariseMoments(scored)
 	s.summariseOutcomes()
 	s.summariseUpload()
+	s.summarisePlaces()
 	s.summarisePicture(scored)
 }
 

@@ -48,6 +48,7 @@ type engine struct {
 	shards    []*shard
 	days      int // in each worker's calendar; a power of two
 	workers   []*worker
+	hub       *hub
 
 	_     [64]byte     // keeps what every frame reads off the cache line that workers fight over
 	taken atomic.Int64 // shards that some worker has begun today
@@ -59,7 +60,11 @@ type worker struct {
 	calendar [][]link.Packet // by the step that will need them, then by shard
 	later    []link.Packet   // beyond the calendar
 	inbox    inbox
-	_        [64]byte // keeps two workers off one cache line
+
+	crossing      [][]link.Packet // those for the shared lines, by the step in which they reach them
+	laterCrossing []link.Packet
+
+	_ [64]byte // keeps two workers off one cache line
 }
 
 func addrOf(node int) mesh.Addr {
@@ -103,8 +108,10 @@ func newEngine(world *emulate.World, nodes, workers int, end mesh.Time, spawn fu
 		e.shards = append(e.shards, s)
 	}
 	for range workers {
-		e.workers = append(e.workers, &worker{calendar: make([][]link.Packet, e.days<<e.shardBits)})
+		e.workers = append(e.workers, &worker{calendar: make([][]link.Packet, e.days<<e.shardBits), crossing: make([][]link.Packet, e.days)})
 	}
+	e.hub = &hub{engine: e}
+	e.hub.lines = link.NewHub(world, e.hub)
 	return e
 }
 
@@ -117,9 +124,18 @@ func (e *engine) nextVisit(node int, leg time.Duration, from int) int {
 	return from + period - 1 - (from+node>>e.shardBits)%period
 }
 
-// file puts a packet where the visit that needs it will look. One that would
-// arrive after the end has no such visit.
+// file takes a packet that a node has sent.
 func (e *engine) file(w *worker, p *link.Packet) {
+	if e.world.Crosses(p) {
+		e.fileCrossing(w, p)
+	} else {
+		e.post(w, p)
+	}
+}
+
+// post puts a packet where the visit that needs it will look. One that would
+// arrive after the end has no such visit.
+func (e *engine) post(w *worker, p *link.Packet) {
 	node := e.nodeAt(p.To)
 	if node < 0 || p.At >= e.end {
 		return
@@ -166,6 +182,7 @@ func (e *engine) run(between func(now mesh.Time) bool) {
 		}
 		e.work(e.workers[0])
 		working.Wait()
+		e.hub.run()
 		if !between(e.now()) {
 			return
 		}
@@ -187,10 +204,13 @@ func (e *engine) work(w *worker) {
 // refile moves into the calendar the packets that it now reaches.
 func (e *engine) refile() {
 	for _, w := range e.workers {
-		later := w.later
-		w.later = later[:0]
+		later, crossing := w.later, w.laterCrossing
+		w.later, w.laterCrossing = later[:0], crossing[:0]
 		for i := range later {
-			e.file(w, &later[i])
+			e.post(w, &later[i])
+		}
+		for i := range crossing {
+			e.fileCrossing(w, &crossing[i])
 		}
 	}
 }
