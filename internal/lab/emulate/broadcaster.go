@@ -75,6 +75,9 @@ func (s *Env) NewBroadcaster(now mesh.Time, cfg BroadcasterConfig) *Broadcaster 
 	for i, disk := range cfg.Disks {
 		b.members = append(b.members, b.newMachine(i, disk))
 	}
+	if s.packager != nil {
+		cfg.Feed = s.packager.slices
+	}
 	b.feeder = feeder{Broadcaster: b, next: len(cfg.Resume), encoder: encoder{
 		format: s.Plan.Format(), stream: s.Plan.Stream, secret: cfg.Secret, period: cfg.Period, feed: cfg.Feed, start: cfg.Start,
 	}}

@@ -73,6 +73,7 @@ type Env struct {
 	verifier *cachingVerifier
 	tickets  link.Tickets
 	cache    *cache
+	packager *packager // nil unless the stream is sliced
 }
 
 // NewEnv prepares to run a plan.
@@ -93,9 +94,13 @@ func NewEnv(plan *scenario.Plan, o Options) *Env {
 	if o.Sources == nil {
 		o.Sources = []cdn.Source{{Address: "https://cdn.example.org"}}
 	}
-	return &Env{
+	s := &Env{
 		Options: o, cache: &cache{held: map[cdn.Object]cached{}}, tickets: tickets, World: NewWorld(plan), Plan: plan, Stream: id, verifier: newCachingVerifier(id, plan.Format()),
 	}
+	if plan.Stream.Sliced {
+		s.packager = s.newPackager()
+	}
+	return s
 }
 
 func (s *Env) newLink(now mesh.Time, cfg link.Config) *link.Link {

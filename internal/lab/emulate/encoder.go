@@ -55,12 +55,15 @@ func (e *encoder) describe(n int, layers [][]byte) record.Segment {
 func (e *encoder) noise(n int) (layers [][]byte) {
 	noise := rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, e.secret, n)))
 	f := stream.Format{Ladder: e.ladderOf(n)}
+	var scale float64
 	for j, kbps := range f.Ladder {
 		if f.Omits(j) {
 			layers = append(layers, nil)
 			continue
 		}
-		scale := 1 + e.stream.SizeJitter*(2*rand.New(noise).Float64()-1)
+		if j == 0 || !e.stream.Sliced { // a file varies as a whole
+			scale = 1 + e.stream.SizeJitter*(2*rand.New(noise).Float64()-1)
+		}
 		if j > 0 {
 			scale *= e.swell(n)
 		}

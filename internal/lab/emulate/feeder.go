@@ -56,9 +56,13 @@ type handover struct {
 }
 
 func (p *process) submit(steady mesh.Time, h handover, layers [][]byte, done func(ledger.Receipt, error)) {
+	var name []byte
+	if p.feeder.format.Sliced {
+		name = strconv.AppendInt(nil, int64(h.N), 10)
+	}
 	p.ledger.Submit(steady, ledger.Handover{
 		Feed: "lab", Index: strconv.Itoa(h.N), Layers: layers, Age: p.now - p.feeder.ready(h.N), Skipped: h.Skipped, Receipt: h.Receipt, Ahead: h.Ahead,
-		Ladder: h.Ladder, Coding: p.feeder.coding(h.N),
+		Ladder: h.Ladder, Coding: p.feeder.coding(h.N), Extras: name,
 	}, done)
 }
 

@@ -42,6 +42,7 @@ type Stream struct {
 	LayersKbps []float64 `toml:"layers_kbps"`
 	SizeJitter float64   `toml:"size_jitter,omitempty"`
 	Groups     bool      `toml:"groups,omitempty"`    // the upper layers have a key frame only every 2 s
+	Sliced     bool      `toml:"sliced,omitempty"`    // the layers are slices of a CDN's files, for somebody else's player
 	MostKbps   int       `toml:"most_kbps,omitempty"` // if set, the ladder follows the audience, up to so much in all
 	Worth      []Range   `toml:"worth,omitempty"`     // pairs of a rendition's rate, and the rate of x264 that looks as good
 }
@@ -237,7 +238,7 @@ func (s *Scenario) Class(name string) *Class {
 
 // Format returns the format of the scenario's broadcast.
 func (s *Scenario) Format() stream.Format {
-	f := stream.Format{Segment: millis(s.Stream.SegmentMs), Delay: millis(s.Stream.DelayMs)}
+	f := stream.Format{Segment: millis(s.Stream.SegmentMs), Delay: millis(s.Stream.DelayMs), Sliced: s.Stream.Sliced}
 	for _, kbps := range s.Stream.LayersKbps {
 		f.Ladder = append(f.Ladder, int(math.Round(kbps)))
 	}

@@ -76,6 +76,7 @@ func (s *Scenario) Validate() error {
 	c.that(err == nil, "%v", err)
 	c.within("size_jitter", s.Stream.SizeJitter, 0, 0.99)
 	c.following(s.Stream)
+	c.sliced(s)
 
 	c.table = "[origin]: "
 	c.within("upload_mbps", s.Origin.UploadMbps, minMbps, maxMbps)
@@ -183,5 +184,12 @@ func (c *checker) event(e Event, classes []string) {
 func (c *checker) line(e Event) {
 	if e.Do == OriginLine {
 		c.within("upload_factor", *cmp.Or(e.UploadFactor, new(0.0)), 0.001, 1)
+	}
+}
+
+func (c *checker) sliced(s *Scenario) {
+	if s.Stream.Sliced {
+		c.that(s.CDN.Fill == FillAll, `sliced needs a CDN; add a [cdn] table with fill = "all"`)
+		c.that(!s.Stream.Groups && !s.Stream.Follows(), "a sliced stream has neither groups nor most_kbps; remove them")
 	}
 }

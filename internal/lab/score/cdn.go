@@ -64,3 +64,30 @@ func (s *scorer) cdnDown(w window) bool {
 		return e.Do == scenario.CDNOutage && e.AtS*1000 <= w.from && w.to <= (e.AtS+e.ForS)*1000
 	})
 }
+
+// videoShare is the most of an upload that WebRTC's headers leave for video.
+const videoShare = 0.89
+
+// summariseCDN finds what the mesh spared a CDN. The origin's bytes count against that, and so do those that were fetched in vain.
+func (s *scorer) summariseCDN(scored []*Moment) {
+	var saved, wanted, upload, requests, plays, twice, played float64
+	for _, m := range scored {
+		saved, wanted = saved+m.PlayedKbps()-m.FetchedKbps, wanted+m.CapsKbps
+		upload += m.UploadKbps - s.Scenario.Origin.UploadMbps*1000
+	}
+	first, last := scored[0], scored[len(scored)-1]
+	saved -= float64(len(scored)) * ratio(8*float64(last.SentBytes-first.SentBytes), last.AnnouncedMs-first.AnnouncedMs)
+	for i, v := range s.Viewers {
+		if v.Behaviour != scenario.Honest {
+			continue
+		}
+		for range v.Plays.All() {
+			plays++
+		}
+		requests, twice, played = requests+float64(v.CDNAsked), twice+float64(v.Received.Duplicate), played+float64(s.Outcomes[i].PlayedBytes)
+	}
+	if s.Scenario.Network.Wire == scenario.WebRTC {
+		upload *= videoShare
+	}
+	s.Figures["saving_of_bound"], s.Figures["cdn_requests"], s.Figures["duplicates"] = ratio(saved, min(wanted, upload)), ratio(requests, plays), ratio(twice, played)
+}

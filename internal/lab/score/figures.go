@@ -23,6 +23,9 @@ var Glossary = []Term{
 	{"crossing_share", "video that entered providers needlessly, for each byte that they played"},
 	{"site_copies", "the most copies of the stream that any site drew in"},
 	{"site_copies_out", "and that any sent out"},
+	{"cdn_requests", "requests to the CDN, for each segment played"},
+	{"saving_of_bound", "bytes that neither the CDN nor the origin sent, of the most that the viewers' upload could carry"},
+	{"duplicates", "video that came twice, for each byte played"},
 	{"mean_kbps", "the rate that the average live viewer played"},
 	{"picture_kbps", "what the picture that was shown is worth, as a geometric mean"},
 	{"picture_worst_tenth_kbps", "the same, for the tenth of viewers whose picture was worst"},
@@ -103,6 +106,7 @@ func (s *scorer) summarise() {
 	s.summariseOutcomes()
 	s.summariseUpload()
 	s.summarisePlaces()
+	s.summariseCDN(scored)
 	s.summarisePicture(scored)
 }
 

@@ -46,12 +46,13 @@ type Moment struct {
 
 // Served is how the live viewers fared with one segment.
 type Served struct {
-	Playing byLayers[int] // how many played so many layers, up to their caps
-	Queued  int           // those among Playing[0] who were rightly queued
-	Owed    int           // how many were owed the base
-	Missed  int           // and did not get it
-	CDNKbps float64       // how much of what they played came from the CDN
-	Changed int           // how many played more or fewer layers than just before
+	Playing     byLayers[int] // how many played so many layers, up to their caps
+	Queued      int           // those among Playing[0] who were rightly queued
+	Owed        int           // how many were owed the base
+	Missed      int           // and did not get it
+	CDNKbps     float64       // how much of what they played came from the CDN
+	FetchedKbps float64       // and all that they fetched from it, played or not
+	Changed     int           // how many played more or fewer layers than just before
 }
 
 // PlayedKbps returns what the live viewers played together.

@@ -63,6 +63,7 @@ type Result struct {
 // Stats is a summary of a viewer's files.
 type Stats struct {
 	// Drawn has the bytes of the ranges, used or not, as its Base, and those of the files that were handed over.
-	Drawn  wire.Drawn
-	Ranges int
+	Drawn wire.Drawn
+	// Duplicate is the bytes of its ranges that were held already.
+	Duplicate int64
 }

@@ -108,7 +108,6 @@ func (s *Shelf) expects(now mesh.Time, w *want, missing stream.Set) bool {
 
 func (s *Shelf) buy(now mesh.Time, w *want, blocks stream.Set) {
 	if blocks != 0 {
-		s.stats.Ranges++
 		s.Driver.GetRange(w.ask(now, blocks))
 	}
 }

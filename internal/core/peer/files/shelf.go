@@ -168,6 +168,7 @@ func (s *Shelf) take(f *file, r request, body []byte) bool {
 		return false
 	}
 	inFlight := s.gather(f)
+	s.stats.Duplicate += int64(f.size(r.blocks & f.have))
 	for piece := range r.blocks.All() {
 		block := s.Verifier.Join(f.Manifest, piece, [][]byte{body[:f.Len(piece)]})
 		if body = body[f.Len(piece):]; !s.Verifier.Check(f.Manifest, piece, block) {
