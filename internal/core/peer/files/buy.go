@@ -38,7 +38,7 @@ func (s *Shelf) Round(now mesh.Time, fed bool) {
 		}
 		if w.file != nil {
 			s.complete(now, w, fed)
-		} else if !fed || !s.proven || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
+		} else if !fed || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
 			s.finish(w, Result{Verdict: NotCarried})
 		}
 	}
@@ -64,6 +64,7 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 			bytes += r.To - r.From
 		}
 	}
+	s.speed.assume(s.Window.Format())
 	needed := slack + s.speed.trip + time.Duration(margin*float64(s.speed.time(bytes)))
 	return min(w.deadline-needed, s.heardAt+time.Duration(silence*float64(s.Window.Format().Segment)))
 }
@@ -83,7 +84,7 @@ func (s *Shelf) complete(now mesh.Time, w *want, fed bool) {
 	}
 	front, back := w.split(missing)
 	if fed && inFlight && s.proven && s.Clock.Known() && s.expects(now, w, missing) {
-		at := s.lastMoment(w, w.size(front|back))
+		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)
 		if s.come(now, at-drain) {
 			s.Window.SetElsewhere(w.Seq, w.blocks())
 		} else {
@@ -117,20 +118,30 @@ const (
 	sampleDivisor = 4
 	// Until an answer is quicker, a round trip is taken to be firstTrip.
 	firstTrip = 100 * time.Millisecond
+	// Until there is any, the CDN is taken to send firstSpeed times the stream's rate.
+	firstSpeed = 2
 )
 
 // speed is how soon the CDN answers.
 type speed struct {
-	trip time.Duration
-	rate float64 // bytes a second, after that
+	trip     time.Duration
+	rate     float64 // bytes a second, after that
+	measured bool
+}
+
+// assume stands in for a first answer. A player would not have chosen the rendition if its download did not carry it.
+func (s *speed) assume(f stream.Format) {
+	if !s.measured {
+		s.rate = max(firstSpeed*f.Rate(stream.MaxLayers), 1)
+	}
 }
 
 // measure takes in an answer. One that is mostly a round trip says little of the rate, and any other says little of the trip.
 func (s *speed) measure(took time.Duration, bytes int) {
 	s.trip = min(cmp.Or(s.trip, firstTrip), took)
 	sample := float64(bytes) / max(took-s.trip, took/2, time.Millisecond).Seconds()
-	if expected := s.time(bytes); s.rate == 0 {
-		s.rate = sample
+	if expected := s.time(bytes); !s.measured {
+		s.rate, s.measured = sample, true
 	} else if expected < s.trip {
 		s.trip += (max(took-expected, took/2) - s.trip) / sampleDivisor
 	} else {

@@ -268,3 +268,12 @@ func TestAFileThatIsNotYetSignedIsWaitedForBriefly(t *testing.T) {
 		t.Errorf("with no parent, a file took %v", took)
 	}
 }
+
+func TestAPlayerThatIsAlwaysAheadOfTheManifestsStillProvesItsCDN(t *testing.T) {
+	h := newHome(t)
+	h.sign(size)
+	h.Want(h.now, "2.m4s", h.now+5*s)
+	if h.Round(h.now, true); len(h.done) > 0 {
+		t.Errorf("it did not wait: %v", h.done)
+	}
+}
