@@ -62,6 +62,7 @@ type encodeCmd struct {
 	AllowAnySender bool `help:"Listen with no passphrase or stream key, as UDP must. Whoever can reach the port can broadcast as you."`
 
 	passthroughFlags
+	asIsFlags
 
 	Origin    []string `default:"${origin}" placeholder:"URL" help:"The origin's admin address, or those of all the members of a group, with commas between (default: ${origin})."`
 	Channel   string   `placeholder:"NAME" help:"Which of the origin's channels to feed (default: the main one)."`
@@ -96,7 +97,9 @@ func (c *encodeCmd) Run(ctx context.Context) error {
 }
 
 func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) error {
-	if c.Passthrough || len(c.Renditions) > 0 {
+	if c.AsIs {
+		return c.carryAsIs(ctx, log)
+	} else if c.Passthrough || len(c.Renditions) > 0 {
 		return c.passThrough(ctx, log)
 	}
 	for {
@@ -186,11 +189,9 @@ func placeOf(m media.Moment) ledger.Source {
 
 // consult takes from the origin what it has already decided.
 func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.Logger) (client *ingest.Client, err error) {
-	token := c.Token
-	if token == "" {
-		if token, err = ingest.ReadToken(c.TokenFile); err != nil {
-			return nil, err
-		}
+	token, err := c.token()
+	if err != nil {
+		return nil, err
 	}
 	if client, err = c.dial(token); err != nil {
 		return nil, err
@@ -246,15 +247,26 @@ func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.C
 	})
 }
 
+func (c *encodeCmd) token() (string, error) {
+	if c.Token != "" {
+		return c.Token, nil
+	}
+	return ingest.ReadToken(c.TokenFile)
+}
+
 // dial returns a client of the channel's ingest.
 func (c *encodeCmd) dial(token string) (*ingest.Client, error) {
+	if err := lineup.CheckName(cmp.Or(c.Channel, lineup.Main)); err != nil {
+		return nil, err
+	}
+	return c.dialChannel(token, c.Channel)
+}
+
+func (c *encodeCmd) dialChannel(token, name string) (*ingest.Client, error) {
 	addresses := slices.Clone(c.Origin)
-	if c.Channel != "" {
-		if err := lineup.CheckName(c.Channel); err != nil {
-			return nil, err
-		}
+	if name != "" {
 		for i, address := range addresses {
-			addresses[i] = lineup.Address(strings.TrimSpace(address), c.Channel)
+			addresses[i] = lineup.Address(strings.TrimSpace(address), name)
 		}
 	}
 	return ingest.NewClient(strings.Join(addresses, ","), token)

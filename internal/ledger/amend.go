@@ -64,7 +64,7 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (e *entry, err error) {
 		return nil, nil
 	case operators && a.Once.Until <= max(t, s.At):
 		return nil, ErrExpired
-	case operators && s.lost():
+	case operators && s.lost() && a.Topic != stream.Tracks: // a stream of files uses none of this log's numbers
 		return nil, ErrLost
 	case a.Order != nil:
 		e, err = s.obey(t, *a.Order)

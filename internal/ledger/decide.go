@@ -204,7 +204,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 		}
 		at, err = s.follow(f, t, natural, int(skipped))
 		next.Lags = s.Turn.lagsAfter(f, t, at.Due, r.came-l.turnSeen)
-	case s.covers(f, next, p):
+	case s.covers(f, h, next, p):
 		err = ErrCovered
 	case now < l.turnEnds(f, natural, p):
 		l.nextLook = min(l.nextLook, l.turnEnds(f, natural, p))

@@ -78,7 +78,14 @@ func (s Source) since(other Source) (time.Duration, bool) {
 }
 
 // covers reports whether the broadcast has already had the moment that another feed's segment shows.
-func (s *state) covers(f stream.Format, other turn, p pace) bool {
+func (s *state) covers(f stream.Format, h *Handover, other turn, p pace) bool {
+	if f.Sliced {
+		return s.coversFile(f, h.Extras, other)
+	}
+	return s.coversLayers(f, other, p)
+}
+
+func (s *state) coversLayers(f stream.Format, other turn, p pace) bool {
 	ours, theirs, dated := s.Turn.ages(other, p)
 	d, known := other.Source.since(s.Turn.Source)
 	// Whatever a take-over repeats puts the broadcast further behind its feed. Once that has added up, the next leaves some out instead.

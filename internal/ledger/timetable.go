@@ -52,16 +52,18 @@ func ceiling(f stream.Format, due mesh.Time) uint32 {
 
 // WithLadder returns a format that has a ladder: its own, or else the one that is assumed of a feed that names none.
 func WithLadder(f stream.Format) stream.Format {
-	if len(f.Ladder) == 0 {
+	if len(f.Ladder) == 0 && f.Sliced {
+		f.Ladder = stream.SlicedLadder(4000)
+	} else if len(f.Ladder) == 0 {
 		f.Ladder = []int{400, 500, 700, 1000, 1400}
 	}
 	return f
 }
 
 // agree returns the format that a broadcast has once it takes a segment, or says why it cannot take it.
-// One with no ladder takes that of its first segment. Unless the settings fix it, the rates above the base may then change.
+// One with no ladder takes that of its first segment. Unless the settings fix it, the rates above the base may then change, as may those of all slices.
 func (l *Ledger) agree(f stream.Format, h *Handover) (stream.Format, error) {
-	if len(f.Ladder) == 0 || len(l.cfg.Format.Ladder) == 0 && f.MayBecome(h.Ladder) {
+	if len(f.Ladder) == 0 || len(l.cfg.Format.Ladder) == 0 && (f.Sliced || f.MayBecome(h.Ladder)) {
 		f.Ladder = h.Ladder
 	}
 	f = WithLadder(f)
@@ -107,7 +109,9 @@ func (s *state) follow(f stream.Format, now, natural mesh.Time, skipped int) (sl
 	default:
 		next.broke = true
 	}
-	if ahead := next.Due - horizon(f, now); ahead > 0 {
+	if err := crowds(f, next.Due, natural); err != nil {
+		return next, err
+	} else if ahead := next.Due - horizon(f, now); ahead > 0 {
 		return next, fmt.Errorf("%w by %v", ErrEarly, ahead)
 	}
 	return next, nil

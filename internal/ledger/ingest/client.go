@@ -31,7 +31,7 @@ const (
 	// watching so far, so there is no hurry.
 	awaitEvery = time.Second
 	// longestReply is ample for any of ours, in case the address is something else's.
-	longestReply = 4 << 10
+	longestReply = 32 << 10
 )
 
 // Refusal is an origin's answer other than yes.
@@ -58,7 +58,8 @@ type Segment struct {
 	Ready  time.Time
 	Layers [][]byte
 	Source ledger.Source
-	Ladder []int // the rates at which it was made, if they are not [Client.Ladder]
+	Ladder []int  // the rates at which it was made, if they are not [Client.Ladder]
+	File   string // its name, if it is one of a CDN's files, and so its only layer
 }
 
 func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }
@@ -202,6 +203,9 @@ func (c *Client) putting(s Segment, receipt string, more extras) request {
 		}
 		if s.Source.Making > 0 {
 			header.Set(makingHeader, strconv.FormatInt(min(s.Source.Making.Milliseconds(), math.MaxInt32), 10))
+		}
+		if s.File != "" {
+			header.Set(fileHeader, url.PathEscape(s.File))
 		}
 		if c.Length > 0 {
 			header.Set(lengthHeader, strconv.FormatInt(c.Length.Milliseconds(), 10))

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -241,7 +242,7 @@ func (f *Feed) Run(ctx context.Context) error {
 			f.lead = 0
 		}
 		news.report(s, ack, err, skipped, f.Backlog())
-		if is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) || is(err, ledger.ErrBeforeStart) {
+		if isUnwanted(err) {
 			f.owed = s.Index + 1
 			f.unwanted.Store(true)
 		}
@@ -262,10 +263,15 @@ func costsOnlyItself(status int) bool {
 	return status == http.StatusGone || status == http.StatusRequestEntityTooLarge
 }
 
+// isUnwanted reports whether a segment has been turned down, and not lost.
+func isUnwanted(err error) bool {
+	return is(err, ledger.ErrCovered) || is(err, ledger.ErrOffAir) || is(err, ledger.ErrHeld) || is(err, ledger.ErrBeforeStart) || is(err, ledger.ErrLeftOut)
+}
+
 // is reports whether the origin has refused for a reason.
 func is(err, reason error) bool {
 	r, refused := errors.AsType[*Refusal](err)
-	return refused && r.Reason == reason.Error()
+	return refused && (r.Reason == reason.Error() || strings.HasPrefix(r.Reason, reason.Error()+": "))
 }
 
 // reporter logs how handing over is going, when that changes.
@@ -294,28 +300,35 @@ func (r *reporter) report(s Segment, ack Ack, err error, skipped, waiting int) {
 			r.log.Info("a match has started, and begins with the video that is made after that", "behind", (s.Source.Making + time.Since(s.Ready)).Round(time.Second))
 		}
 		*r = reporter{log: r.log, offAir: true, early: true}
+	case is(err, ledger.ErrLeftOut):
+		r.log.Debug(err.Error(), "file", s.File)
 	case is(err, ledger.ErrCovered):
 		if !r.standby {
 			r.log.Info("standing by: another encoder is feeding the broadcast, and this one takes over if that one stops")
 		}
 		*r = reporter{log: r.log, standby: true}
 	case err == nil:
-		if r.standby {
-			r.log.Warn("took over the broadcast from another encoder", "seq", ack.Seq)
-		} else if r.offAir {
-			r.log.Info("a match has started, so the video is going out", "seq", ack.Seq)
-		} else if !r.warned.IsZero() {
-			r.log.Info("segments are reaching viewers again", "seq", ack.Seq)
-		}
-		if skipped > 0 && time.Since(r.dropped) > warnEvery {
-			r.log.Warn("dropped video to get back to live; if the origin was not down, its disk or the line to it is too slow", "segments", skipped)
-			r.dropped = time.Now()
-		}
-		*r = reporter{log: r.log, dropped: r.dropped}
+		r.taken(ack, skipped)
 	case statusOf(err) == http.StatusTooManyRequests && time.Since(s.Ready) < warnEvery: // as after a burst
 	default:
 		r.warn(s, err, waiting)
 	}
+}
+
+// taken says what has changed, once a segment has been.
+func (r *reporter) taken(ack Ack, skipped int) {
+	if r.standby {
+		r.log.Warn("took over the broadcast from another encoder", "seq", ack.Seq)
+	} else if r.offAir {
+		r.log.Info("a match has started, so the video is going out", "seq", ack.Seq)
+	} else if !r.warned.IsZero() {
+		r.log.Info("segments are reaching viewers again", "seq", ack.Seq)
+	}
+	if skipped > 0 && time.Since(r.dropped) > warnEvery {
+		r.log.Warn("dropped video to get back to live; if the origin was not down, its disk or the line to it is too slow", "segments", skipped)
+		r.dropped = time.Now()
+	}
+	*r = reporter{log: r.log, dropped: r.dropped}
 }
 
 // warn says, now and then, why segments are not being taken.

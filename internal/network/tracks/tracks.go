@@ -33,6 +33,9 @@ const (
 	// MostLen bounds a list.
 	MostLen = 256 << 10
 
+	// BarePath is where, under its address, an origin gives the list to anyone, unless the stream is unlisted.
+	BarePath = "/tracks"
+
 	listContext  = "layermesh tracks\x00"
 	signatureKey = "signature="
 )

@@ -12,6 +12,9 @@ import (
 // idlePart is how much of its own part a channel keeps when it has no use for any, so that it can answer a first visitor.
 const idlePart = 0.1
 
+// undivided is how much of its part a share keeps once it has divisions, to answer those who come to find them.
+const undivided = 0.1
+
 // Budget is an upload, in bytes a second. It is safe for concurrent use, as are its shares.
 type Budget struct {
 	upload float64
@@ -23,9 +26,11 @@ type Budget struct {
 // Share is one channel's.
 type Share struct {
 	budget *Budget
-	weight float64
+	whole  *Share // of which it is a division, or nil
+	given  float64
 
 	// Guarded by budget.mu.
+	weight float64
 	demand float64
 	held   float64 // all of these together are never more than the upload
 }
@@ -34,12 +39,34 @@ type Share struct {
 func New(upload float64) *Budget { return &Budget{upload: upload} }
 
 // Join adds a share, whose part is in proportion to a weight. It holds nothing until it claims.
-func (b *Budget) Join(weight float64) *Share {
+func (b *Budget) Join(weight float64) *Share { return b.add(&Share{budget: b, given: weight}) }
+
+// Divide adds a share that is made out of this one's part, so that no other's shrinks. Its divisions have that in proportion to their weights.
+func (s *Share) Divide(weight float64) *Share {
+	return s.budget.add(&Share{budget: s.budget, whole: s, given: weight})
+}
+
+func (b *Budget) add(s *Share) *Share {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	s := &Share{budget: b, weight: weight}
 	b.shares = append(b.shares, s)
+	b.weigh()
 	return s
+}
+
+func (b *Budget) weigh() {
+	divisions := map[*Share]float64{}
+	for _, s := range b.shares {
+		divisions[s.whole] += s.given
+	}
+	for _, s := range b.shares {
+		s.weight = s.given
+		if s.whole != nil {
+			s.weight = (1 - undivided) * s.whole.given * s.given / divisions[s.whole]
+		} else if divisions[s] > 0 {
+			s.weight = undivided * s.given
+		}
+	}
 }
 
 // Leave gives a share up for good.
@@ -48,6 +75,7 @@ func (s *Share) Leave() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.shares = slices.DeleteFunc(b.shares, func(other *Share) bool { return other == s })
+	b.weigh()
 }
 
 // Claim says what a channel has a use for, and returns the most that it may send until it next claims.

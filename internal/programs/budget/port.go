@@ -2,6 +2,7 @@ package budget
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -45,6 +46,16 @@ func (p *Port) Join() *Lender {
 	l := &Lender{port: p}
 	p.lenders = append(p.lenders, l)
 	return l
+}
+
+// Beside adds another to the same port.
+func (l *Lender) Beside() *Lender { return l.port.Join() }
+
+// Leave gives its part up for good.
+func (l *Lender) Leave() {
+	l.port.mu.Lock()
+	defer l.port.mu.Unlock()
+	l.port.lenders = slices.DeleteFunc(l.port.lenders, func(other *Lender) bool { return other == l })
 }
 
 // OnCharge says who is to be charged, or nil.

@@ -17,6 +17,7 @@ import (
 
 	"layermesh/internal/network/httpd"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/tracks"
 	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/metrics"
 )
@@ -26,6 +27,8 @@ const (
 	replaceAfter = 3 * inviteEvery
 	// One that came by invitation is dropped after dropAfter. Until then, an origin that has lost its disk or its clock may need it.
 	dropAfter = time.Hour
+	// A track's swarm is dropped sooner, since another may have taken its place, and nothing needs its past.
+	dropTrackAfter = time.Minute
 )
 
 // Service is a tracker's or a relay's, for one channel. It must serve /healthz.
@@ -87,7 +90,8 @@ func (c *Carrier) give(link streamlink.Link) error {
 
 // add needs changing, once requests are being served.
 func (c *Carrier) add(ch *carried) (err error) {
-	if len(c.all()) >= Most {
+	alike := slices.DeleteFunc(slices.Clone(c.all()), func(other *carried) bool { return IsTrack(other.name) != IsTrack(ch.name) })
+	if len(alike) >= Most*tracks.Most || len(alike) >= Most && !IsTrack(ch.name) {
 		return fmt.Errorf("a %s carries at most %d channels", c.kind, Most)
 	}
 	ch.Service, err = c.start(ch.name, ch.link)
@@ -163,7 +167,9 @@ func (c *Carrier) dropForgotten() {
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	for _, ch := range c.all() {
-		if !ch.given && time.Since(ch.invited) > dropAfter {
+		if !ch.given && IsTrack(ch.name) && time.Since(ch.invited) > dropTrackAfter {
+			c.remove(ch)
+		} else if !ch.given && time.Since(ch.invited) > dropAfter {
 			c.log.Info("no origin has spoken of this channel for an hour, so it is no longer carried", "channel", ch.name)
 			c.remove(ch)
 		}

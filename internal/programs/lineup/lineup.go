@@ -23,10 +23,19 @@ const (
 	Folder = "channels"
 	// Most is how many a server carries.
 	Most = 32
+	// TrackPrefix begins the name of a track's swarm, which servers carry as they do a channel. The operator's names cannot have its mark.
+	TrackPrefix = "track_"
 )
 
 // A name is also part of an address and a folder's name, and goes where TLS has a host's.
 var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,31}$`)
+
+var trackPattern = regexp.MustCompile(`^` + TrackPrefix + `[a-z2-7]{12}$`)
+
+// IsTrack reports whether a name is that of a track's swarm.
+func IsTrack(name string) bool { return trackPattern.MatchString(name) }
+
+func isName(name string) bool { return namePattern.MatchString(name) || IsTrack(name) }
 
 // CheckName refuses what a channel cannot be called.
 func CheckName(name string) error {
@@ -55,7 +64,7 @@ func Address(server, name string) string {
 func split(address string) (server, name string) {
 	server, name = path.Split(strings.TrimRight(address, "/"))
 	server, found := strings.CutSuffix(server, Path(""))
-	if !found || CheckName(name) != nil || !strings.Contains(server, "://") {
+	if !found || !isName(name) || !strings.Contains(server, "://") {
 		return address, Main
 	}
 	return server, name
@@ -72,7 +81,7 @@ func NameOf(link streamlink.Link) string {
 func Route(r *http.Request) (name string, inner *http.Request) {
 	rest, named := strings.CutPrefix(r.URL.Path, Path(""))
 	name, rest, _ = strings.Cut(rest, "/")
-	if !named || CheckName(name) != nil {
+	if !named || !isName(name) {
 		return "", r
 	}
 	inner = r.WithContext(r.Context())

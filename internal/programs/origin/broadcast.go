@@ -48,7 +48,9 @@ func (c *Channel) openFolder(o Options) error {
 // choose takes the channel's folder, and decides which broadcast this is.
 func (c *Channel) choose(o Options) (err error) {
 	c.folder = c.house.home
-	if !c.cfg.IsMain() {
+	if c.cfg.IsTrack() {
+		return c.chooseSwarm(o)
+	} else if !c.cfg.IsMain() {
 		if len(c.cfg.Members) > 1 && !o.New { // first, or it would lock out the command that mends this
 			if err := folder.Peek(c.cfg.Data).CheckShared(c.cfg); err != nil {
 				return err
@@ -142,9 +144,9 @@ func (c *Channel) checkSeat(o Options) error {
 	return nil
 }
 
-// waitForWitness stops a channel that has had no trace of its broadcast since it began, once that has been too long.
+// waitForWitness stops a channel that has had no trace of its broadcast since it began, once that has been too long. Its tracks' swarms need none.
 func (c *Channel) waitForWitness(began time.Time) {
-	if time.Since(began) > time.Duration(c.cfg.RecoverS)*time.Second {
+	if !c.swarms.IsInUse() && time.Since(began) > time.Duration(c.cfg.RecoverS)*time.Second {
 		c.fail(fmt.Errorf("%s has no trace of the broadcast %q, and no viewer or encoder has shown how far it had got; restore the folder, or %s%s",
 			c.cfg.Data, c.broadcast.Name, folder.BeginAnew, c.ifNeverFed(true)))
 	}

@@ -31,6 +31,7 @@ import (
 	"layermesh/internal/programs/origin/seeding"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/origin/shelf"
+	"layermesh/internal/programs/origin/swarms"
 	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/programs/origin/tender"
 	"layermesh/internal/video/media"
@@ -44,6 +45,8 @@ type house struct {
 	members *group.Port // or nil
 	udp     direct.Own
 	crowded func() bool // the public port is
+	lodgers *lodgers
+	parent  *parent // if it is the swarm of another's track
 
 	// These are the channel's own parts of what all have in common.
 	stack *rtc.Share
@@ -76,6 +79,7 @@ type Channel struct {
 	judge     *condition.Judge
 	desk      *control.Desk
 	dashboard *dashboard.Dashboard
+	swarms    *swarms.Keeper
 
 	forViewers, forOperator *fresh.Router
 }
@@ -86,7 +90,7 @@ func openChannel(ctx context.Context, cfg settings.Config, h house, o Options) (
 	c.begin(ctx)
 	err := c.openLedger(o)
 	if err == nil {
-		c.assemble()
+		c.assemble(o)
 		err = c.start()
 	}
 	if err != nil {
@@ -101,13 +105,8 @@ func (c *Channel) openLedger(o Options) (err error) {
 	if err := c.openFolder(o); err != nil {
 		return err
 	}
-	if err := c.secrecy.Open(c.folder, c.saved, c.broadcast, c.log); err != nil {
+	if err := c.openSecrecy(); err != nil {
 		return err
-	}
-	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
-	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) && folder.IsGuessable(c.cfg.Origin()) {
-		c.log.Warn("this channel is unlisted too, since its link would give away the main one's", "file", filepath.Join(c.house.home.Path, folder.UnlistedFile))
-		c.cfg.Unlisted = true
 	}
 	c.roster, err = roster.New(c.cfg, c.broadcast, c.cfg.Address(c.house.url), c.saved)
 	if err != nil {
@@ -122,19 +121,38 @@ func (c *Channel) openLedger(o Options) (err error) {
 	return c.openSeat(o)
 }
 
+// openSecrecy finds whether the link is kept from those who know only the server's name. A swarm's always is.
+func (c *Channel) openSecrecy() error {
+	if c.cfg.IsTrack() {
+		return nil
+	} else if err := c.secrecy.Open(c.folder, c.saved, c.broadcast, c.log); err != nil {
+		return err
+	}
+	c.cfg.Unlisted = c.cfg.Unlisted || c.secrecy.IsKept() && !c.secrecy.IsUnknown()
+	if !c.cfg.IsMain() && c.house.home.Has(folder.UnlistedFile) && folder.IsGuessable(c.cfg.Origin()) {
+		c.log.Warn("this channel is unlisted too, since its link would give away the main one's", "file", filepath.Join(c.house.home.Path, folder.UnlistedFile))
+		c.cfg.Unlisted = true
+	}
+	return nil
+}
+
 // assemble makes the other parts, and hands each what it needs of the rest.
-func (c *Channel) assemble() {
+func (c *Channel) assemble(o Options) {
 	cfg, id := c.cfg, c.broadcast.Identity()
 	c.roster.Follow(c.seat)
 	c.library.Follow(c.seat)
 	c.tender = tender.New(c.broadcast, c.folder, c.seat, c.roster)
 	c.intake = intake.New(c.seat, c.house.share.Part(), c.log)
+	if c.house.parent != nil {
+		c.intake.Withheld = c.house.parent.keeper.Withheld
+	}
+	c.openSwarms(o)
 	c.tally = tally.Open(cfg, id, c.seat, c.library.Catalogue, c.log)
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
 		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
 		Connections: seeding.ConnectionsIn(c.folder),
-		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Ladder: cfg.Ladder(),
+		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
 	}, c.seat)
 	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})
 	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}
@@ -157,6 +175,9 @@ func (c *Channel) assemble() {
 
 // signed hands what the ledger has signed to the parts that are not in the mesh.
 func (c *Channel) signed(news keeper.Signed) {
+	if c.cfg.IsTrack() { // nothing here can read a file, or needs to keep one
+		news.Segments = nil
+	}
 	c.shelf.Take(news)
 	for _, seg := range news.Segments {
 		c.intake.Aired(media.Layers(seg, 1)[0], seg.Format.Segment)
@@ -189,6 +210,7 @@ func (c *Channel) start() error {
 	c.tasks.Go(func() { allowance.Steer(c.ctx, policy, c.seat, c.seeding, c.log) })
 	c.tasks.Go(func() { c.shelf.KeepMarks(c.ctx, c.seat, c.log) })
 	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
+	c.tasks.Go(func() { c.swarms.Run(c.ctx) })
 	c.openDashboard()
 	if c.cfg.HasOthers() || !c.cfg.IsMain() {
 		c.tasks.Go(c.invite)

@@ -22,6 +22,7 @@ import (
 	"layermesh/internal/network/objectserver"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/tracks"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
@@ -152,7 +153,12 @@ func (g *laggard) questions() map[string][]question {
 	}
 	pull, now := "GET "+shelf.CDNPath(m.broadcast.Key), "GET "+m.shelf.Folder()+objects.NowName
 	news := objects.Names{}.Name(objects.Object{Kind: objects.News, Seq: cdn.NewsAt(m.seat.Status().Time).Seq})
+	list := tracks.Path(m.broadcast.Identity())
 	return map[string][]question{
+		"GET " + list:                  {{"GET " + list, "", says("signature=")}},
+		pull + list:                    {{pull + list, "", says("signature=")}},
+		"GET " + tracks.BarePath:       {{"GET " + tracks.BarePath, "", says("signature=")}},
+		"POST " + ingest.TracksPath:    {{"POST " + ingest.TracksPath, "{}", says("in layers")}},
 		"POST " + dashboard.ReportPath: {{"POST " + dashboard.ReportPath, "", is(http.StatusBadRequest)}},
 		now:                            {{now, "", func(_ int, body string) bool { r, _ := cdn.DecodeReading([]byte(body)); return r.Newest.Seq == g.seq }}},
 		"GET " + "/pull/" + "{secret}/": {

@@ -38,6 +38,8 @@ type Options struct {
 	New     bool
 	Channel string
 	Log     *slog.Logger
+	// Rollout, if set, returns a channel's rollout_percent as it is now, and not as it was at the start.
+	Rollout func(channel string) int
 
 	alone   bool                 // the start follows [control.ErrGoAlone]
 	newKey  bool                 // the key has been made for this start
@@ -56,6 +58,7 @@ type Server struct {
 	stack         *rtc.Stack
 	lent          budget.Port
 	slots         []*slot // in the order of the settings
+	lodgers       lodgers
 }
 
 // Start returns an origin that is serving viewers and taking segments, or a member that will once it has caught up with its group.
@@ -147,7 +150,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
-	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded}
+	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, lodgers: &s.lodgers}
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())
@@ -267,7 +270,7 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 }
 
 func (s *Server) spentByUDP() (bytes int) {
-	for _, sl := range s.slots {
+	for _, sl := range slices.Concat(s.slots, s.lodgers.all()) {
 		if c := sl.channel.Load(); c != nil {
 			bytes += c.seeding.SpentByUDP()
 		}

@@ -9,12 +9,14 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/tracks"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/fresh"
 	"layermesh/internal/programs/origin/intake"
 	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/origin/seeding"
+	"layermesh/internal/programs/origin/shelf"
 	"layermesh/internal/programs/origin/tally"
 )
 
@@ -25,6 +27,12 @@ func (c *Channel) publicRoutes() *fresh.Router {
 	// An old link leads to the present servers, and is a newcomer's only way to them from a member that is cut off.
 	rt.Handle("GET "+streamlink.LinkPath, fresh.Anyone, fresh.Ageless, http.HandlerFunc(c.serveLink))
 	c.shelf.Mount(rt, c.library.Past(c.shelf.Held), c.seeding.Unfit)
+	if !c.cfg.IsTrack() {
+		list := tracks.Path(c.broadcast.Identity())
+		rt.Handle("GET "+list, anySite, fresh.Current, c.swarms.List(false))
+		rt.Handle("GET "+tracks.BarePath, c.unlessSecret, fresh.Current, c.swarms.List(false))
+		rt.Handle("GET "+shelf.CDNPath(c.broadcast.Key)+list, anySite, fresh.Current, c.swarms.List(true))
+	}
 	if c.cfg.OwnTracker { // what it says of the broadcast is signed
 		rt.Handle(streamlink.TrackerPath, fresh.Anyone, fresh.Ageless, c.seeding)
 	}
@@ -48,6 +56,9 @@ func (c *Channel) adminRoutes() *fresh.Router {
 	rt, servers, matches := fresh.NewRouter(c.fresh), c.desk.Servers(), c.desk.Programme()
 	rt.Handle(ingest.Path, encoder, fresh.Prompt, feed)
 	rt.Handle("PUT "+ingest.Path, encoder, fresh.Referred, feed)
+	if !c.cfg.IsTrack() && !c.cfg.Synthetic {
+		rt.Handle("POST "+ingest.TracksPath, encoder, fresh.Prompt, ingest.Offers(c.swarms.Take))
+	}
 	rt.Handle("GET /healthz", fresh.Anyone, fresh.Candid, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeHealth(w, c.health()) }))
 	rt.Handle(control.GroupPath, operator, fresh.Candid, servers)
 	rt.Handle("PATCH "+control.GroupPath, operator, fresh.Referred, servers)
@@ -82,6 +93,27 @@ func (c *Channel) unlessLost(next http.Handler) http.Handler {
 	})
 }
 
+// anySite lets any page read the answer, or the refusal.
+func anySite(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		next.ServeHTTP(w, r)
+	})
+}
+
+// unlessSecret refuses those who know only the server's name, if the link is kept from them.
+func (c *Channel) unlessSecret(next http.Handler) http.Handler {
+	return anySite(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c.cfg.Unlisted || c.secrecy.IsKept() {
+			http.Error(w, onlyByLink, http.StatusNotFound)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	}))
+}
+
+const onlyByLink = "this broadcast is only for those who have its whole link"
+
 // serveLink tells a player that has only this server's address which channel that is. Unless the page is kept
 // elsewhere, the answer is only the link's fragment, so it holds by whatever name the server was reached.
 func (c *Channel) serveLink(w http.ResponseWriter, r *http.Request) {
@@ -92,7 +124,7 @@ func (c *Channel) serveLink(w http.ResponseWriter, r *http.Request) {
 	case c.secrecy.IsUnknown() && !c.cfg.Unlisted && !c.seat.Status().Serving:
 		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
 	case c.cfg.Unlisted || c.secrecy.IsKept():
-		http.Error(w, "this broadcast is only for those who have its whole link", http.StatusNotFound)
+		http.Error(w, onlyByLink, http.StatusNotFound)
 	case link == "":
 		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
 	case c.cfg.Page == "" && (c.cfg.IsMain() || r.RequestURI != streamlink.LinkPath): // or it was asked at the origin's bare address

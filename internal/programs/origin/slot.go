@@ -43,7 +43,7 @@ type outage struct {
 }
 
 func newSlot(cfg settings.Config, share *budget.Share, port *budget.Lender, log *slog.Logger) *slot {
-	if cfg.HasOthers() {
+	if cfg.HasOthers() && !cfg.IsTrack() {
 		log = log.With("channel", cfg.ChannelName())
 	}
 	return &slot{cfg: cfg, log: log, house: house{share: share, port: port}, tried: make(chan struct{}), linked: make(chan struct{})}

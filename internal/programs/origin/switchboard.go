@@ -26,12 +26,18 @@ import (
 const notRunning = "this channel is not running; see the origin's dashboard"
 
 func (s *Server) named(name string) *slot {
-	return s.find(func(sl *slot) bool { return sl.cfg.ChannelName() == name })
+	is := func(sl *slot) bool { return sl.cfg.ChannelName() == name }
+	if lineup.IsTrack(name) {
+		return first(s.lodgers.all(), is)
+	}
+	return s.find(is)
 }
 
-func (s *Server) find(is func(*slot) bool) *slot {
-	if i := slices.IndexFunc(s.slots, is); i >= 0 {
-		return s.slots[i]
+func (s *Server) find(is func(*slot) bool) *slot { return first(s.slots, is) }
+
+func first(slots []*slot, is func(*slot) bool) *slot {
+	if i := slices.IndexFunc(slots, is); i >= 0 {
+		return slots[i]
 	}
 	return nil
 }
@@ -45,7 +51,7 @@ func (s *Server) serveViewer(w http.ResponseWriter, r *http.Request) {
 	}
 	if sl == nil {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		if name == "" && lineup.AsksForAny(r) {
+		if name == "" && lineup.AsksForAny(r) || lineup.IsTrack(name) {
 			fresh.Unavailable(w, notRunning)
 		} else {
 			http.Error(w, "this origin has no such channel", http.StatusNotFound)
@@ -60,7 +66,7 @@ func (s *Server) serveViewer(w http.ResponseWriter, r *http.Request) {
 		sl.servePage(w, inner)
 		return
 	}
-	if len(s.slots) > 1 {
+	if len(s.slots)+len(s.lodgers.all()) > 1 {
 		inner = httpd.ForStream(inner, c.broadcast.Identity().Tag())
 	}
 	shelf.Discreet(c.forViewers).ServeHTTP(w, inner)
@@ -114,6 +120,8 @@ func (s *Server) adminRoutes(ingestToken, adminToken string) http.Handler {
 		switch {
 		case inner.URL.Path == dashboard.LineupPath:
 			operator(s.listChannels).ServeHTTP(w, r)
+		case sl == nil && lineup.IsTrack(name): // another member may have started it already
+			fresh.Unavailable(w, notRunning)
 		case sl == nil:
 			common.ServeHTTP(w, r)
 		case !lineup.AddSlash(w, r, name):

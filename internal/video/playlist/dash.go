@@ -48,15 +48,18 @@ type element struct {
 	Mime      string `xml:"mimeType,attr"`
 	Language  string `xml:"lang,attr"`
 	Bandwidth int64  `xml:"bandwidth,attr"`
+	Height    string `xml:"height,attr"`
 	Label     string
+	Location  string
 	BaseURL   []string
 	Role      struct {
 		Value string `xml:"value,attr"`
 	}
-	ContentProtection                                    *struct{}
-	EssentialProperty, SupplementalProperty, EventStream []property
-	SegmentTemplate, SegmentList                         addressing
-	Period, AdaptationSet, Representation                []element
+	ContentProtection                       *struct{}
+	EssentialProperty, SupplementalProperty []property
+	EventStream                             []eventStream
+	SegmentTemplate, SegmentList            addressing
+	Period, AdaptationSet, Representation   []element
 }
 
 type property struct {

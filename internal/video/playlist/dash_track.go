@@ -18,6 +18,8 @@ type addressing struct {
 	First  *int64 `xml:"startNumber,attr"`
 	Media  string `xml:"media,attr"`
 	Header string `xml:"initialization,attr"`
+	// Complete is "false" if a segment may be fetched while it is being made.
+	Complete string `xml:"availabilityTimeComplete,attr"`
 
 	Initialization struct {
 		Address string `xml:"sourceURL,attr"`

@@ -7,6 +7,7 @@
 //	place.go    the place in a list that is read again; join.go finds the first, and judge.go one that is lost
 //	route.go    backups and new addresses; align.go finds the place in those
 //	parse.go    a list of segments, with tags.go and slide.go; dash.go makes one of a manifest
+//	session.go  a ladder's files as they are, with session_dash.go; breaks.go finds the adverts among them
 //	client.go   requests; address.go, what they may be for
 package playlist
 

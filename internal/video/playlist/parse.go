@@ -264,7 +264,7 @@ func (p *listParser) numbered(s sealed) sealed {
 }
 
 func (p *listParser) checkMethod() {
-	if p.method != "NONE" && p.next.data.key == "" {
+	if p.method != "NONE" && p.next.data.key == "" && !p.sealed {
 		p.fail(Refusal{fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", p.method)})
 	}
 }

@@ -38,6 +38,7 @@ type document struct {
 	tags      []tag
 	base      *url.URL
 	variables variables
+	sealed    bool // its segments are not to be opened, so any protection will do
 	err       error
 	remarks
 }

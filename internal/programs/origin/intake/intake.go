@@ -22,17 +22,21 @@ import (
 // Intake is an [ingest.Ledger] that checks and notes what it passes on.
 type Intake struct {
 	ingest.Ledger
+	// Withheld is set for a track's swarm, which takes files. It says why none may be signed, or returns "".
+	Withheld func() string
+
 	upload float64
 	log    *slog.Logger
 
 	overdue atomic.Int64 // when a new segment was last refused as too late, by [node.Now]
 	slow    rate.Sometimes
+	padded  rate.Sometimes
 	preview preview
 }
 
 // New returns one for an origin that can send so many bytes a second.
 func New(l ingest.Ledger, upload float64, log *slog.Logger) *Intake {
-	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}}
+	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}, padded: rate.Sometimes{Interval: time.Minute}}
 }
 
 // SinceOverdue returns how long ago a new segment was last refused as too late.
@@ -43,6 +47,11 @@ func (in *Intake) Aired(base []byte, length time.Duration) { in.preview.add(onAi
 
 // Submit refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
 func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
+	if in.Withheld != nil {
+		return in.submitFile(h)
+	} else if h.Extras != nil {
+		return ledger.Receipt{}, fmt.Errorf("%w: send a file to the channel that %s gives for its track", ledger.ErrInvalid, ingest.TracksPath)
+	}
 	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
 		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
 	}

@@ -76,6 +76,7 @@ func (s *Seeding) Step(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
+	news.Bulletins = append(news.Bulletins, s.foreign()...)
 	f.keep(news, st)
 	s.cfg.Signed(news)
 	s.logChanges(news, st, ahead)
@@ -103,6 +104,16 @@ func (s *Seeding) Step(ctx context.Context) {
 		s.cfg.Log.Warn("the machine's clock has stood still, so viewers will ask for the time again")
 		s.seat.DoubtClock()
 	}
+}
+
+// foreign returns any new bulletin that is not the ledger's.
+func (s *Seeding) foreign() []stream.Bulletin {
+	if s.cfg.Bulletin == nil {
+		return nil
+	} else if b, news := s.cfg.Bulletin(s.follower.bulletins[stream.Tracks].Version); news {
+		return []stream.Bulletin{b}
+	}
+	return nil
 }
 
 // mayServe reports whether the seeder may take children. One that is lost does, since they may be its only witnesses, and lets them go once one has spoken.

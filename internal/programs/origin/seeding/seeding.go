@@ -46,6 +46,8 @@ type Config struct {
 	IsRelay   func(mesh.Addr) bool
 	Testify   func(tracker.Testimony) // is given what viewers say of their playback
 	Signed    func(keeper.Signed)     // is given what the ledger has signed, before the mesh is
+	// Bulletin, if set, returns one on [stream.Tracks] that is signed elsewhere, if that is later than a version.
+	Bulletin func(after uint64) (stream.Bulletin, bool)
 }
 
 // Seeding is safe for concurrent use, but for Step and Run, of which only one may run at a time.

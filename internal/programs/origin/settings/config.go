@@ -61,6 +61,8 @@ type Config struct {
 	RecoverS   int32   `toml:"recover_s"`
 	ArchiveGB  float64 `toml:"archive_gb"`
 	RewindS    int32   `toml:"rewind_s"`
+
+	RolloutPercent int `toml:"rollout_percent"`
 	// Synthetic tries the mesh with no encoder or ffmpeg. It is off because viewers get noise, which no player can show. Turn it on to test a
 	// set-up or its load. Nothing was measured, and it has no journal entry.
 	Synthetic bool `toml:"synthetic"`
@@ -129,12 +131,13 @@ type Config struct {
 	origin  *Config // what they were made from
 	several bool    // it is not the only one
 	byName  bool    // a command has named it
+	track   bool    // see [Config.Track]
 }
 
 // Default returns the settings of an origin that is told nothing.
 func Default() Config {
 	return Config{
-		Data: "layermesh-data", SegmentMs: 1000, DelayMs: 8000, MostKbps: ladder.DefaultMostKbps,
+		Data: "layermesh-data", SegmentMs: 1000, RolloutPercent: 100, MostKbps: ladder.DefaultMostKbps,
 		HistoryS: 120, ArchiveGB: 20, RewindS: 14400, RecoverS: 60, UploadMbps: 60, OwnTracker: true, CDNFill: FillBase,
 		Admin: "127.0.0.1:8081", ACMEDirectory: httpd.LetsEncrypt, LogFormat: "text", UploadShare: 1,
 	}
@@ -255,9 +258,9 @@ func CheckMember(address string) error {
 
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:-]{1,253}$`)
 
-// Carries refuses an upload that cannot send one copy of a stream, whose ladder may be from the settings or the disk.
+// Carries refuses an upload that cannot send one copy of a stream, whose ladder may be from the settings or the disk. Any part of a file is of use.
 func (c Config) Carries(f stream.Format) error {
-	if need := f.Rate(stream.MaxLayers); !(c.Upload() >= need && c.UploadMbps <= 1e6) {
+	if need := f.Rate(stream.MaxLayers); !f.Sliced && !(c.Upload() >= need && c.UploadMbps <= 1e6) {
 		return fmt.Errorf("upload_mbps is %v; use from %v, which is one copy of the stream, to a million", c.UploadMbps, need/mesh.Mbps)
 	}
 	return nil
@@ -299,8 +302,9 @@ func (c Config) Format() stream.Format {
 	}
 	return stream.Format{
 		Segment: time.Duration(c.SegmentMs) * time.Millisecond,
-		Delay:   time.Duration(c.DelayMs) * time.Millisecond,
+		Delay:   cmp.Or(time.Duration(c.DelayMs)*time.Millisecond, usualDelay),
 		Ladder:  c.LayersKbps,
+		Sliced:  c.track,
 	}
 }
 
@@ -334,6 +338,8 @@ func (c Config) checkBroadcast() error {
 		return errors.New("history_s, recover_s or rewind_s is negative; use a number of seconds")
 	case !(c.ArchiveGB >= 0 && c.ArchiveGB <= 1e6):
 		return fmt.Errorf("archive_gb is %v; use the most that the archive may take, up to a million, or 0 to keep nothing", c.ArchiveGB)
+	case c.RolloutPercent < 0 || c.RolloutPercent > 100:
+		return fmt.Errorf("rollout_percent is %d; use from 0 to 100", c.RolloutPercent)
 	case !(c.UploadShare >= 0.01 && c.UploadShare <= 1000):
 		return fmt.Errorf("upload_share is %v; use from 0.01 to 1000", c.UploadShare)
 	}

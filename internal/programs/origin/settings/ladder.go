@@ -9,12 +9,15 @@ import (
 	"layermesh/internal/core/stream"
 )
 
+// usualDelay is that of layers, unless the settings say.
+const usualDelay = 8 * time.Second
+
 // The format of [Config.LowDelay]. Such a segment holds whole frames at 25, 30, 50 and 60 a second.
 const lowSegment, lowDelay = 400 * time.Millisecond, 2200 * time.Millisecond
 
 // Ladder returns how the ladder is to follow the audience. It does not if the settings fix it, or there is no encoder.
 func (c Config) Ladder() ladder.Config {
-	if len(c.LayersKbps) > 0 || c.Synthetic {
+	if len(c.LayersKbps) > 0 || c.Synthetic || c.track {
 		return ladder.Config{}
 	}
 	return ladder.Config{MostKbps: c.MostKbps}
@@ -25,7 +28,7 @@ func (c Config) checkStream(f stream.Format) error {
 	if err := f.Validate(); err != nil {
 		return fmt.Errorf("check segment_ms, delay_ms and layers_kbps: %w", err)
 	}
-	if usual := Default(); c.LowDelay && (c.SegmentMs != usual.SegmentMs || c.DelayMs != usual.DelayMs) {
+	if usual := Default(); c.LowDelay && (c.SegmentMs != usual.SegmentMs || c.DelayMs != 0 && int64(c.DelayMs) != usualDelay.Milliseconds()) {
 		return errors.New("low_delay chooses segment_ms and delay_ms itself; leave those out, or turn it off")
 	}
 	if c.MostKbps < ladder.LeastLimit || c.MostKbps > ladder.HighestLimit {

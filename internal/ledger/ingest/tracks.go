@@ -1,0 +1,80 @@
+package ingest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"layermesh/internal/ledger"
+)
+
+const (
+	// TracksPath is where an encoder says which renditions it is following, and is told where to send each one's files.
+	TracksPath = Path + tracksName
+	tracksName = "tracks"
+
+	fileHeader = "Layermesh-File"
+)
+
+// Offer is a stream that is to be carried as it is. The origin answers with the same, as it has taken it.
+type Offer struct {
+	Tracks []Track `json:"tracks"`
+	// Differs, if not empty, says how the stream has been found to differ between viewers. Nothing is then shared for a while.
+	Differs string `json:"differs,omitempty"`
+	// Note says what else is not shared.
+	Note string `json:"note,omitempty"`
+}
+
+// Track is one rendition of an [Offer].
+type Track struct {
+	Name      string `json:"name"` // the same at any encoder
+	Begins    string `json:"begins"`
+	Ends      string `json:"ends"`
+	SegmentMs int64  `json:"segment_ms"`
+	Kbps      int    `json:"kbps"`
+	// Newest is the path of its latest file, or its end. While that fits the Begins and Ends that the origin has, it takes only longer ones.
+	Newest string `json:"newest,omitempty"`
+
+	// These are the origin's answer.
+	Channel string `json:"channel,omitempty"` // whose ingest takes the files
+	DelayMs int64  `json:"delay_ms,omitempty"`
+}
+
+// Offer makes one, or renews it, and returns the origin's answer.
+func (c *Client) Offer(ctx context.Context, o Offer) (taken Offer, err error) {
+	body, _ := json.Marshal(o) // it has nothing that can fail
+	err = c.do(ctx, request{http.MethodPost, tracksName, func() http.Header { return http.Header{} }, body}, &taken)
+	return taken, err
+}
+
+// Offers is the origin's end of [TracksPath]. It checks no token.
+func Offers(take func(Offer) (Offer, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var o Offer
+		err := json.NewDecoder(io.LimitReader(r.Body, longestReply)).Decode(&o)
+		if err != nil {
+			err = fmt.Errorf("%w: %.200v; send the tracks in JSON", ledger.ErrInvalid, err)
+		} else {
+			o, err = take(o)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), status(err))
+			return
+		}
+		reply(w, o)
+	})
+}
+
+// readFile decodes the name of a request's file, if it has one.
+func readFile(r *http.Request, out *ledger.Handover) error {
+	name, err := url.PathUnescape(r.Header.Get(fileHeader))
+	if err != nil {
+		return badHeader(r, fileHeader, "the file's name, escaped as in a path")
+	} else if name != "" {
+		out.Extras = []byte(name)
+	}
+	return nil
+}

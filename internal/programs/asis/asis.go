@@ -1,0 +1,293 @@
+// Package asis follows a live HLS or DASH stream, and has an origin sign its files as they are. It needs no ffmpeg, and no keys.
+//
+//	asis.go     the renditions, and what the origin is told of them
+//	track.go    following one; viewer.go reads its list
+//	compare.go  whether a file is the same for everyone
+//	pattern.go  how its files' names begin and end; measure.go, their length and rate
+package asis
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/tracks"
+	"layermesh/internal/video/playlist"
+)
+
+const (
+	// surveyEvery is how soon a rendition that comes or goes is noticed. Each reading may open a session.
+	surveyEvery = 10 * time.Second
+	// offerEvery is how soon a swarm that has been replaced is fed.
+	offerEvery = time.Second
+	// A difference is reported for differsFor. The origin remembers it for much longer.
+	differsFor = 10 * time.Second
+
+	partsNote = "the stream's low-latency parts are not shared: only a player that asks for whole segments saves anything"
+)
+
+// Config says what to follow, and where to send it.
+type Config struct {
+	// Sessions are two viewers' of the one stream, which share no cookies or connections.
+	Sessions [2]*playlist.Session
+	// Dial returns a client of the channel's ingest or, given a name, of a track's.
+	Dial func(track string) (*ingest.Client, error)
+	Log  *slog.Logger
+}
+
+// carrier is one run. Only its tracks call it from other goroutines.
+type carrier struct {
+	cfg           Config
+	first, second *viewer
+	tracks        map[string]*track
+	feeds         map[string]context.CancelFunc // by the track's name
+	tasks         sync.WaitGroup
+	nudge         chan struct{}
+	said          map[string]string // what the log last said on each subject
+
+	proved   atomic.Bool // every track has had a trial, and the origin withholds nothing
+	differed atomic.Pointer[difference]
+}
+
+type difference struct {
+	why string
+	at  time.Time
+}
+
+// Run goes on until the context ends, or the stream or the origin refuses for good.
+func Run(ctx context.Context, cfg Config) error {
+	origin, err := cfg.Dial("")
+	if err != nil {
+		return err
+	}
+	c := newCarrier(cfg)
+	ctx, stop := context.WithCancel(ctx)
+	defer c.tasks.Wait()
+	defer stop()
+	for began := false; ctx.Err() == nil; began = began || len(c.tracks) > 0 {
+		if err := c.survey(ctx); err != nil && !began && isFinal(err) {
+			return fmt.Errorf("cannot follow the stream: %w", explain(err))
+		}
+		if err := c.offer(ctx, origin); err != nil {
+			return err
+		}
+		select {
+		case <-c.nudge:
+			sleep(ctx, pollEvery) // the other renditions are about to say the same
+		case <-time.After(offerEvery):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+func newCarrier(cfg Config) *carrier {
+	return &carrier{
+		cfg: cfg, first: newViewer(cfg.Sessions[0]), second: newViewer(cfg.Sessions[1]),
+		tracks: map[string]*track{}, feeds: map[string]context.CancelFunc{}, nudge: make(chan struct{}, 1), said: map[string]string{},
+	}
+}
+
+// isFinal reports whether a stream that has never been read is not worth waiting for.
+func isFinal(err error) bool {
+	status, _ := errors.AsType[playlist.StatusError](err)
+	return playlist.IsRefusal(err) || status == 401 || status == 403
+}
+
+// renew has the origin told soon.
+func (c *carrier) renew() {
+	select {
+	case c.nudge <- struct{}{}:
+	default:
+	}
+}
+
+func (c *carrier) differ(why error) { c.differed.Store(&difference{why.Error(), time.Now()}) }
+
+func (c *carrier) differs() string {
+	if d := c.differed.Load(); d != nil && time.Since(d.at) < differsFor {
+		return d.why
+	}
+	return ""
+}
+
+func (c *carrier) maySign() bool { return c.proved.Load() && c.differs() == "" }
+
+// say logs a warning when it changes, or an all-clear when it becomes empty.
+func (c *carrier) say(subject, why, clear string) {
+	switch was := c.said[subject]; {
+	case why != "" && why != was:
+		c.cfg.Log.Warn(subject, "why", why)
+	case why == "" && was != "":
+		c.cfg.Log.Info(clear)
+	}
+	c.said[subject] = why
+}
+
+func text(err error) string {
+	if err == nil {
+		return ""
+	}
+	return explain(err).Error()
+}
+
+// survey follows each rendition that the stream now has, and no other.
+func (c *carrier) survey(ctx context.Context) error {
+	within := surveyEvery
+	if len(c.tracks) == 0 {
+		within = offerEvery / 2
+	}
+	all, err := c.first.open(ctx, within)
+	if ctx.Err() != nil {
+		return nil
+	} else if err == nil || len(c.tracks) > 0 || !isFinal(err) {
+		c.say("the stream cannot be read, and is tried again", text(err), "the stream can be read")
+	}
+	if err != nil {
+		return err
+	}
+	video := slices.DeleteFunc(slices.Clone(all), func(l playlist.Listing) bool { return !l.Video })
+	if len(video) > tracks.Most {
+		c.say("the lowest renditions are left to the CDN", fmt.Sprintf("at most %d are shared", tracks.Most), "")
+		video = latest(video, tracks.Most)
+	}
+	for name, t := range c.tracks {
+		if !slices.ContainsFunc(video, func(l playlist.Listing) bool { return l.Name == name }) {
+			t.log.Info(errGone.Error())
+			t.stop()
+			c.connect(ctx, t, ingest.Track{})
+			delete(c.tracks, name)
+		}
+	}
+	for _, l := range video {
+		if c.tracks[l.Name] == nil {
+			t := c.newTrack(l.Name)
+			c.tracks[l.Name] = t
+			own, stop := context.WithCancel(ctx)
+			t.stop = stop
+			c.tasks.Go(func() { t.run(own) })
+		}
+	}
+	return nil
+}
+
+func (c *carrier) newTrack(name string) *track {
+	return &track{
+		name: name, first: reader{viewer: c.first, name: name}, second: reader{viewer: c.second, name: name},
+		stream: c, log: c.cfg.Log.With("track", name), seen: map[string]time.Time{},
+	}
+}
+
+// others returns the path of a file of each listing but one, from which that one's must be told apart.
+func (c *carrier) others(ctx context.Context, name string) (paths []string, _ error) {
+	all, err := c.first.open(ctx, surveyEvery)
+	for _, l := range all {
+		if l.Name == name {
+			continue
+		}
+		files, _ := c.first.Files(ctx, l) // one that players cannot read either is mistaken for nothing
+		for _, f := range slices.Backward(files.All) {
+			if !f.InBreak {
+				paths = append(paths, f.Path)
+				break
+			}
+		}
+	}
+	return paths, err
+}
+
+// draft returns what the origin is to be offered, and whether every track has had its trial. Until the first time that they have, it has none.
+func (c *carrier) draft() (o ingest.Offer, tried bool) {
+	var notes []string
+	tried = true
+	for _, name := range slices.Sorted(maps.Keys(c.tracks)) {
+		t := c.tracks[name]
+		t.mu.Lock()
+		if tried = tried && t.tried; t.offer.Name != "" {
+			o.Tracks = append(o.Tracks, t.offer)
+		} else if t.problem != nil && !errors.Is(t.problem, errDiffers) {
+			notes = append(notes, fmt.Sprintf("%s is not shared: %v", name, t.problem))
+		}
+		if t.hasParts && !slices.Contains(notes, partsNote) {
+			notes = append([]string{partsNote}, notes...)
+			c.say("part of the stream is not shared", partsNote, "")
+		}
+		t.mu.Unlock()
+	}
+	if o.Differs = c.differs(); !tried && !c.proved.Load() || o.Differs != "" {
+		o.Tracks = nil
+	}
+	o.Note = fmt.Sprintf("%.400s", strings.Join(notes, "; "))
+	return o, tried
+}
+
+// offer tells the origin of the tracks, and feeds the swarms that it names. It returns only a refusal that is for good.
+func (c *carrier) offer(ctx context.Context, origin *ingest.Client) error {
+	o, tried := c.draft()
+	taken, err := origin.Offer(ctx, o)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil && !ingest.Passing(err) {
+		return err
+	}
+	const waiting = "waiting for the origin; start it, or check --origin"
+	if c.said[waiting] == "" || err == nil {
+		c.say(waiting, text(err), "the origin is answering")
+	}
+	if err != nil {
+		return nil
+	}
+	c.say("nothing is shared until the stream has been the same for everyone for ten minutes", taken.Differs, "the stream is the same for everyone, and is shared")
+	c.proved.Store((tried || c.proved.Load()) && taken.Differs == "")
+	for name, t := range c.tracks {
+		if i := slices.IndexFunc(taken.Tracks, func(its ingest.Track) bool { return its.Name == name }); i >= 0 {
+			c.connect(ctx, t, taken.Tracks[i])
+		} else {
+			c.connect(ctx, t, ingest.Track{})
+		}
+	}
+	return nil
+}
+
+// connect has a track's files go to the swarm that the origin has named, if any.
+func (c *carrier) connect(ctx context.Context, t *track, taken ingest.Track) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	was := t.taken
+	if t.taken = taken; was.Channel == taken.Channel {
+		return
+	}
+	if stop := c.feeds[t.name]; stop != nil {
+		stop()
+	}
+	t.feed = nil
+	if taken.Channel == "" {
+		return
+	}
+	client, err := c.cfg.Dial(taken.Channel)
+	if err != nil {
+		t.log.Error("the origin has named a swarm that cannot be fed", "error", err)
+		return
+	}
+	feed := ingest.NewFeed(client, t.log)
+	feed.Live, t.feed = true, feed
+	ctx, c.feeds[t.name] = context.WithCancel(ctx)
+	t.log.Info("sharing a rendition", "kbps", taken.Kbps, "segment_ms", taken.SegmentMs, "delay_ms", taken.DelayMs, "files", taken.Begins+"*"+taken.Ends)
+	c.tasks.Go(func() {
+		defer client.HTTP.CloseIdleConnections()
+		if err := feed.Run(ctx); ctx.Err() == nil {
+			t.log.Error("the origin has refused a file", "error", err)
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.taken.Channel = "" // so the next answer brings a new feed
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package asis
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A track's length is the mean of its latest lengthFiles, unless its latest steadyFiles are all alike.
+	lengthFiles, steadyFiles = 30, 5
+	// Each new length needs a new swarm, so an unsteady one must be out by unsteadySlack.
+	unsteadySlack = 0.25
+	// Its rate is that of its latest rateFiles. Viewers plan by it, so a change of under rateSlack is not passed on.
+	rateFiles, rateSlack = 8, 0.1
+)
+
+// measure is how long a track's files are, and how large.
+type measure struct {
+	lengths []time.Duration
+	sizes   []size
+	kbps    int
+}
+
+type size struct {
+	bytes  int
+	length time.Duration
+}
+
+func (m *measure) listed(length time.Duration) {
+	m.lengths = append(latest(m.lengths, lengthFiles-1), length)
+}
+
+func (m *measure) fetched(bytes int, length time.Duration) {
+	m.sizes = append(latest(m.sizes, rateFiles-1), size{bytes, length})
+	var all size
+	for _, s := range m.sizes {
+		all.bytes, all.length = all.bytes+s.bytes, all.length+s.length
+	}
+	kbps := 8 * float64(all.bytes) / float64(max(all.length.Milliseconds(), 1))
+	if kbps < (1-rateSlack)*float64(m.kbps) || kbps > (1+rateSlack)*float64(m.kbps) {
+		m.kbps = min(max(int(kbps), 1), 1_000_000)
+	}
+}
+
+// length returns the one to give the track's swarm, given what that has now, or 0. Files that are cut short, as before a break, do not count.
+func (m *measure) length(has time.Duration) time.Duration {
+	if len(m.lengths) == 0 {
+		return has
+	}
+	last := latest(m.lengths, steadyFiles)
+	if len(last) == steadyFiles && slices.Max(last)-slices.Min(last) <= slices.Max(last)/100 {
+		return mean(last)
+	}
+	sorted := slices.Sorted(slices.Values(m.lengths))
+	usual := mean(slices.DeleteFunc(slices.Clone(sorted), func(d time.Duration) bool { return d < sorted[len(sorted)/2]/2 }))
+	if has > 0 && (float64((usual-has).Abs()) < unsteadySlack*float64(has) || len(m.lengths) < 2*steadyFiles) {
+		return has
+	}
+	return usual
+}
+
+func mean(lengths []time.Duration) (sum time.Duration) {
+	for _, d := range lengths {
+		sum += d
+	}
+	return (sum / time.Duration(len(lengths))).Round(time.Millisecond)
+}
+
+func latest[T any](all []T, most int) []T { return all[max(len(all)-most, 0):] }

@@ -1,0 +1,160 @@
+package swarms
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/network/tracks"
+	"layermesh/internal/programs/lineup"
+	"layermesh/internal/programs/origin/seat"
+)
+
+const (
+	// A swarm's segments are of one length, so it is replaced once its files differ from that by lengthSlack.
+	lengthSlack = 0.02
+	// A stream that has differed between viewers is not shared until it has been the same for withheldFor. Adverts come in breaks.
+	withheldFor = 10 * time.Minute
+	// longestText bounds what an encoder says.
+	longestText = 500
+)
+
+// plan is the memo of the channel's [stream.Tracks] bulletin. So every member has the same, and finds it again after a restart.
+type plan struct {
+	Edition uint64
+	Rollout int
+	// Settings has each member's rollout_percent, as it was last applied. Only a change in that overrules a command.
+	Settings map[string]int
+	Tracks   []Track
+	Note     string    `json:",omitzero"`
+	Differs  string    `json:",omitzero"` // as in [ingest.Offer],
+	Differed mesh.Time `json:",omitzero"` // and when that was last said
+}
+
+// Track is a rendition, and its swarm.
+type Track struct {
+	Name string
+	tracks.Pattern
+	Kbps           int // when it was first offered
+	Segment, Delay time.Duration
+	// Swarm is a name that is drawn for it, and never used again. Members are those who run it.
+	Swarm   string
+	Members []string
+}
+
+// readPlan returns an empty one for a channel that has none.
+func readPlan(b ledger.Bulletin) (p plan) {
+	_ = json.Unmarshal(b.Memo, &p)
+	if p.Settings == nil {
+		p.Settings = map[string]int{}
+	}
+	return p
+}
+
+func (p plan) head() tracks.Head {
+	if p.Differs != "" {
+		return tracks.Head{Edition: p.Edition, Note: "nothing is shared: " + p.Differs}
+	} else if len(p.Tracks) == 0 {
+		return tracks.Head{Edition: p.Edition}
+	}
+	return tracks.Head{Rollout: p.Rollout, Edition: p.Edition, Note: p.Note}
+}
+
+// amendment replaces a bulletin with the plan. That is a new edition if viewers would see a change.
+func (p *plan) amendment(from ledger.Bulletin, now mesh.Time) ledger.Amendment {
+	was := readPlan(from)
+	same := func(a, b Track) bool { return a.Swarm == b.Swarm && a.Pattern == b.Pattern }
+	if p.head() != was.head() || !slices.EqualFunc(p.Tracks, was.Tracks, same) {
+		p.Edition = max(p.Edition+1, uint64(max(now.Milliseconds(), 0))) // so that it rises after a lost disk too
+	}
+	memo, _ := json.Marshal(p) // it has nothing that can fail
+	return ledger.Amendment{Topic: stream.Tracks, Body: p.head().Encode(), Memo: memo, Replaces: from.Version}
+}
+
+// apply takes a member's rollout_percent. One that is new to the plan may have old settings, and changes nothing unless it is the first.
+func (p *plan) apply(member string, percent int) {
+	if was, known := p.Settings[member]; known && was != percent || len(p.Settings) == 0 {
+		p.Rollout = percent
+	}
+	p.Settings[member] = percent
+}
+
+func (p *plan) named(name string) *Track {
+	if i := slices.IndexFunc(p.Tracks, func(t Track) bool { return t.Name == name }); i >= 0 {
+		return &p.Tracks[i]
+	}
+	return nil
+}
+
+func (p plan) runs(swarm string) bool {
+	return slices.ContainsFunc(p.Tracks, func(t Track) bool { return t.Swarm == swarm })
+}
+
+// take adds what an encoder offers. A track that needs a swarm is left with none.
+func (p *plan) take(o ingest.Offer, now mesh.Time) {
+	for _, offered := range o.Tracks {
+		if p.named(offered.Name) == nil {
+			p.Tracks = append(p.Tracks, Track{Name: offered.Name, Kbps: offered.Kbps})
+		}
+		t, length := p.named(offered.Name), time.Duration(offered.SegmentMs)*time.Millisecond
+		if !t.suits(offered) {
+			t.Pattern = tracks.Pattern{Begins: offered.Begins, Ends: offered.Ends}
+		}
+		if float64((t.Segment - length).Abs()) > lengthSlack*float64(length) {
+			t.Segment, t.Swarm = length, ""
+		}
+	}
+	slices.SortStableFunc(p.Tracks, func(a, b Track) int { return cmp.Compare(a.Kbps, b.Kbps) })
+	p.Note = o.Note
+	if o.Differs != "" && (p.Differs == "" || now > p.Differed+withheldFor/10) {
+		p.Differs, p.Differed = o.Differs, now
+	} else if o.Differs == "" && len(o.Tracks) > 0 && now > p.Differed+withheldFor {
+		p.Differs, p.Differed = "", 0
+	}
+}
+
+// suits reports whether a track's pattern is as good as an encoder's. Two of those need not have found the same, and must not undo each other's work.
+func (t Track) suits(offered ingest.Track) bool {
+	_, fits := t.Pattern.Name(offered.Newest, tracks.Whole)
+	return fits && len(t.Begins+t.Ends) >= len(offered.Begins+offered.Ends)
+}
+
+// answer returns the plan as an encoder needs it.
+func (p plan) answer() ingest.Offer {
+	o := ingest.Offer{Tracks: []ingest.Track{}, Differs: p.Differs, Note: p.Note}
+	for _, t := range p.Tracks {
+		o.Tracks = append(o.Tracks, ingest.Track{
+			Name: t.Name, Begins: t.Begins, Ends: t.Ends, Kbps: t.Kbps, SegmentMs: t.Segment.Milliseconds(), DelayMs: t.Delay.Milliseconds(), Channel: t.Swarm,
+		})
+	}
+	return o
+}
+
+// check refuses an offer that cannot be carried.
+func check(o ingest.Offer) error {
+	if len(o.Tracks) > tracks.Most {
+		return seat.Invalid("the stream has %d renditions; offer at most %d", len(o.Tracks), tracks.Most)
+	} else if max(len(o.Differs), len(o.Note)) > longestText {
+		return seat.Invalid("keep differs and note to %d bytes", longestText)
+	}
+	for i, t := range o.Tracks {
+		f := stream.Format{Segment: time.Duration(min(t.SegmentMs, 1<<31)) * time.Millisecond, Ladder: []int{t.Kbps}}
+		f.Delay = f.Segment
+		if err := f.Validate(); err != nil {
+			return seat.Invalid("the track %.80q: %v", t.Name, err)
+		} else if t.Name == "" || len(t.Name+t.Begins+t.Ends) > longestText || slices.ContainsFunc(o.Tracks[:i], func(u ingest.Track) bool { return u.Name == t.Name }) {
+			return seat.Invalid("give each track a name of its own, and keep that and its pattern to %d bytes", longestText)
+		}
+	}
+	return nil
+}
+
+// drawName returns one for a swarm. It is all that keeps the swarm of an unlisted stream from strangers' visits.
+func drawName() string { return lineup.TrackPrefix + strings.ToLower(rand.Text()[:12]) }

@@ -1,0 +1,195 @@
+package playlist
+
+// A stream that is carried as it is needs only to have its files listed and fetched. Nothing is decrypted or judged, so DRM is no obstacle.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// silentFor is how long a server may send nothing. A file that comes later than that is of no use to a live audience.
+	silentFor = 3 * time.Second
+	// A server's Date is in whole seconds, so this machine's clock is the better one unless they differ by clockSlack.
+	clockSlack = 2 * time.Second
+)
+
+// Session reads a ladder as one viewer's player would. It is safe for concurrent use.
+type Session struct {
+	client  *Client
+	address *url.URL
+
+	mu   sync.Mutex
+	read map[string]reading // the last of each listing, by its name
+}
+
+// reading spares a list that has not changed from being parsed again. One that goes back for hours takes a while.
+type reading struct {
+	text  []byte
+	files Files
+}
+
+// NewSession returns one that has yet to ask for anything. Its client should have cookies and connections of its own.
+func NewSession(c *Client, address *url.URL) *Session {
+	return &Session{client: c, address: address, read: map[string]reading{}}
+}
+
+// Listing is one rendition's list of files.
+type Listing struct {
+	Name  string // such as "720p", and the same in any session
+	Video bool   // or else it is of sound or subtitles
+
+	routes []route // with any backups
+}
+
+// Backup returns it with its next address first.
+func (l Listing) Backup() Listing {
+	l.routes = append(slices.Clone(l.routes[1:]), l.routes[0])
+	return l
+}
+
+// File is a segment, or a range of bytes that is one.
+type File struct {
+	Path   string // of its address, unescaped
+	Offset int64  // or -1 if it is the whole
+	Length time.Duration
+	Cue
+
+	piece piece
+}
+
+// Files is one reading of a listing, from the oldest.
+type Files struct {
+	All   []File
+	Ended bool
+	// Parts says that players are also offered each file bit by bit, before it is whole.
+	Parts bool
+}
+
+// Listings reads the master playlist or the manifest. Video comes first, from the lowest rate up.
+func (s *Session) Listings(ctx context.Context) ([]Listing, error) {
+	text, from, err := s.client.fetch(ctx, piece{address: s.address.String()}, terms{silence: silentFor, isList: true})
+	if err != nil {
+		return nil, err
+	} else if IsDASH(text) {
+		return dashListings(text, s.address, from)
+	}
+	d, err := readDocument(text, s.address, from.address, nil)
+	if err != nil {
+		return nil, err
+	} else if !d.has("EXT-X-STREAM-INF") {
+		return []Listing{{Name: "video", Video: true, routes: []route{{address: from.address}}}}, nil
+	}
+	p := masterParser{document: d}
+	var video, others []Listing
+	for _, t := range d.tags {
+		if p.tag(t); t.name == "EXT-X-MEDIA" && p.attributes(t.value)["URI"] != "" && len(others) < mostListed {
+			a := p.attributes(t.value)
+			others = append(others, Listing{Name: a["TYPE"] + " " + a["GROUP-ID"] + " " + a["NAME"], routes: p.routeTo(a["URI"])})
+		}
+	}
+	if len(p.variants) == 0 {
+		return nil, errors.New("it lists nothing")
+	}
+	for _, v := range p.offer().variants {
+		_, height, _ := strings.Cut(v.Resolution, "x")
+		video = append(video, Listing{Name: videoName(video, height), Video: true, routes: v.routes})
+	}
+	others = slices.DeleteFunc(others, func(other Listing) bool { // a variant may be named as a view too
+		return slices.ContainsFunc(video, func(v Listing) bool { return slices.ContainsFunc(v.routes, other.routes[0].is) })
+	})
+	return append(video, others...), d.err
+}
+
+// videoName goes by the picture's height, since a packager may give another rate at each reading.
+func videoName(lesser []Listing, height string) string {
+	stem := "video"
+	if n := decimal(height); n > 0 {
+		stem = fmt.Sprint(int(n), "p")
+	}
+	name := stem
+	for n := 2; slices.ContainsFunc(lesser, func(l Listing) bool { return l.Name == name }); n++ {
+		name = fmt.Sprint(stem, "-", n)
+	}
+	return name
+}
+
+// Files reads a listing of this session's. The result must not be changed.
+func (s *Session) Files(ctx context.Context, l Listing) (Files, error) {
+	r := l.routes[0]
+	text, from, err := s.client.fetch(ctx, piece{address: undirected(r.address).String()}, terms{silence: silentFor, isList: true})
+	if err != nil {
+		return Files{}, err
+	} else if r.part != "" {
+		return dashFiles(text, r.part, from)
+	}
+	seen := append([]byte(from.address.String()), text...)
+	s.mu.Lock()
+	last := s.read[l.Name]
+	s.mu.Unlock()
+	if bytes.Equal(seen, last.text) {
+		return last.files, nil
+	}
+	files, err := hlsFiles(text, r, from)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.read[l.Name] = reading{seen, files}
+	}
+	return files, err
+}
+
+func hlsFiles(text []byte, r route, from provenance) (Files, error) {
+	d, err := readDocument(text, r.address, from.address, r.imports)
+	if err != nil {
+		return Files{}, err
+	}
+	d.sealed = true
+	l, err := parseList(d, list{})
+	if err != nil {
+		return Files{}, err
+	}
+	files, cues := Files{Ended: l.ended, Parts: d.has("EXT-X-PART-INF")}, hlsCues(d, l)
+	for i, e := range l.entries {
+		if !e.gap {
+			files.All = append(files.All, fileOf(e, cues[i]))
+		}
+	}
+	return files, nil
+}
+
+func fileOf(e entry, cue Cue) File {
+	f := File{Offset: -1, Length: e.length, Cue: cue, piece: e.data.piece}
+	if address, err := url.Parse(e.data.address); err == nil {
+		f.Path = address.Path
+	}
+	if e.data.length > 0 {
+		f.Offset = e.data.start
+	}
+	return f
+}
+
+// Fetch returns a file of this session's, as its server has it.
+func (s *Session) Fetch(ctx context.Context, f File) ([]byte, error) {
+	data, _, err := s.client.fetch(ctx, f.piece, terms{silence: silentFor})
+	if err == nil && IsPage(data) {
+		err = ErrPage
+	}
+	return data, err
+}
+
+// clock returns the time by which a server's manifest is to be read.
+func (p provenance) clock() time.Time {
+	if now := cmp.Or(p.now, time.Now()); time.Since(now).Abs() > clockSlack {
+		return now
+	}
+	return time.Now()
+}

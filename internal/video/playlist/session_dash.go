@@ -1,0 +1,106 @@
+package playlist
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// mostFiles is how many of a DASH track's latest are listed.
+const mostFiles = 32
+
+// representation is one of a period's, with the name by which it is known in any period.
+type representation struct {
+	Listing
+	set, own element
+}
+
+// representations returns the period's. Those for fast forward count as other than video.
+func (e element) representations() (all []representation) {
+	for _, set := range e.AdaptationSet {
+		for _, own := range set.Representation[:min(len(set.Representation), mostListed)] {
+			isVideo := strings.HasPrefix(cmp.Or(set.Content, set.Mime, own.Mime), "video") && !set.says("trickmode")
+			all = append(all, representation{Listing{Name: "other " + own.ID, Video: isVideo}, set, own})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b representation) int {
+		return cmp.Or(compareBools(b.Video, a.Video), cmp.Compare(a.own.Bandwidth, b.own.Bandwidth))
+	})
+	var video []Listing
+	for i, r := range all {
+		if r.Video {
+			all[i].Name = videoName(video, cmp.Or(r.own.Height, r.set.Height))
+			video = append(video, all[i].Listing)
+		}
+	}
+	return all
+}
+
+// dashListings returns those of the latest period that has begun, and is not a break.
+func dashListings(text []byte, asked *url.URL, from provenance) (all []Listing, _ error) {
+	manifest, err := readManifest(text)
+	if err != nil {
+		return nil, err
+	}
+	present := manifest.Period[0]
+	starts, ends := manifest.periods()
+	for i, period := range manifest.Period {
+		if manifest.window(starts[i], ends[i], from.clock()).to > 0 && !period.hasBreakAt(0) {
+			present = period
+		}
+	}
+	for _, r := range present.representations() {
+		r.routes = []route{{address: cmp.Or(manifest.moved(from.address), asked), part: r.Name}}
+		all = append(all, r.Listing)
+	}
+	if len(all) == 0 || !all[0].Video {
+		return nil, Refusal{errors.New("it has no picture")}
+	}
+	return all, nil
+}
+
+// moved returns where a manifest says that it is to be read again, as it does for a session, or nil.
+func (e element) moved(base *url.URL) *url.URL {
+	if e.Location == "" {
+		return nil
+	}
+	return locate(base, strings.TrimSpace(e.Location))
+}
+
+func dashFiles(text []byte, name string, from provenance) (Files, error) {
+	manifest, err := readManifest(text)
+	if err != nil {
+		return Files{}, err
+	}
+	files := Files{Ended: manifest.Type != "dynamic"}
+	starts, ends := manifest.periods()
+	for i, period := range manifest.Period {
+		all := period.representations()
+		at := slices.IndexFunc(all, func(r representation) bool { return r.Name == name })
+		if at < 0 {
+			continue
+		}
+		levels := []element{manifest, period, all[at].set, all[at].own}
+		for j, level := range levels {
+			levels[j].ContentProtection = nil
+			files.Parts = files.Parts || level.SegmentTemplate.Complete == "false"
+		}
+		t, err := newTrack(from.address, levels...)
+		if err != nil {
+			return files, Refusal{fmt.Errorf("%w, so it cannot be followed live", err)}
+		}
+		if t.Length == 0 && t.Timeline == nil { // its timeline has yet to have a first segment
+			continue
+		}
+		w := manifest.window(starts[i], ends[i], from.clock())
+		w.most = mostFiles
+		for _, e := range t.entries(w) {
+			files.All = append(files.All, fileOf(e, Cue{InBreak: period.hasBreakAt(e.at + e.length/2)}))
+		}
+	}
+	files.All = latest(files.All, mostFiles)
+	return files, nil
+}
