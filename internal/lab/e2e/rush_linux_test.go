@@ -8,11 +8,14 @@ import (
 	"flag"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 var (
@@ -20,6 +23,8 @@ var (
 	offered  = flag.Int("offered", 3333, "browsers a second in that rush")
 	admitted = flag.Int("admitted", 3300, "how many a second must be let in")
 	sockets  = flag.Bool("sockets", false, "give that crowd a link that names no UDP port, as an old one")
+	rivals   = flag.Int("rivals", -1, "if not negative, the origin has one core, which it must share with so many busy loops")
+	believed = flag.Int("believed", 1, "how many cores it then believes that it has, as a virtual machine on a busy host does")
 )
 
 // totalsEvery is how often the crowd says how it is doing.
@@ -32,6 +37,24 @@ func holdTo(t *testing.T, address string, mbps int) {
 		tc qdisc add dev lo parent 1:1 bfifo limit %[3]d; tc filter add dev lo parent 1: protocol ip u32 match ip sport %[1]s 0xffff flowid 1:1`,
 		port, mbps, mbps*12_500)
 	t.Cleanup(func() { shell(t, nil, "tc qdisc del dev lo root") })
+}
+
+// starve leaves the origin a part of one core, on which nothing else of the test runs.
+func starve(t *testing.T, s *siege) {
+	var own unix.CPUSet
+	must(0, unix.SchedGetaffinity(0, &own))
+	var cores []string
+	for core := 0; len(cores) < own.Count(); core++ {
+		if own.IsSet(core) {
+			cores = append(cores, fmt.Sprint(core))
+		}
+	}
+	shell(t, nil, "taskset -apc %s %d", strings.Join(cores[1:], ","), os.Getpid())
+	pin := []string{"taskset", "-c", cores[0]}
+	for range *rivals {
+		start(t, nil, append(pin, "setsid", "sh", "-c", "while :; do :; done")...)
+	}
+	s.command, s.env = append(pin, s.command...), append(s.env, fmt.Sprint("GOMAXPROCS=", *believed))
 }
 
 // toCrowd returns a count of the bytes that have gone from a server to the crowd.
@@ -94,6 +117,9 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
 	_, port, _ := net.SplitHostPort(s.public)
 	s.command = append(s.command, "--udp=:"+port) // for Firefox, which will not call loopback
+	if *rivals >= 0 {
+		starve(t, s)
+	}
 	holdTo(t, s.public, *lineMbps)
 	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
 	s.start()
