@@ -30,8 +30,9 @@ const (
 	// One who is refused, and calls again between these times without having asked, has no UDP to ask by.
 	soonestAgain = 700 * time.Millisecond
 	latestAgain  = 3 * time.Second
-	// Telling those their turns takes a handshake of tellBytes. That may have tellShare of the upload, saved up for tellBurst.
+	// Telling those their turns takes a handshake of tellBytes and tellCPU. That may have tellShare of the host, saved up for tellBurst.
 	tellBytes = 3200
+	tellCPU   = 2 * time.Millisecond
 	tellShare = 0.25
 	tellBurst = time.Second
 	// Those who come for the page have explainShare. That tells ten times as many as the whole upload could give the player to.
@@ -162,7 +163,7 @@ func (d *Door) refuse(now mesh.Time, s *source) Verdict {
 		d.counts.Refused++
 		return Refuse
 	}
-	d.telling = max(d.telling, now-tellBurst) + d.pace.span(tellBytes/tellShare)
+	d.telling = max(d.telling, now-tellBurst) + d.pace.telling(tellShare)
 	d.counts.Told++
 	return Tell
 }
@@ -178,7 +179,7 @@ func (d *Door) Explain(now mesh.Time, from mesh.Source) bool {
 	if !d.MayExplain(now, from) {
 		return false
 	}
-	d.explaining = max(d.explaining, now-tellBurst) + d.pace.span(tellBytes/explainShare)
+	d.explaining = max(d.explaining, now-tellBurst) + d.pace.telling(explainShare)
 	d.counts.Told++
 	return true
 }
@@ -265,15 +266,19 @@ func (d *Door) Spent(bytes int) { d.pace.spent += float64(bytes) }
 // Began takes a visit as it begins, and how long it was kept waiting inside. If that is longer
 // than the door meant, its host is short of something, such as CPU, and the queue is made to run late.
 func (d *Door) Began(now mesh.Time, waited time.Duration, way Way) {
-	d.pace.begin(way)
+	d.pace.advance(now)
+	d.pace.begin(now, waited, way)
 	if waited > max(d.busy-now, 0)+UsualPatience/2 {
 		d.busy = now + min(waited, mostBehind)
 	}
 	if waited > mostBehind && now-waited >= d.delayed { // those who came before the last delay cannot show what it did
-		d.delayed, d.pace.lagged = now+waited, true
+		d.delayed = now + waited
 		d.book.delay(now, waited-UsualPatience/2)
 	}
 }
+
+// Work returns how long the host's cores need for a visit, as far as the door knows.
+func (d *Door) Work(way Way) time.Duration { return d.pace.cpu.span(costs[way].cpu) }
 
 // Crowded reports whether there is a queue, so that what is spent on one visitor keeps another waiting. No one source can make it so.
 func (d *Door) Crowded(now mesh.Time) bool { return d.Wait(now) > d.patience }

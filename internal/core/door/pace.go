@@ -41,21 +41,18 @@ const (
 	// The estimates are renewed every reviewEvery, and remember about memory.
 	reviewEvery = 250 * time.Millisecond
 	memory      = 2 * time.Second
-	// Visits that lag while there is upload to spare are short of CPU. The rate is then cut by slowDown, but not below leastSpeed. It regains speedUp a second.
-	slowDown   = 0.8
-	speedUp    = 0.02
-	leastSpeed = 0.1
+	// With under fullUse of the upload taken, visits are not waiting for that.
+	fullUse = 0.8
 )
 
 // pace is how many visits a second the host can finish.
 type pace struct {
-	cores    int
+	cpu      cpu
 	offered  float64 // the upload, as it stands
 	upload   float64 // and on average
 	used     float64 // bytes a second that the port sends
 	other    float64 // and of those, beyond the cost of the visits
 	refusing float64 // and of those, for refusals, which other leaves out
-	speed    float64 // the part of its rate that the host has kept up with
 	usual    cost    // of recent visits
 	begun    int     // how many those are, up to mixMemory
 
@@ -64,16 +61,16 @@ type pace struct {
 	spent    float64
 	refusals float64
 	visits   float64 // bytes, by their costs
-	lagged   bool
 }
 
 func newPace(now mesh.Time, cfg Config) pace {
-	return pace{cores: cfg.Cores, offered: cfg.Upload, upload: cfg.Upload, speed: 1, usual: costs[Socket], reviewed: now}
+	return pace{cpu: newCPU(now, cfg.Cores), offered: cfg.Upload, upload: cfg.Upload, usual: costs[Socket], reviewed: now}
 }
 
-// begin counts a visit.
-func (p *pace) begin(way Way) {
+// begin counts a visit, which has waited inside for some time.
+func (p *pace) begin(now mesh.Time, waited time.Duration, way Way) {
 	c := costs[way]
+	p.cpu.begin(now, waited, c.cpu)
 	p.visits += c.bytes
 	p.begun = min(p.begun+1, mixMemory)
 	p.usual.bytes += (c.bytes - p.usual.bytes) / float64(p.begun)
@@ -91,11 +88,8 @@ func (p *pace) advance(now mesh.Time) {
 	p.refusing += weight * (p.lasting(p.refusals*refusalBytes/span.Seconds()) - p.refusing)
 	p.other += weight * ((p.spent-p.visits-p.refusals*refusalBytes)/span.Seconds() - p.other)
 	p.used += weight * (p.spent/span.Seconds() - p.used)
-	p.speed = min(p.speed+speedUp*span.Seconds(), 1)
-	if p.lagged && max(p.used, p.spent/span.Seconds()) < slowDown*p.offered {
-		p.speed = max(p.speed*slowDown, leastSpeed)
-	}
-	p.reviewed, p.spent, p.visits, p.refusals, p.lagged = now, 0, 0, 0, false
+	p.cpu.review(span, 1-weight, max(p.used, p.spent/span.Seconds()) < fullUse*p.offered)
+	p.reviewed, p.spent, p.visits, p.refusals = now, 0, 0, 0
 }
 
 // lasting returns how much of what refusals now take is to be expected when their turns come.
@@ -109,11 +103,12 @@ func (p *pace) lasting(refusing float64) float64 {
 // each returns the time from one visit to the next.
 func (p *pace) each() time.Duration {
 	other := min(max(p.other/p.upload, leastOther)+p.refusing/p.upload, mostOther)
-	each := p.span(p.usual.bytes / (fill - other))
-	if p.cores > 0 {
-		each = max(each, p.usual.cpu/time.Duration(p.cores))
-	}
-	return time.Duration(float64(each) / p.speed)
+	return max(p.span(p.usual.bytes/(fill-other)), p.cpu.span(p.usual.cpu))
+}
+
+// telling returns the time from one handshake that only tells a turn to the next, if those have a share of the host.
+func (p *pace) telling(share float64) time.Duration {
+	return max(p.span(tellBytes/share), p.cpu.span(time.Duration(float64(tellCPU)/share)))
 }
 
 // span returns how long the upload needs for some bytes.

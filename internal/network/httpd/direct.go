@@ -19,6 +19,11 @@ const (
 	quoteBurst = time.Second
 	// A visit by UDP may begin while the upload is overdrawn by directLead, so that downloads of the page cannot keep it from its turn.
 	directLead = 20 * time.Millisecond
+	// Answers to knocks come before visits, since a viewer that hears nothing calls by socket too, and again. So no visit begins while
+	// answers take over promptly, though none is held for over longestHold. Those that have waited then begin no faster than haste times the door's rate.
+	promptly    = 40 * time.Millisecond
+	longestHold = 50 * time.Millisecond
+	haste       = 1.5
 )
 
 // Knock returns how long the viewer at an address is to wait, and whether that turn is now booked, as it is if its
@@ -58,17 +63,23 @@ func (g *Gate) Come(ip netip.Addr) bool {
 	return g.door.Come(node.Now(), fair.SourceOf(ip))
 }
 
+// Answering takes how long a knock or a check has waited for the host to come to it.
+func (g *Gate) Answering(waited time.Duration) { g.behind.Store(int64(node.Now() + waited - promptly)) }
+
 // Begin waits until there is upload and CPU for a visit that came at some time, and pays for so many of its bytes.
 func (g *Gate) Begin(came time.Duration, bytes int) {
 	if node.Now()-came > directLead { // there is a backlog: see [Gate.pace]
 		runtime.Gosched()
+	}
+	for until := node.Now() + longestHold; node.Now() < min(until, time.Duration(g.behind.Load())); {
+		time.Sleep(longestHold / 10)
 	}
 	for wait := g.tryBegin(came, bytes); wait > 0; wait = g.tryBegin(came, bytes) {
 		time.Sleep(min(wait, settleEvery))
 	}
 }
 
-// tryBegin returns how long the upload will be overdrawn, if it is.
+// tryBegin returns how long the upload or the CPU will be overdrawn, if either is.
 func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -77,9 +88,10 @@ func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 	if !g.lanes.reserved.busy() {
 		wait -= directLead
 	}
-	if wait <= 0 {
-		now := node.Now()
+	now := node.Now()
+	if wait = max(wait, g.working-now-directLead); wait <= 0 {
 		g.pay(bytes)
+		g.working = max(g.working, now) + time.Duration(float64(g.door.Work(door.Direct))/haste)
 		g.door.Began(now, now-came, door.Direct)
 	}
 	return wait

@@ -2,8 +2,12 @@ package rtc
 
 import (
 	"runtime"
+	"time"
 
 	"github.com/pion/stun/v4"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/node"
 )
 
 const (
@@ -15,11 +19,20 @@ const (
 
 // clerks do whatever a port's reader would have to wait for: the door's lock, and the kernel. A reader that falls behind loses packets
 // of every kind, of visits that have been paid for and of video too, and the viewers who then hear nothing call again.
-type clerks chan func()
+type clerks struct {
+	errands chan errand
+	late    func(time.Duration) // is told how long each has waited
+}
+
+type errand struct {
+	came    mesh.Time
+	request *stun.Message
+	deal    func(*stun.Message)
+}
 
 // newClerks returns some that work until closed is.
-func newClerks(closed <-chan struct{}) clerks {
-	c := make(clerks, mostErrands)
+func newClerks(closed <-chan struct{}, late func(time.Duration)) clerks {
+	c := clerks{make(chan errand, mostErrands), late}
 	for range min(runtime.GOMAXPROCS(0), mostClerks) {
 		go c.work(closed)
 	}
@@ -29,16 +42,17 @@ func newClerks(closed <-chan struct{}) clerks {
 func (c clerks) work(closed <-chan struct{}) {
 	for {
 		select {
-		case errand := <-c:
-			errand()
+		case e := <-c.errands:
+			c.late(node.Now() - e.came)
+			e.deal(e.request)
 		case <-closed:
 			return
 		}
 	}
 }
 
-// hand has one deal with a copy of a request. If too many are waiting it is lost, and hand reports false.
-func (c clerks) hand(request *stun.Message, deal func(*stun.Message)) bool {
+// hand has one deal with a copy of a request, which came no sooner than some time. If too many are waiting it is lost, and hand reports false.
+func (c clerks) hand(came mesh.Time, request *stun.Message, deal func(*stun.Message)) bool {
 	own := new(stun.Message)
-	return len(c) < cap(c) && request.CloneTo(own) == nil && offerTo(c, func() { deal(own) })
+	return len(c.errands) < mostErrands && request.CloneTo(own) == nil && offerTo(c.errands, errand{came, own, deal})
 }

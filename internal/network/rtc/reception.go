@@ -4,6 +4,7 @@ package rtc
 // docs/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"hash/maphash"
 	"net/netip"
@@ -43,6 +44,7 @@ type Door interface {
 	Reserve(ip netip.Addr, quoted mesh.Time)
 	Favour(ip netip.Addr, quoted mesh.Time, stream uint64) bool
 	Come(ip netip.Addr) bool
+	Answering(waited time.Duration)
 	Begin(came mesh.Time, bytes int)
 	Sent(bytes, paid int)
 	Upload() float64
@@ -62,6 +64,7 @@ type Reception struct {
 	// These belong to the socket's reader.
 	knocks, calls census
 	seen          recent
+	behind        mesh.Time // since when the port has had packets waiting, or 0
 
 	mu      sync.Mutex
 	desks   map[deskName]*desk
@@ -87,7 +90,7 @@ func newReception(socket *udp.Socket, door Door) *Reception {
 	for range min(runtime.GOMAXPROCS(0), mostInboxes) {
 		r.inboxes = append(r.inboxes, newInbox())
 	}
-	r.forKnocks, r.forChecks = newClerks(r.closed), newClerks(r.closed)
+	r.forKnocks, r.forChecks = newClerks(r.closed, door.Answering), newClerks(r.closed, door.Answering)
 	go r.usher()
 	return r
 }
@@ -101,8 +104,9 @@ func Receive(address string, door Door) (*Reception, error) {
 	r := newReception(socket, door)
 	go func() {
 		defer close(r.closed)
-		for err == nil {
-			_, err = socket.Read(func(packet []byte, from udp.Path) { r.take(packet, from) })
+		for more := false; err == nil; {
+			more, err = socket.Read(func(packet []byte, from udp.Path) { r.take(packet, from) })
+			r.hasRead(more)
 		}
 	}()
 	return r, nil
@@ -145,6 +149,16 @@ func (r *Reception) Dismiss(board *transport.SignalServer) {
 	}
 }
 
+// hasRead follows each batch of packets, and is told whether more are waiting.
+func (r *Reception) hasRead(more bool) {
+	if r.behind = r.came(); !more {
+		r.behind = 0
+	}
+}
+
+// came returns the earliest that the packet in hand may have reached the port.
+func (r *Reception) came() mesh.Time { return cmp.Or(r.behind, node.Now()) }
+
 // take reports whether a packet was a knock, or part of a visit.
 func (r *Reception) take(packet []byte, from udp.Path) bool {
 	if stunType(packet) != stun.BindingRequest {
@@ -186,7 +200,7 @@ func (r *Reception) deskFor(name deskName) (d *desk, open bool) {
 // knock has one answered, unless its source has sent too many.
 func (r *Reception) knock(request *stun.Message, from udp.Path) {
 	if r.knocks.mayAnswer(node.Now(), fair.SourceOf(from.Far.Addr())) {
-		r.forKnocks.hand(request, func(request *stun.Message) { r.answer(request, from) })
+		r.forKnocks.hand(r.came(), request, func(request *stun.Message) { r.answer(request, from) })
 	}
 }
 
@@ -203,7 +217,7 @@ func (r *Reception) answer(request *stun.Message, from udp.Path) {
 func (r *Reception) check(request *stun.Message, c card, username []byte, from udp.Path) {
 	if g := r.guestAt(from.Far); g != nil && g.username == string(username) {
 		if g.isOwedAnswer() {
-			r.forChecks.hand(request, g.answer)
+			r.forChecks.hand(r.came(), request, g.answer)
 		}
 		return
 	}
@@ -213,7 +227,7 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 		return
 	}
 	name := string(username)
-	taken := r.forChecks.hand(request, func(request *stun.Message) { r.serve(request, c, name, from, turn) })
+	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) { r.serve(request, c, name, from, turn) })
 	if taken {
 		r.seen.add(source, username)
 	}
