@@ -48,11 +48,12 @@ const lanIP = "192.0.2.1"
 
 // guests are the real viewers who arrive in a rush. Their page is hosted elsewhere.
 type guests struct {
-	t      *testing.T
-	siege  *siege
-	bidden map[string]chan string // by browser
-	all    sync.WaitGroup
-	notes  sync.Map // a channel for each guest's name
+	t         *testing.T
+	siege     *siege
+	ticketKey string                 // for watch; a page has no ticket
+	bidden    map[string]chan string // by browser
+	all       sync.WaitGroup
+	notes     sync.Map // a channel for each guest's name
 }
 
 // guestNote is what guestPage posts.
@@ -62,8 +63,8 @@ type guestNote struct {
 	Played bool
 }
 
-func newGuests(t *testing.T, s *siege) *guests {
-	g := &guests{t: t, siege: s, bidden: map[string]chan string{}}
+func newGuests(t *testing.T, s *siege, ticketKey string) *guests {
+	g := &guests{t: t, siege: s, ticketKey: ticketKey, bidden: map[string]chan string{}}
 	if *browsers == "" {
 		return g
 	}
@@ -149,7 +150,7 @@ func (g *guests) judge(kind string, at time.Duration) {
 
 // followWatch returns how long after its start a viewer was first told to expect its turn, and had a picture. Either may be 0.
 func (g *guests) followWatch(_, _ string) (told, picture time.Duration) {
-	began, v := time.Now(), g.siege.watch(nil, loopback)
+	began, v := time.Now(), g.siege.watch(nil, loopback, "--ticket-key="+g.ticketKey)
 	defer v.kill()
 	for picture == 0 && time.Since(began) < *rush {
 		time.Sleep(100 * time.Millisecond)

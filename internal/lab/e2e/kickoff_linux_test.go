@@ -37,7 +37,7 @@ var (
 	rush     = flag.Duration("rush", time.Minute, "how long they keep coming")
 	watching = flag.Int("watching", 30, "real viewers meanwhile")
 	useRSA   = flag.Bool("rsa", false, "give the origin an RSA certificate, whose chain is longer")
-	ticketed = flag.Bool("tickets", false, "have everyone at kick-off show a ticket")
+	ticketed = flag.Bool("tickets", false, "have everyone in a crowd show a ticket")
 )
 
 // crowdBlock holds the addresses that a crowd comes from.
@@ -71,6 +71,15 @@ func meter(t *testing.T, address string) func() [2]float64 {
 // cpuSeconds returns the processor time that a process has had.
 func (p process) cpuSeconds() float64 { return must(must(procfs.NewProc(p.pid)).Stat()).CPUTime() }
 
+// sellTickets has the origin ask for them, if the flag says so. It returns the file of the key that signs them, or nothing.
+func (s *siege) sellTickets(t *testing.T) (keyFile string) {
+	if *ticketed {
+		keyFile = filepath.Join(t.TempDir(), "tickets.key")
+		s.command = append(s.command, "--ticket-issuer="+ticket.KeyText(must(folder.CreateKey(keyFile)).Public().(ed25519.PublicKey)))
+	}
+	return keyFile
+}
+
 func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	const lineMbps = 60
 	makeRoomForACrowd(t)
@@ -78,11 +87,7 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	// Linux shares the CPU among sessions, so the origin and the crowd each get one, as they would a computer.
 	s.command, s.env = append([]string{"setsid"}, s.command...), append(s.env, certify(t)...)
 	count := meter(t, s.public)
-	ticketKey := ""
-	if *ticketed {
-		ticketKey = filepath.Join(t.TempDir(), "tickets.key")
-		s.command = append(s.command, "--ticket-issuer="+ticket.KeyText(must(folder.CreateKey(ticketKey)).Public().(ed25519.PublicKey)))
-	}
+	ticketKey := s.sellTickets(t)
 	s.start()
 	for range *watching {
 		s.viewers = append(s.viewers, s.watch(nil, loopback, "--ticket-key="+ticketKey))

@@ -80,14 +80,14 @@ type progress struct {
 type crowds []process
 
 // startCrowds returns as they begin.
-func startCrowds(t *testing.T, link string) (all crowds) {
+func startCrowds(t *testing.T, link, ticketKey string) (all crowds) {
 	const mostEach, addressesEach = 1000, 100_000
 	program := stranger()
 	n, cue := (*offered+mostEach-1)/mostEach, time.Now().Add(8*time.Second).UnixMilli() // by when their understudies have a picture
 	for i := range n {
 		rate := (*offered + i) / n
 		all = append(all, start(t, nil, "setsid", program, "-insistent", "-understudy", fmt.Sprint("-rate=", rate), fmt.Sprint("-first=", i*addressesEach),
-			fmt.Sprint("-for=", *rush), "-stay=1h", fmt.Sprint("-at=", cue), "crowd", link))
+			fmt.Sprint("-for=", *rush), "-stay=1h", fmt.Sprint("-at=", cue), "-ticket-key="+ticketKey, "crowd", link))
 	}
 	all.next(t)
 	return all
@@ -122,18 +122,19 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	}
 	holdTo(t, s.public, *lineMbps)
 	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
+	ticketKey := s.sellTickets(t)
 	s.start()
 	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback))
+		s.viewers = append(s.viewers, s.watch(nil, loopback, "--ticket-key="+ticketKey))
 	}
-	guests := newGuests(t, s)
+	guests := newGuests(t, s, ticketKey)
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
 	link := s.broadcast.link
 	if *sockets {
 		link, _, _ = strings.Cut(link, "&direct=")
 	}
-	crowds := startCrowds(t, link)
+	crowds := startCrowds(t, link, ticketKey)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.watchTheOrigin(t, ctx) })

@@ -37,6 +37,12 @@ func Answer(knock *stun.Message, from netip.Addr, p Pass) []byte {
 	return stun.MustBuild(stun.NewTransactionIDSetter(knock.TransactionID), stun.BindingSuccess, mapped).Raw
 }
 
+// Excess returns by how many bytes the answer to a knock from an address is the longer. A browser cannot pad its own.
+func Excess(knock *stun.Message, from netip.Addr) int {
+	const header, attribute = 20, 8
+	return header + attribute + from.BitLen()/8 - len(knock.Raw)
+}
+
 // read returns the pass in an answer. An ordinary STUN server's has none.
 func read(packet []byte, id [stun.TransactionIDSize]byte) (p Pass, ok bool) {
 	var mapped stun.XORMappedAddress
@@ -56,19 +62,25 @@ type Reply struct {
 	Door netip.AddrPort
 }
 
-// Ask knocks at a tracker's ports in turn, from a local address, and returns the first answer.
-func Ask(local string, doors ...netip.AddrPort) (r Reply, ok bool) {
-	return ask(local, doors, headStart, func(Pass) bool { return true })
+// Knocker is a viewer that knocks.
+type Knocker struct {
+	Local string                             // its UDP address, such as ":0"
+	Sent  func(bytes int, to netip.AddrPort) // if set, is told of each packet
+}
+
+// Ask knocks at a tracker's ports in turn, and returns the first answer.
+func (k Knocker) Ask(doors ...netip.AddrPort) (r Reply, ok bool) {
+	return k.ask(doors, headStart, func(Pass) bool { return true })
 }
 
 // AskRefuser is Ask for a viewer whose socket has been refused. It knocks at all the servers
 // behind a name at once, and returns the answer of the one that refused it, which is a booked turn.
-func AskRefuser(local string, doors ...netip.AddrPort) (r Reply, ok bool) {
-	return ask(local, doors, 0, Pass.Booked)
+func (k Knocker) AskRefuser(doors ...netip.AddrPort) (r Reply, ok bool) {
+	return k.ask(doors, 0, Pass.Booked)
 }
 
-func ask(local string, doors []netip.AddrPort, apart time.Duration, wanted func(Pass) bool) (r Reply, ok bool) {
-	conn, err := host.ListenUDP(local)
+func (k Knocker) ask(doors []netip.AddrPort, apart time.Duration, wanted func(Pass) bool) (r Reply, ok bool) {
+	conn, err := host.ListenUDP(k.Local)
 	if err != nil {
 		return r, false
 	}
@@ -78,6 +90,9 @@ func ask(local string, doors []netip.AddrPort, apart time.Duration, wanted func(
 	go listen(conn, request.TransactionID, wanted, answers)
 	for i := range tries * len(doors) {
 		_, _ = conn.WriteToUDPAddrPort(request.Raw, doors[i%len(doors)]) // silence covers failure too
+		if k.Sent != nil {
+			k.Sent(len(request.Raw), doors[i%len(doors)])
+		}
 		pause := apart
 		if (i+1)%len(doors) == 0 {
 			pause = again

@@ -42,13 +42,13 @@ func TestAKnockIsToldTheWaitByTheDoorThatHasOne(t *testing.T) { memnet.Test(t, t
 func testKnock(t *testing.T) {
 	s := NewStamper()
 	silent, idle, refuser := doorWith(t, Pass{}), doorWith(t, s.Issue(today, home, 0, false)), doorWith(t, s.Issue(today, home, 90*time.Second, true))
-	if r, ok := AskRefuser("127.0.0.1:0", silent, idle, refuser); !ok || r.Wait() != 90*time.Second {
+	if r, ok := (Knocker{Local: "127.0.0.1:0"}).AskRefuser(silent, idle, refuser); !ok || r.Wait() != 90*time.Second {
 		t.Errorf("it was told %v, %v", r.Wait(), ok)
 	}
-	if r, ok := Ask("127.0.0.1:0", silent, idle, refuser); !ok || r.Door != idle || r.Booked() {
+	if r, ok := (Knocker{Local: "127.0.0.1:0"}).Ask(silent, idle, refuser); !ok || r.Door != idle || r.Booked() {
 		t.Errorf("it was told %v, %v", r, ok)
 	}
-	if _, ok := Ask("127.0.0.1:0", silent); ok {
+	if _, ok := (Knocker{Local: "127.0.0.1:0"}).Ask(silent); ok {
 		t.Error("a door with nothing to say answered")
 	}
 }

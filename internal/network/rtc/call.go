@@ -56,11 +56,16 @@ func checkFor(c card) []byte {
 	return stun.MustBuild(stun.TransactionID, stun.BindingRequest, username, stun.NewShortTermIntegrity(trackerPassword), stun.Fingerprint).Raw
 }
 
+// charge pays for a packet.
+func (c *Caller) charge(bytes int, to netip.AddrPort) {
+	if c.sent != nil {
+		c.sent(bytes + headers(to.Addr().Is4()))
+	}
+}
+
 func (c *Caller) writer(conn host.UDPConn, to netip.AddrPort) func([]byte) {
 	return func(packet []byte) {
-		if c.sent != nil {
-			c.sent(len(packet) + headers(to.Addr().Is4()))
-		}
+		c.charge(len(packet), to)
 		_, _ = conn.WriteToUDPAddrPort(packet, to) // silence covers failure too
 	}
 }

@@ -64,7 +64,7 @@ func (c *Caller) ask(d servers.Direct) (appointment, bool) {
 	rand.Shuffle(len(ports), func(i, j int) { ports[i], ports[j] = ports[j], ports[i] })
 	slices.SortStableFunc(ports, func(a, b netip.AddrPort) int { return cmp.Compare(a.Addr().BitLen(), b.Addr().BitLen()) })
 	began := node.Now()
-	reply, ok := knock.Ask(c.Local, ports...)
+	reply, ok := c.knocker().Ask(ports...)
 	if ok {
 		c.noUDP.Store(false)
 	}

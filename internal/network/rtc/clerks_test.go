@@ -33,7 +33,7 @@ func TestACallDoesNotWaitBehindKnocks(t *testing.T) {
 		r := certain(Receive("127.0.0.2:0", door))
 		defer r.Close()
 		r.Host(1, []byte("secret"), l.board)
-		reply, _ := knock.Ask("127.0.0.9:0", r.Addr())
+		reply, _ := (knock.Knocker{Local: "127.0.0.9:0"}).Ask(r.Addr())
 		door.jammed.Store(true)
 		defer time.Sleep(time.Minute)
 		defer door.jammed.Store(false)

@@ -20,11 +20,13 @@ const (
 // Knock implements [transport.Knocker].
 func (s *Stack) Knock(address string, told func(time.Duration)) {
 	go func() {
-		if reply, ok := knock.AskRefuser(":0", s.doors(address)...); ok {
+		if reply, ok := s.knocker().AskRefuser(s.doors(address)...); ok {
 			told(reply.Wait())
 		}
 	}()
 }
+
+func (c *Caller) knocker() knock.Knocker { return knock.Knocker{Local: c.Local, Sent: c.charge} }
 
 // doors returns where the tracker with a socket's address may be knocked at.
 func (s *Stack) doors(address string) (doors []netip.AddrPort) {

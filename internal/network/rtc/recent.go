@@ -2,17 +2,21 @@ package rtc
 
 import (
 	"hash/maphash"
+	"net/netip"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/fair"
 	"layermesh/internal/network/knock"
 )
 
 const (
 	// mostBySource is the knocks, and the calls, that are taken from one source in a second. That is more than the largest carrier's NAT makes.
 	mostBySource = 250
-	// The answer to the shortest knock is a quarter longer, so one in skipEvery gets none.
-	skipEvery = 5
+	// The answer to a browser's knock is the longer. A source is sent no more than mostExcess beyond what its knocks took, until it has been quiet for a second.
+	mostExcess = 48
 	// A call is remembered for longer than its pass is good. So are up to mostRecent.
 	recentFor  = knock.Life + 2*time.Second
 	mostRecent = 1 << 19
@@ -28,33 +32,39 @@ type census struct {
 // tally is one source's.
 type tally struct {
 	recent uint8 // in this second
-	run    uint8 // since it was last quiet for a second, modulo skipEvery
+	excess int8  // see mostExcess
 }
 
 // count adds one, and returns the totals.
-func (c *census) count(now mesh.Time, source mesh.Source) tally {
+func (c *census) count(now mesh.Time, source mesh.Source) *tally {
 	if second := now / time.Second; second != c.second {
 		c.turn(second)
 	}
 	t := &c.counts[uint16(maphash.Comparable(c.seed, source))]
-	t.recent, t.run = min(t.recent, mostBySource)+1, (t.run+1)%skipEvery
-	return *t
+	t.recent = min(t.recent, mostBySource) + 1
+	return t
 }
 
 func (c *census) turn(second mesh.Time) {
 	for i, t := range c.counts {
 		if t.recent == 0 || second > c.second+1 {
-			t.run = 0
+			t.excess = 0
 		}
-		c.counts[i] = tally{run: t.run}
+		c.counts[i] = tally{excess: t.excess}
 	}
 	c.second = second
 }
 
 // mayAnswer counts a knock. A stream of them that is forged in a source's name brings it no more than they took.
-func (c *census) mayAnswer(now mesh.Time, source mesh.Source) bool {
-	t := c.count(now, source)
-	return t.recent <= mostBySource && t.run != 0
+func (c *census) mayAnswer(now mesh.Time, request *stun.Message, from netip.Addr) bool {
+	t := c.count(now, fair.SourceOf(from))
+	excess := int(t.excess) + knock.Excess(request, from)
+	answered := t.recent <= mostBySource && excess <= mostExcess
+	if !answered {
+		excess = int(t.excess) - len(request.Raw) - headers(from.Is4())
+	}
+	t.excess = int8(max(excess, -mostExcess))
+	return answered
 }
 
 // recent is the calls and reservations that have been acted on, by their sources and user names.

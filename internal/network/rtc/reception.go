@@ -104,9 +104,9 @@ func Receive(address string, door Door) (*Reception, error) {
 	r := newReception(socket, door)
 	go func() {
 		defer close(r.closed)
-		for more := false; err == nil; {
-			more, err = socket.Read(func(packet []byte, from udp.Path) { r.take(packet, from) })
-			r.hasRead(more)
+		for err == nil {
+			_, err = socket.Read(func(packet []byte, from udp.Path) { r.take(packet, from) })
+			r.hasRead()
 		}
 	}()
 	return r, nil
@@ -149,9 +149,9 @@ func (r *Reception) Dismiss(board *transport.SignalServer) {
 	}
 }
 
-// hasRead follows each batch of packets, and is told whether more are waiting.
-func (r *Reception) hasRead(more bool) {
-	if r.behind = r.came(); !more {
+// hasRead follows each batch of packets.
+func (r *Reception) hasRead() {
+	if r.behind = r.came(); !r.socket.Backlogged() {
 		r.behind = 0
 	}
 }
@@ -199,7 +199,7 @@ func (r *Reception) deskFor(name deskName) (d *desk, open bool) {
 
 // knock has one answered, unless its source has sent too many.
 func (r *Reception) knock(request *stun.Message, from udp.Path) {
-	if r.knocks.mayAnswer(node.Now(), fair.SourceOf(from.Far.Addr())) {
+	if r.knocks.mayAnswer(node.Now(), request, from.Far.Addr()) {
 		r.forKnocks.hand(r.came(), request, func(request *stun.Message) { r.answer(request, from) })
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"hash/maphash"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -336,7 +335,7 @@ func TestAnAddressThatHasNotAnsweredGetsNothing(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		l := newLobby(t, "127.0.0.1:0", 50_000)
 		fingerprint, _ := streamlink.OpenDirect(l.direct())
-		own, _ := knock.Ask("127.0.0.9:0", l.port)
+		own, _ := (knock.Knocker{Local: "127.0.0.9:0"}).Ask(l.port)
 		var cards, knocks [][]byte
 		for i := range 100 {
 			cards = append(cards, checkFor(card{reserves: i%2 == 0, pass: own.Pass, desk: deskOf(fingerprint)}))
@@ -361,7 +360,7 @@ func TestARepeatedCheckIsOneCall(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		l := newLobby(t, "127.0.0.1:0", 1e6)
 		fingerprint, _ := streamlink.OpenDirect(l.direct())
-		reply, _ := knock.Ask("127.0.0.9:0", l.port)
+		reply, _ := (knock.Knocker{Local: "127.0.0.9:0"}).Ask(l.port)
 		check := checkFor(card{pass: reply.Pass, desk: deskOf(fingerprint)})
 		go exchange("127.0.0.9:0", l.port, check, check, check)
 		exchange("127.0.0.9:0", l.port, check, check, check)
@@ -484,16 +483,4 @@ func TestAViewerIsGivenNoTurnWhereThereIsNoQueue(t *testing.T) {
 		callerAt(1).Reserve(l.direct(), func(wait time.Duration) { t.Errorf("it was told to wait %v", wait) })
 		time.Sleep(time.Second)
 	})
-}
-
-func TestASlowStreamOfKnocksDrawsNoMoreThanItTook(t *testing.T) {
-	c, answered := census{seed: maphash.MakeSeed()}, 0
-	for i := range 100 {
-		if c.mayAnswer(time.Duration(i)*300*time.Millisecond, 1) {
-			answered++
-		}
-	}
-	if answered != 80 {
-		t.Errorf("%d of 100 were answered", answered)
-	}
 }

@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"net"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/node"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 )
 
@@ -87,6 +89,19 @@ func TestAVisitByUDPIsChargedToTheUploadLimit(t *testing.T) {
 		defer u.mu.Unlock()
 		if owed := u.paid - before; stack.Sent() < 500 || owed < u.cost(int(stack.Sent()))/2 {
 			t.Errorf("it sent %d bytes, and owes %v", stack.Sent(), owed)
+		}
+	})
+}
+
+func TestKnocksAreChargedToTheUploadLimit(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		stack := certain(Listen(Config{Listen: "127.0.0.1:0", Upload: 1000}))
+		defer stack.Close()
+		stack.Reserve(streamlink.NewDirect([32]byte{}, netip.MustParseAddrPort("127.0.0.2:9")), func(time.Duration) {})
+		stack.Knock("ws://127.0.0.2:9", func(time.Duration) {})
+		time.Sleep(2 * time.Second)
+		if got, want := stack.Sent(), int64(2*3*48); got != want {
+			t.Errorf("two questions that nobody answered cost %d bytes, not %d", got, want)
 		}
 	})
 }

@@ -28,6 +28,7 @@ const (
 type Socket struct {
 	addr netip.AddrPort
 	way  way
+	full bool // the last batch
 	system
 }
 
@@ -89,6 +90,9 @@ func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Add
 func (s *Socket) Read(take func(packet []byte, from Path)) (more bool, err error) {
 	return s.way.read(take)
 }
+
+// Backlogged reports whether the last Read is known to have left packets waiting. A system that has no batches cannot tell.
+func (s *Socket) Backlogged() bool { return s.full }
 
 // Write sends one packet at once. It may be called from anywhere.
 func (s *Socket) Write(packet []byte, to Path) { s.way.writeOne(packet, to) }

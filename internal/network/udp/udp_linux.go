@@ -178,7 +178,8 @@ func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 			}
 		}
 	}
-	return c.done == readRuns, nil
+	s.full = c.done == readRuns
+	return s.full, nil
 }
 
 func (s *Socket) writeBatch(b *Batch) {

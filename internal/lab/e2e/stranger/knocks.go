@@ -58,7 +58,7 @@ func (r *run) callInVain() string {
 	fingerprint, door := r.door()
 	r.many(100, 100, func(_ int, from source) {
 		for r.Err() == nil {
-			reply, ok := knock.Ask(from.ip.String()+":0", door)
+			reply, ok := (knock.Knocker{Local: from.ip.String() + ":0"}).Ask(door)
 			verb := "call"
 			if ok && reply.Wait() > time.Second {
 				verb = "book"
