@@ -160,12 +160,21 @@ func (s *scorer) summariseOutcomes() {
 		}
 	}
 	f, joins := s.Figures, s.Joins()
-	f["worst_1pct"], f["viewers_under_99"], f["evicted"] = Quantile(s.Shares(), 0.01), under99, evicted
-	f["join_p50_s"], f["join_p99_s"] = Quantile(joins, 0.5), Quantile(joins, 0.99)
+	f["viewers_under_99"], f["evicted"] = under99, evicted
+	f.setQuantile("worst_1pct", s.Shares(), 0.01)
+	f.setQuantile("join_p50_s", joins, 0.5)
+	f.setQuantile("join_p99_s", joins, 0.99)
 	f["watchers_short"], f["wait_max_s"] = watchersShort, longestWait
 	f["cdn_share"] = ratio(fetched, played)
 	slices.Sort(settles)
-	f["settle_p50_s"] = Quantile(settles, 0.5)
+	f.setQuantile("settle_p50_s", settles, 0.5)
+}
+
+// setQuantile leaves a figure out if the run has nobody to measure it on.
+func (f Figures) setQuantile(name string, sorted []float64, q float64) {
+	if len(sorted) > 0 {
+		f[name] = Quantile(sorted, q)
+	}
 }
 
 // short reports whether over 1% of some segments were missed. One miss is forgiven even among under a hundred.

@@ -58,5 +58,7 @@ func (s *scorer) summarisePicture(scored []*Moment) {
 		worst += log
 	}
 	s.Figures["picture_kbps"] = math.Exp(ratio(all, float64(owed)))
-	s.Figures["picture_worst_tenth_kbps"] = math.Exp(ratio(worst, float64(len(tenth))))
+	if len(tenth) > 0 {
+		s.Figures["picture_worst_tenth_kbps"] = math.Exp(worst / float64(len(tenth)))
+	}
 }

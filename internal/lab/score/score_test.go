@@ -108,9 +108,24 @@ func TestFigures(t *testing.T) {
 				t.Errorf("%s: %s is %v, want %v %v", name, figure, got, want, s.Violations)
 			}
 		}
-		if len(s.Figures) != len(Glossary) {
-			t.Errorf("%s: there are %d figures, and %d in the glossary", name, len(s.Figures), len(Glossary))
+	}
+}
+
+func TestAFigureThatHasNobodyToGoByIsUnmeasured(t *testing.T) {
+	whole := Of(made(t, even+`event = [{ do = "join", at_s = 50, share = 0.1 }]`, steady))
+	if len(whole.Figures) != len(Glossary) {
+		t.Errorf("there are %d figures, and %d in the glossary", len(whole.Figures), len(Glossary))
+	}
+	cut := Of(made(t, strings.Replace(even, "duration_s = 120", "duration_s = 48", 1), steady))
+	var printed strings.Builder
+	cut.Print(&printed)
+	for _, name := range []string{"worst_1pct", "picture_worst_tenth_kbps", "join_p50_s", "join_p99_s", "settle_p50_s"} {
+		if x, ok := cut.Figures[name]; ok || cut.Check(Target{Figure: name, Limit: 5}) == nil {
+			t.Errorf("with no newcomers, and nobody owed 30 segments, %s is %v", name, x)
 		}
+	}
+	if strings.Count(printed.String(), "unmeasured") != 5 {
+		t.Errorf("it printed\n%s", &printed)
 	}
 }
 
@@ -126,8 +141,14 @@ func TestBuiltinScenariosHaveTargetsAndPassTheAudit(t *testing.T) {
 			}
 			return 1
 		}
-		if err := Of(recordtest.Make(s, base)).Check(); err != nil {
+		scored := Of(recordtest.Make(s, base))
+		if err := scored.Check(); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+		for _, target := range Targets(name) {
+			if _, ok := scored.Figures[target.Figure]; !ok {
+				t.Errorf("%s cannot measure its target for %s", name, target.Figure)
+			}
 		}
 		if len(Targets(name)) == 0 {
 			t.Errorf("%s has no targets", name)

@@ -80,7 +80,7 @@ func (s *Score) Check(targets ...Target) error {
 	}
 	for _, t := range targets {
 		if !t.Met(s.Figures) {
-			faults = append(faults, fmt.Sprintf("%s%s (got %s)", t.Figure, t.Bound(), Format(s.Figures[t.Figure])))
+			faults = append(faults, fmt.Sprintf("%s%s (got %s)", t.Figure, t.Bound(), s.Figures.text(t.Figure)))
 		}
 	}
 	if len(faults) > 0 {
@@ -93,11 +93,7 @@ func (s *Score) Check(targets ...Target) error {
 // examples of each violation.
 func (s *Score) Print(w io.Writer, targets ...Target) {
 	for _, term := range Glossary {
-		x, ok := s.Figures[term.Name]
-		if !ok {
-			continue
-		}
-		line := fmt.Sprintf("%-24s %-12s", term.Name, Format(x))
+		line := fmt.Sprintf("%-24s %-12s", term.Name, s.Figures.text(term.Name))
 		for _, t := range targets {
 			if t.Figure == term.Name && t.Met(s.Figures) {
 				line += " meets " + t.Bound()
@@ -110,6 +106,13 @@ func (s *Score) Print(w io.Writer, targets ...Target) {
 	for _, v := range s.Violations {
 		fmt.Fprintf(w, "  %s, %d in all:\n    %s\n", v.Kind, v.Count, strings.Join(v.Examples, "\n    "))
 	}
+}
+
+func (f Figures) text(name string) string {
+	if x, ok := f[name]; ok {
+		return Format(x)
+	}
+	return "unmeasured"
 }
 
 // Format writes a count in full, and any other figure to six digits.
