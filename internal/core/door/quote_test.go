@@ -48,7 +48,7 @@ func (st *street) runDirect() {
 			reserved[c.source], c.at = true, c.told+roundTrip
 		case st.Come(c.at, c.source):
 			c.inside, c.came, c.at = true, c.at, st.free
-			st.free += (directBytes - quoteBytes) * s / upload
+			st.free += max((directBytes-quoteBytes)*s/upload, st.slow)
 		default:
 			st.turnAway(&c)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/knock"
+	"layermesh/internal/network/node"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -46,6 +47,23 @@ func TestACallDoesNotWaitBehindKnocks(t *testing.T) {
 		packets = append(packets, checkFor(card{pass: reply.Pass, desk: deskOf(fingerprint)}))
 		if _, drawn := exchange("127.0.0.9:0", r.Addr(), packets...); drawn == 0 || l.gate.begun.Load() != 1 {
 			t.Errorf("a call drew %d bytes, and %d handshakes were begun", drawn, l.gate.begun.Load())
+		}
+	})
+}
+
+func TestVisitsGiveWayToKnocksThatAreAnsweredLateButDoNotStop(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l := newLobby(t, "127.0.0.1:0", 1e6)
+		takes := func(knockWaited time.Duration) time.Duration {
+			time.Sleep(time.Second)
+			l.reception.forKnocks.hand(node.Now()-knockWaited, stun.MustBuild(stun.BindingRequest), func(*stun.Message) {})
+			time.Sleep(time.Millisecond)
+			began := node.Now()
+			l.gate.Begin(began, handshakeBytes)
+			return node.Now() - began
+		}
+		if prompt, late := takes(20*time.Millisecond), takes(10*time.Second); prompt > 0 || late == 0 || late > knockHedge/2 {
+			t.Errorf("a visit waited %v after a prompt answer, and %v after a late one", prompt, late)
 		}
 	})
 }

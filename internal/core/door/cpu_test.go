@@ -1,0 +1,43 @@
+package door
+
+import (
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+func TestTurnsAreTrueOnAHostThatGetsFarLessCPUThanItBelieves(t *testing.T) {
+	for _, slow := range []time.Duration{5 * time.Millisecond, 20 * time.Millisecond} {
+		st, able := newStreet(Config{Cores: 32}), float64(s/slow)
+		st.slow = slow
+		st.send(0, 30*s, 3*able, apart)
+		st.runDirect()
+		if least, _ := st.rates(1, 85); least < 0.7*able || st.late > 3*s || int64(st.misled) > st.Counts().Booked/10 {
+			t.Errorf("of %.0f a second, it let in %.0f, and put %d off, by up to %v: %+v", able, least, st.misled, st.late, st.Counts())
+		}
+	}
+}
+
+func TestAFreezeIsNotTakenForAShortageOfCPU(t *testing.T) {
+	d := New(0, Config{Upload: upload, Cores: 2, Patience: UsualPatience})
+	for now := mesh.Time(0); now < 10*s; now += s / 100 {
+		d.Began(now, 0, Direct)
+	}
+	d.Began(11*s, s, Direct)
+	if d.Began(12*s, 0, Direct); d.Work(Direct) != directCPU/2 {
+		t.Errorf("a visit is taken to need %v", d.Work(Direct))
+	}
+}
+
+func TestHandshakesThatOnlyTellATurnHaveAShareOfTheCPU(t *testing.T) {
+	d := New(0, Config{Upload: 1e9, Cores: 1, Patience: BriskPatience})
+	for _, now := range []mesh.Time{0, s} {
+		for i := range mesh.Source(5000) {
+			d.Call(now, i)
+		}
+	}
+	if told := d.Counts().Told; told == 0 || time.Duration(told-1)*tellCPU > tellBurst/4 {
+		t.Errorf("%d were told", told)
+	}
+}
