@@ -11,13 +11,19 @@ SUDO := $(shell test "$$(id -u)" = 0 || echo sudo)
 install = { command -v apt-get >/dev/null || { echo "install these, or their equivalents: $(1)"; exit 1; }; \
 	$(SUDO) apt-get update -qq && $(SUDO) env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(1); }
 
-.PHONY: build player video-tools race-tools demo test test-seeds test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
+.PHONY: build install player video-tools race-tools demo test test-seeds test-browser bench-browser bench-video soak browser-tools test-netns kick-off floods compare audit lint fuzz bench cross dist test-deb clean help
 
 .DEFAULT_GOAL := build
 include $(wildcard make/*.mk)
 
 build: player ## Build bin/layermesh, with the player page in it
 	CGO_ENABLED=0 $(BUILD) -o bin/ ./cmd/layermesh
+
+PREFIX ?= $(if $(SUDO),$(HOME)/.local,/usr/local)
+install: build ## Put the program in PREFIX/bin: /usr/local for root, and otherwise ~/.local
+	install -d '$(DESTDIR)$(PREFIX)/bin'
+	install -m 755 bin/layermesh '$(DESTDIR)$(PREFIX)/bin/'
+	@case ":$$PATH:" in *':$(PREFIX)/bin:'*) ;; *) echo 'Add $(PREFIX)/bin to your PATH, to run layermesh by its name.' ;; esac
 
 player:
 	go generate ./internal/programs/web

@@ -122,6 +122,20 @@ func testTwoMatchesRunAtOnce(t *testing.T) {
 			t.Errorf("a stranger is answered %d at %s", status, path)
 		}
 	}
+	scraper := must(ingest.ReadToken(filepath.Join(cfg.Data, folder.MetricsTokenFile)))
+	for request, want := range map[string]int{
+		"GET /metrics": 200, "GET /channels/south/metrics": 200, "POST /channels/south/metrics": 401, "GET /": 401, "GET /lineup": 401,
+		"GET /channels/south/state": 401, "GET /channels/south/programme": 401, "PATCH /channels/south/programme": 401, "PATCH /channels/south/group": 401,
+		"GET /channels/south/archive/metrics": 401, "PUT /channels/south" + ingest.Path + "metrics": 401,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		r := must(http.NewRequestWithContext(t.Context(), method, s.admin.URL+path, nil))
+		r.Header.Set("Authorization", "Bearer "+scraper)
+		answer := must(http.DefaultClient.Do(r))
+		if answer.Body.Close(); answer.StatusCode != want {
+			t.Errorf("%s with the token for metrics got %d", request, answer.StatusCode)
+		}
+	}
 	_, err := must(ingest.NewClient(s.admin.URL, must(s.home.Token(folder.IngestTokenFile)))).Format(t.Context())
 	if err == nil || ingest.Passing(err) || !strings.Contains(err.Error(), "--channel") {
 		t.Errorf("an encoder that names no channel got %v", err)

@@ -95,6 +95,9 @@ func (s *Server) start(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	if err := s.home.Note(folder.MetricsTokenFile, folder.MetricsToken(adminToken)); err != nil { // a full disk must not keep it off air
+		s.log.Warn("cannot save the token for metrics", "error", err)
+	}
 	s.warn(secure != nil)
 	s.serve(s.public, http.HandlerFunc(s.serveViewer))
 	s.serve(s.admin, s.admin.Guarded(ingestToken, adminToken, s.adminRoutes(ingestToken, adminToken)))

@@ -3,7 +3,10 @@ package folder
 
 import (
 	"cmp"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -22,18 +25,19 @@ import (
 
 // What the data folder holds.
 const (
-	KeyFile         = settings.KeyFile
-	IngestTokenFile = "ingest.token"
-	AdminTokenFile  = "admin.token"
-	LinkFile        = "link"
-	PullFile        = "pull.url"           // the address from which a CDN fetches
-	CurrentFile     = settings.CurrentFile // the name of the last broadcast
-	UsedFile        = "used"               // every broadcast that the folder has had
-	BeginFile       = "begin"              // the name of a group's broadcast that the operator has said is new, until it has begun
-	CommandedFile   = "commanded"          // what commands have done to the trackers and relays, for the next broadcast
-	PlannedFile     = "planned"            // is there if the last broadcast had a programme, so that the next begins off air
-	UnlistedFile    = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
-	BroadcastsDir   = "broadcasts"         // a folder for each name, with its ledger
+	KeyFile          = settings.KeyFile
+	IngestTokenFile  = "ingest.token"
+	AdminTokenFile   = "admin.token"
+	MetricsTokenFile = "metrics.token" // made from the admin token at each start
+	LinkFile         = "link"
+	PullFile         = "pull.url"           // the address from which a CDN fetches
+	CurrentFile      = settings.CurrentFile // the name of the last broadcast
+	UsedFile         = "used"               // every broadcast that the folder has had
+	BeginFile        = "begin"              // the name of a group's broadcast that the operator has said is new, until it has begun
+	CommandedFile    = "commanded"          // what commands have done to the trackers and relays, for the next broadcast
+	PlannedFile      = "planned"            // is there if the last broadcast had a programme, so that the next begins off air
+	UnlistedFile     = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
+	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )
 
 // BeginAnew ends an error about a broadcast that cannot go on.
@@ -88,6 +92,13 @@ func (f Folder) Tokens() (ingestToken, adminToken string, err error) {
 		adminToken, err = f.Token(AdminTokenFile)
 	}
 	return ingestToken, adminToken, err
+}
+
+// MetricsToken returns the token that can only read the metrics. It is the same at every member, and changes with the operator's.
+func MetricsToken(adminToken string) string {
+	mac := hmac.New(sha256.New, []byte(adminToken))
+	mac.Write([]byte("layermesh metrics"))
+	return hex.EncodeToString(mac.Sum(nil))
 }
 
 // dropTokens removes them if a broadcast is the first under a new key, since whoever had the old key had those too.

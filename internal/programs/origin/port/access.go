@@ -7,13 +7,14 @@ import (
 	"net/url"
 	"strings"
 
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 )
 
-// OperatorsOnly admits requests with the token. Being made on this machine is no proof: a proxy here may leave no sign of itself.
+// OperatorsOnly admits requests with the token, and scrapes with the one for metrics. Being made on this machine is no proof: a proxy here may leave no sign of itself.
 func OperatorsOnly(token string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !HasToken(r, token) {
+		if !HasToken(r, token) && !isScrape(r, token) {
 			w.Header().Set("WWW-Authenticate", `Basic realm="layermesh"`)
 			http.Error(w, "give any user name, with the origin's "+folder.AdminTokenFile+" as the password", http.StatusUnauthorized)
 			return
@@ -21,6 +22,12 @@ func OperatorsOnly(token string, next http.Handler) http.Handler {
 		w.Header().Set("X-Frame-Options", "DENY") // or another site could lay its own buttons over the operator's
 		next.ServeHTTP(w, r)
 	})
+}
+
+// isScrape reports whether a request only reads the metrics, and gives the token for that.
+func isScrape(r *http.Request, adminToken string) bool {
+	_, inner := lineup.Route(r)
+	return r.Method == http.MethodGet && inner.URL.Path == "/metrics" && HasToken(r, folder.MetricsToken(adminToken))
 }
 
 // HasToken reports whether a request gives it as a bearer token or a password.

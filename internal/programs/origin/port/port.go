@@ -50,11 +50,13 @@ func Listen(setting, address string, limits *httpd.Limits, secure *tls.Config, l
 	return p, nil
 }
 
-// Guarded has those who give neither token wait their turn.
+// Guarded has those who give no token wait their turn.
 func (p *Port) Guarded(ingestToken, adminToken string, next http.Handler) http.Handler {
 	if p.guard == nil {
 		return next
 	}
 	p.guard.Expect(ingestToken)
-	return p.guard.Handler(func(r *http.Request) bool { return isLocal(r) || HasToken(r, ingestToken) || HasToken(r, adminToken) }, next)
+	return p.guard.Handler(func(r *http.Request) bool {
+		return isLocal(r) || HasToken(r, ingestToken) || HasToken(r, adminToken) || isScrape(r, adminToken)
+	}, next)
 }
