@@ -49,6 +49,9 @@ func (a Addr) IsTracker() bool { return a >= FirstTracker && a < FirstViewer }
 // zero says that the node shares its source with nobody.
 type Source uint64
 
+// Place says where a node is: in which site, such as an office, and in which provider. To the core each is only a key, and zero says that it is not known.
+type Place struct{ Site, Provider uint64 }
+
 // Frame is one encoded message. On the wire it is Head followed by Body.
 //
 // Head is lent for the length of a call, and must be copied to be kept. Body

@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/peer/files"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/schedule"
+	"layermesh/internal/core/peer/site"
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
@@ -144,6 +145,9 @@ type Stats struct {
 	FromOrigin, FromPeers, ServedBytes           int64
 	SentBytes                                    int64 // of every kind, with packet headers
 
+	FromSite, FromProvider int64 // of FromPeers: from mates, and from others in its provider
+
+	Site site.Stats
 	cdn.Stats
 
 	Changes  [status.Reasons]int    // how often it has come to stand where each says

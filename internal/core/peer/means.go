@@ -12,7 +12,10 @@ const misjudging = 25 * time.Second
 
 // forCensus returns what the origin needs of the viewer to size the ladder.
 func (p *Peer) forCensus(now mesh.Time) wire.Means {
-	m := wire.Means{Supply: p.tide.Supply(), Tide: p.tide.Level()}
+	var m wire.Means
+	if !p.site.Follows() { // or it hardly knows, and its lead speaks for it
+		m.Supply, m.Tide = p.tide.Supply(), p.tide.Level()
+	}
 	if now-p.joined > misjudging {
 		m.Most = p.downlink.Bar()
 	}

@@ -29,7 +29,7 @@ const (
 // behind, and a crowd that went back for old segments on their word would keep the young ones from spreading.
 func (p *Peer) ownRoom(now mesh.Time) admission.Room {
 	room, f := p.room(), p.window.Format()
-	if p.playout.Watching() || p.parents.Trusted().Len() < parents.Few {
+	if p.playout.Watching() || p.site.Follows() || p.parents.Trusted().Len() < parents.Few {
 		return room
 	}
 	if implied := p.parents.ImpliedSupply(); implied > 0 && !p.playout.Started() {
@@ -80,6 +80,9 @@ func (p *Peer) waited(now mesh.Time) float64 {
 }
 
 func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
+	if p.site.Follows() {
+		return p.amongMates()
+	}
 	base, cover := p.window.Format().Rate(1), p.cover()
 	lonely := p.parents.Trusted().Len() < parents.Few
 	if told := p.parents.ReportedSupply() / base; !lonely && admission.Room(told).Roomy() {

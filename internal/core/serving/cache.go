@@ -20,6 +20,7 @@ type Cache struct {
 	newest   *stream.Manifest
 	gains    int        // pieces, ever
 	arrivals []wire.Ref // the latest of them, until the server has looked for standing requests
+	servers  []*Server
 }
 
 // Slot is what a node holds of one segment.

@@ -31,6 +31,15 @@ func (s *Server) stand(now mesh.Time, c *Child, m *wire.Request) {
 
 // passNew takes up the standing requests for the pieces that have come since it was last called.
 func (s *Server) passNew(now mesh.Time) {
+	if len(s.arrivals) > 0 {
+		for _, each := range s.servers {
+			each.pass(now)
+		}
+		s.arrivals = s.arrivals[:0]
+	}
+}
+
+func (s *Server) pass(now mesh.Time) {
 	for _, ref := range s.arrivals {
 		slot := s.Slot(ref.Seq)
 		for _, c := range s.children {
@@ -44,7 +53,6 @@ func (s *Server) passNew(now mesh.Time) {
 			}
 		}
 	}
-	s.arrivals = s.arrivals[:0]
 }
 
 // standsFor returns the request that the child's standing requests make for a piece, if any.

@@ -32,6 +32,8 @@ const (
 type visitor struct {
 	addr         mesh.Addr
 	source       mesh.Source
+	place        mesh.Place
+	apart        bool // it meets the viewers of its site as mates
 	upload       float64
 	stranded     bool
 	settled      bool // it has parents, and may be slow to dial those that it is given
@@ -42,7 +44,7 @@ type visitor struct {
 // suits reports whether v is worth introducing to another visitor. Two who share nothing have no use for each other.
 func (v visitor) suits(to visitor) bool {
 	leaving := v.shift.until != mesh.Never
-	return v.addr != 0 && v.addr != to.addr && (v.upload > 0 || to.upload > 0) && !(leaving && to.settled)
+	return v.addr != 0 && v.addr != to.addr && (v.upload > 0 || to.upload > 0) && !(leaving && to.settled) && !(to.apart && v.place.Site == to.place.Site)
 }
 
 // directory holds the visitors, and chooses among them.
@@ -54,11 +56,12 @@ type directory struct {
 	everyone, vouched, reachable bySource
 	fellows                      []visitor // the last to lose their parents, one from each source, newest last
 	elders                       elders
+	providers                    bySource // of those that are in one, by that
 }
 
 // enter lists a visitor, or renews its entry.
 func (d *directory) enter(v visitor) {
-	if old := d.visitors.find(v.addr); old != nil && old.source == v.source {
+	if old := d.visitors.find(v.addr); old != nil && old.source == v.source && old.place == v.place {
 		v.shift.from = max(v.shift.from, old.shift.from)
 		*old = v
 		return
@@ -67,12 +70,15 @@ func (d *directory) enter(v visitor) {
 		d.remove(d.everyone.drawFromMost(d.rng, d.visitors.draw(d.rng).source, v.source))
 	}
 	d.visitors.put(v.addr, v)
-	d.everyone.add(v)
+	if d.everyone.add(v); v.place.Provider != 0 {
+		d.providers.add(v.inProvider())
+	}
 }
 
 func (d *directory) remove(addr mesh.Addr) {
 	if v := d.visitors.find(addr); v != nil {
 		d.everyone.remove(*v)
+		d.providers.remove(v.inProvider())
 		d.vouched.remove(*v)
 		d.reachable.remove(*v)
 		d.visitors.remove(addr)
@@ -171,12 +177,12 @@ func (d *directory) contacts(now mesh.Time, list []mesh.Addr, most int, to visit
 		case stranded:
 			v = d.drawBySource(now, &d.everyone)
 		default:
-			v = d.drawFor(now, to.source)
-			if rival := d.drawFor(now, to.source); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
+			v = d.drawNear(now, to, try)
+			if rival := d.drawNear(now, to, try); try%2 == 0 && rival.upload > v.upload || try%2 == 1 && rival.seen > v.seen {
 				v = rival
 			}
 			for k := 2; k < fastDraws && try%2 == 0; k++ {
-				if rival := d.drawFor(now, to.source); rival.upload > v.upload {
+				if rival := d.drawNear(now, to, try); rival.upload > v.upload {
 					v = rival
 				}
 			}

@@ -54,11 +54,11 @@ func (v visitor) free(now mesh.Time) mesh.Time {
 	return max(v.shift.from, now)
 }
 
-// drawGreeter is like drawFor, but returns whichever of several is free soonest, and of those the fastest.
+// drawGreeter is like drawFor, but returns whichever of several is free soonest, and of those the nearest and fastest.
 func (d *directory) drawGreeter(now mesh.Time, to visitor) (best visitor) {
-	for range greeterDraws {
-		v := d.drawFor(now, to.source)
-		sooner := v.free(now) < best.free(now) || v.free(now) == best.free(now) && v.upload > best.upload
+	for try := range greeterDraws {
+		v := d.drawNear(now, to, try)
+		sooner := v.free(now) < best.free(now) || v.free(now) == best.free(now) && !best.nearer(v, to) && (v.nearer(best, to) || v.upload > best.upload)
 		if v.suits(to) && (best.addr == 0 || sooner) {
 			best = v
 		}

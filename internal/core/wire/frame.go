@@ -41,6 +41,8 @@ const (
 	KindCredential                   // up, to the origin, riding with a Subscribe: I hold this relay's key
 	KindKnock                        // to a tracker's door: when may I call?
 	KindTurn                         // from that door
+	KindBadge                        // I am in this provider
+	KindMate                         // between viewers of one site
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.
@@ -49,6 +51,11 @@ func KindOf(f mesh.Frame) Kind {
 		return 0
 	}
 	return Kind(f.Head[0])
+}
+
+// FromParent reports whether a kind is one by which a parent serves.
+func FromParent(k Kind) bool {
+	return k == KindPiece || k == KindAdvert || k == KindRefusal || k == KindNotice || k == KindBulletin
 }
 
 // A small message costs far more in headers and acknowledgements than in bytes, so one

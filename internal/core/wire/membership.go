@@ -87,11 +87,16 @@ func (m *Invite) Decode(f mesh.Frame) error {
 // mesh's upload, and Children a sample of its audience.
 type Contacts struct {
 	Parents, Children []mesh.Addr
+	// Far is for a neighbour in the sender's provider. The others are then in that too, and these are not.
+	Far []mesh.Addr
 }
 
 // Append implements the encoding.
 func (m *Contacts) Append(b []byte) []byte {
-	return appendAddrs(appendAddrs(append(b, byte(KindContacts)), m.Parents), m.Children)
+	if b = appendAddrs(appendAddrs(append(b, byte(KindContacts)), m.Parents), m.Children); len(m.Far) > 0 {
+		b = appendAddrs(b, m.Far)
+	}
+	return b
 }
 
 // Decode implements the decoding.
@@ -99,6 +104,10 @@ func (m *Contacts) Decode(f mesh.Frame) error {
 	r := read(f, KindContacts)
 	m.Parents = r.addrs(m.Parents, r.upto(MaxContacts))
 	m.Children = r.addrs(m.Children, r.upto(MaxContacts))
+	if m.Far = m.Far[:0]; r.more() {
+		m.Far = r.addrs(m.Far, r.upto(MaxContacts))
+		r.require(len(m.Far) > 0)
+	}
 	return r.end()
 }
 
@@ -123,6 +132,8 @@ type Hello struct {
 	Posted   uint32  // as in [Subscribe]
 	Drawn    Drawn
 	Means    Means
+	Circle   Circle
+	Follows  bool // one of its mates fetches for it, and it serves nobody else
 
 	Experience Experience
 	Previous   Experience // the last that was answered, in case a crash has lost it; it is left out if there is no room
@@ -132,7 +143,7 @@ type Hello struct {
 func (m *Hello) Append(b []byte) []byte {
 	end := len(b) + HelloLen
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
-	b = be.AppendUint64(append(b, flagByte(m.First), flagByte(m.Seeded), flagByte(m.Stranded)), uint64(m.Parent))
+	b = be.AppendUint64(append(b, flagByte(m.First)|byte(m.Circle)<<1, flagByte(m.Seeded)|flagByte(m.Follows)<<1, flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
 	b = m.Experience.append(m.Means.append(b))
@@ -146,9 +157,10 @@ func (m *Hello) Append(b []byte) []byte {
 func (m *Hello) Decode(f mesh.Frame) error {
 	r := read(f, KindHello)
 	r.require(len(f.Head) == HelloLen)
+	tag, nonce, upload, first, seeded := r.opening(), r.u64(), r.rate(), r.u8(), r.upto(3)
 	*m = Hello{
-		Stream: r.opening(), Nonce: r.u64(), Upload: r.rate(),
-		First: r.flag(), Seeded: r.flag(), Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
+		Stream: tag, Nonce: nonce, Upload: upload, Circle: Circle(first >> 1), Follows: seeded&2 != 0,
+		First: first&1 != 0, Seeded: seeded&1 != 0, Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Means: r.means(), Experience: r.experience(), Previous: r.experience(),
 	}
@@ -170,6 +182,7 @@ type Introduction struct {
 	Ward     int           // that the viewer's source is in
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Contacts []mesh.Addr
+	Where    Whereabouts
 }
 
 // Wards is how many parts the sources are put in, by a keyed hash, so that a capped CDN can be shared among them.
@@ -192,7 +205,7 @@ func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
 	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor))
-	return appendAddrs(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
+	return m.Where.append(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
 // Decode implements the decoding.
@@ -204,6 +217,6 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	flags := r.u8()
 	m.OnPanel, m.Busy, m.Ward, m.Floor = flags&1 != 0, flags&2 != 0, int(flags>>2), r.upto(Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
-	m.Contacts = r.addrs(m.Contacts, r.upto(MaxContacts))
+	m.Where, m.Contacts = r.whereabouts(m.Contacts)
 	return r.end()
 }

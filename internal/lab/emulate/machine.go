@@ -226,7 +226,7 @@ func (p *process) startCore() {
 	s := p.env
 	cfg := member.Config{
 		Seeder:  seeder.Config{Stream: s.Stream, Format: s.Plan.Format(), Upload: p.upload(), Meter: p.link.Sent},
-		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Crowded: p.link.Crowded, Clock: p.clockName},
+		Tracker: tracker.Config{Stream: s.Stream, Upload: p.upload(), Crowded: p.link.Crowded, PlaceOf: s.placeOf(), Clock: p.clockName},
 		Ladder:  ladder.Config{MostKbps: s.Plan.Stream.MostKbps},
 	}
 	if len(p.members) > 1 {

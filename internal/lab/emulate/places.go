@@ -72,6 +72,17 @@ func (s seats) inside(other seats) (time.Duration, bool) {
 	return 0, false
 }
 
+// placeOf returns what a tracker knows of where viewers are, or nil if there are no places.
+func (s *Env) placeOf() func(mesh.Addr) mesh.Place {
+	if s.places == nil || s.Plan.Network.Unlabelled {
+		return nil
+	}
+	return func(a mesh.Addr) mesh.Place {
+		seats := s.places.of(a)
+		return mesh.Place{Site: uint64(seats[inSite].number), Provider: uint64(seats[inProvider].number)}
+	}
+}
+
 // Crosses reports whether a packet must pass a shared line, and so go by way of a [link.Hub]. What the CDN sends does not.
 func (w *World) Crosses(p *link.Packet) bool {
 	if w.places == nil || p.Member == cdnMember {

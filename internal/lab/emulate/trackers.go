@@ -32,7 +32,7 @@ func (s *Env) loneTrackers() (all []servers.Server) {
 func (s *Env) startTracker(now mesh.Time, addr mesh.Addr, carrier link.Carrier) *link.Link {
 	upload := s.Plan.TrackerUpload()
 	l := s.newLink(now, link.Config{Self: addr, Upload: upload, Spare: upload, Carrier: carrier})
-	l.AttachLone(now, lone.New(l.Clock(now), tracker.Config{Stream: s.Stream, Upload: upload, Crowded: l.Crowded}, l.TrackerNetwork(), s.rng(addr)))
+	l.AttachLone(now, lone.New(l.Clock(now), tracker.Config{Stream: s.Stream, Upload: upload, Crowded: l.Crowded, PlaceOf: s.placeOf()}, l.TrackerNetwork(), s.rng(addr)))
 	return l
 }
 

@@ -89,6 +89,7 @@ type Network struct {
 	RatesKnown         bool    `toml:"rates_known"`
 	ClockSkewMs        float64 `toml:"clock_skew_ms,omitempty"`
 	DownloadBufferMs   float64 `toml:"download_buffer_ms,omitempty"` // on the WebRTC wire; 200 if zero
+	Unlabelled         bool    `toml:"unlabelled,omitempty"`         // trackers know nothing of the sites and providers
 }
 
 // Wire is how the links charge for what is sent.

@@ -52,6 +52,7 @@ var core = map[string]int{
 	"peer/neighbours": 8,
 	"peer/playout":    8,
 	"peer/quality":    8,
+	"peer/site":       8,
 	"peer/tide":       8,
 	"peer/visit":      8,
 	"peer":            9,

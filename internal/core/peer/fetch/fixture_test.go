@@ -64,7 +64,7 @@ func newViewerWithDelay(t *testing.T, delay time.Duration) *viewer {
 	server := serving.NewServer(up)
 	v.Fetcher = fetch.New(fetch.Config{
 		Stream: v.show.Tag(), Verifier: v.show.Identity, Scheduler: schedule.Greedy{}, Rand: v.Rand,
-		Clock: new(clock.Clock), Window: window.New(&server.Cache), Parents: parents.New(),
+		Clock: new(clock.Clock), Window: window.New(server.Cache), Parents: parents.New(),
 		Congestion: congestion.New(up), Downlink: downlink.New(v.Now, 0), Uplink: up, Server: server,
 	})
 	v.Lanes = lanes.New(v.Parents, v.Window, server, v.Scene.Rand)

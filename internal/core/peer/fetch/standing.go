@@ -79,7 +79,7 @@ type stander struct {
 
 // onManifest moves the one for manifests to a parent that has sent a manifest before it brought that.
 func (st *stander) onManifest(f *Fetcher, i int, seq uint32) {
-	if f.subscriptions[i].standing.pieces().Has(stream.ManifestPiece) {
+	if f.Parents.Reserve().Has(i) || f.subscriptions[i].standing.pieces().Has(stream.ManifestPiece) {
 		return
 	}
 	for k := range f.Parents.All() {
@@ -117,6 +117,9 @@ func (st *stander) limit(f *Fetcher, p *Policy, baseOnly bool) {
 	}
 	if f.Lanes.Takes() {
 		st.allowed &^= f.Window.Newest().Base()
+	}
+	for i := range f.Parents.Reserve().All() {
+		f.subscriptions[i].standing.keep(0)
 	}
 	if before&^st.allowed == 0 {
 		return

@@ -60,21 +60,19 @@ func (b *blocklist) add(addr mesh.Addr, until mesh.Time) {
 	*b = append(*b, blocked{addr, until})
 }
 
-// addressBook is what a viewer knows of nodes that are not its neighbours.
-type addressBook struct {
+// contacts are those that neighbours and trackers have named.
+type contacts struct {
 	suppliers stack // others' parents: likely to be fast
 	audience  stack // viewers at random
-	hearsay   stack // named by a parent that has delivered nothing, and may name only its like; a last resort
-	lost      stack // parents that fell silent, which may only have been cut off
-	strangers stack // named by a tracker or a child, so perhaps far away; only ever invited
-	probes    int   // how many of those to invite on the off chance
-
-	shunned, doubted, full blocklist
 }
 
-// nextParent returns a node to ask to be a parent, if any is known.
-func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
-	for _, from := range [...]*stack{&b.suppliers, &b.audience, &b.hearsay} {
+func (c *contacts) next(rng *rand.Rand) (contact, bool) {
+	return firstOf(rng, &c.suppliers, &c.audience)
+}
+
+// firstOf takes from the first of some stacks that has any.
+func firstOf(rng *rand.Rand, stacks ...*stack) (contact, bool) {
+	for _, from := range stacks {
 		if len(*from) > 0 {
 			return from.take(rng), true
 		}
@@ -82,8 +80,36 @@ func (b *addressBook) nextParent(rng *rand.Rand) (contact, bool) {
 	return contact{}, false
 }
 
+// addressBook is what a viewer knows of nodes that are not its neighbours.
+type addressBook struct {
+	contacts
+	near      contacts // those that are said to be in the viewer's provider
+	hearsay   stack    // named by a parent that has delivered nothing, and may name only its like; a last resort
+	lost      stack    // parents that fell silent, which may only have been cut off
+	strangers stack    // named by a tracker or a child, so perhaps far away; only ever invited
+	probes    int      // how many of those to invite on the off chance
+
+	shunned, doubted, full blocklist
+}
+
+// nextParent returns a node to ask to be a parent, if any is known.
+func (b *addressBook) nextParent(rng *rand.Rand, far bool) (contact, bool) {
+	if far {
+		return firstOf(rng, &b.suppliers, &b.audience, &b.near.suppliers, &b.near.audience, &b.hearsay)
+	}
+	return firstOf(rng, &b.near.suppliers, &b.near.audience, &b.suppliers, &b.audience, &b.hearsay)
+}
+
+// usual returns the contacts from which a viewer takes most of its neighbours.
+func (b *addressBook) usual(hasNear bool) *contacts {
+	if hasNear {
+		return &b.near
+	}
+	return &b.contacts
+}
+
 // forgetNamed forgets those whom it would have asked first.
-func (b *addressBook) forgetNamed() { b.suppliers, b.audience = nil, nil }
+func (b *addressBook) forgetNamed() { b.contacts, b.near = contacts{}, contacts{} }
 
 // forgetVia forgets those who could be reached only through a node.
 func (b *addressBook) forgetVia(via mesh.Addr) {

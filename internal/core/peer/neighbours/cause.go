@@ -18,6 +18,7 @@ const (
 	Displaced                      // the viewer can have no more children, and another had few parents
 	NotSharing                     // the viewer has chosen to give no upload
 	Leaving                        // the viewer is
+	InSite                         // it has become a mate, or a mate now fetches for the viewer
 
 	// Causes is one more than the highest.
 	Causes
@@ -25,7 +26,7 @@ const (
 
 var causeNames = [Causes]string{
 	"", "closed", "quit", "silent", "broke_protocol", "never_served", "barren",
-	"refusing", "unproven", "surplus", "choked", "displaced", "not_sharing", "leaving",
+	"refusing", "unproven", "surplus", "choked", "displaced", "not_sharing", "leaving", "in_site",
 }
 
 // String returns the name that logs and programs use.

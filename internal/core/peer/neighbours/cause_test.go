@@ -70,6 +70,8 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		{"a child renews while it is choked", annIsAChild, func(v *viewer) { v.choke(); v.subscribe(ann) }, neighbours.Choked},
 		{"a child gives way to one in need", annHasStayed, annGivesWay, neighbours.Displaced},
 		{"the viewer stops sharing", annIsAChild, func(v *viewer) { v.StopSharing(v.Now) }, neighbours.NotSharing},
+		{"a parent becomes a mate", annServes, func(v *viewer) { v.Yield(v.Now, ann) }, neighbours.InSite},
+		{"a mate now fetches for the viewer", annIsAChild, func(v *viewer) { v.fares.Follows = true }, neighbours.InSite},
 		{"the viewer leaves a parent", annServes, func(v *viewer) { v.Leave(v.Now) }, neighbours.Leaving},
 		{"the viewer leaves a child", annIsAChild, func(v *viewer) { v.Leave(v.Now) }, neighbours.Leaving},
 	} {
@@ -82,7 +84,7 @@ func TestEachPartingIsReportedOnceWithItsCause(t *testing.T) {
 		c.then(v)
 		v.run(time.Minute)
 		v.hangUp(ann) // the other end's own goodbye is no news
-		if c.why == neighbours.Leaving || c.why == neighbours.Displaced {
+		if c.why == neighbours.Leaving || c.why == neighbours.InSite || c.why == neighbours.Displaced {
 			v.partings = slices.DeleteFunc(v.partings, func(p parting) bool { return p.addr != ann })
 		}
 		if !slices.Equal(v.partings, []parting{{ann, c.why}}) || v.fetcher.subscribed != v.Parents.Used() {

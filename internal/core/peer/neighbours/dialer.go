@@ -104,7 +104,7 @@ func (d *dialer) worthwhile(now mesh.Time, c contact, r role) bool {
 		return false
 	case c.addr == mesh.Origin: // only on a tracker's word, or anyone could swamp it
 		return r == asChild && c.via.IsTracker() && !d.Parents.Has(c.addr)
-	case c.addr < mesh.FirstViewer || c.addr == d.Self || d.book.shunned.has(now, c.addr):
+	case c.addr < mesh.FirstViewer || c.addr == d.Self || d.inSite(c.addr) || d.book.shunned.has(now, c.addr):
 		return false
 	case r == asParent:
 		return d.Server.Child(c.addr) == nil

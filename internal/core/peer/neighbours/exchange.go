@@ -1,6 +1,7 @@
 package neighbours
 
 import (
+	"cmp"
 	"slices"
 
 	"layermesh/internal/core/mesh"
@@ -19,23 +20,24 @@ const (
 // exchange is peer exchange: neighbours name their own neighbours.
 type exchange struct {
 	*Config
-	book    *addressBook
-	answers [parents.Max]int // Contacts that each parent has sent, less those asked for
+	book     *addressBook
+	provider *provider
+	answers  [parents.Max]int // Contacts that each parent has sent, less those asked for
 }
 
 // begin starts the count for a new parent.
 func (e *exchange) begin(parent int) { e.answers[parent] = 0 }
 
-// askAny asks a random parent for more addresses: one that serves, if any does.
+// askAny asks a random parent for more addresses: one that serves, if any does, and a mate if there is no other.
 func (e *exchange) askAny(now mesh.Time) {
 	chosen, seen := -1, 0
 	var present parents.Set
-	for i, q := range e.Parents.All() {
+	for i, q := range e.Parents.Outside() {
 		if q.Answered() && !q.IsOrigin() && !q.Quiet(now) {
 			present |= parents.Only(i)
 		}
 	}
-	for i := range present.Prefer(e.Parents.Serving(now)).All() {
+	for i := range cmp.Or(present.Prefer(e.Parents.Serving(now)), e.Parents.Mates()).All() {
 		if seen++; e.Rand.IntN(seen) == 0 {
 			chosen = i
 		}
@@ -58,7 +60,7 @@ func (e *exchange) ask(now mesh.Time, addr mesh.Addr) {
 func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	var room [parents.Max + namedChildren]mesh.Addr
 	suppliers, audience := room[:0:parents.Max], room[parents.Max:parents.Max]
-	for i := range e.Parents.Serving(now).All() {
+	for i := range (e.Parents.Serving(now) | e.Parents.Reserve()&^e.Parents.Quiet(now)).All() {
 		if q := e.Parents.At(i); !q.Queued() && !serving.TooSlow(q.Report().Upload) && q.Addr() != to && !q.IsOrigin() {
 			suppliers = append(suppliers, q.Addr())
 		}
@@ -75,7 +77,8 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 			audience = append(audience, c.Addr)
 		}
 	}
-	m := wire.Contacts{Parents: suppliers[:min(len(suppliers), namedParents)], Children: audience}
+	m := e.provider.sort(to, suppliers, audience)
+	m.Parents = m.Parents[:min(len(m.Parents), namedParents)]
 	e.Uplink.Send(now, to, m.Append(e.Uplink.Buffer()))
 }
 
@@ -93,7 +96,7 @@ func (e *exchange) hear(s *Situation, from mesh.Addr, f mesh.Frame) error {
 	switch i := e.Parents.Index(from); {
 	case i < 0 && e.Server.Child(from) != nil:
 		add(&e.book.strangers, m.Children, namedChildren)
-	case i >= 0 && e.answers[i] <= 0:
+	case i >= 0 && (e.answers[i] <= 0 || e.Parents.Mates().Has(i) && e.Parents.Short() > 0):
 		// One may come unasked, from a parent that is full. Any more would let a single
 		// parent fill the book with its own friends.
 		e.answers[i]++
@@ -102,8 +105,10 @@ func (e *exchange) hear(s *Situation, from mesh.Addr, f mesh.Frame) error {
 			add(&e.book.hearsay, m.Parents, namedParents)
 			break
 		}
-		add(&e.book.suppliers, m.Parents, namedParents)
-		add(&e.book.audience, m.Children, namedChildren)
+		named := e.book.usual(e.provider.has(from))
+		add(&named.suppliers, m.Parents, namedParents)
+		add(&named.audience, m.Children, namedChildren)
+		add(&e.book.suppliers, m.Far, namedFar)
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ func (l *links) addParent(s *Situation, c contact) {
 		return
 	}
 	l.exchange.begin(i)
+	l.exchange.provider.mark(c.addr)
 	l.Fetcher.Subscribe(s.Now, i, s.Aim, l.Budget.Upload())
 	if c.addr != mesh.Origin && l.Parents.Short() > 0 {
 		l.exchange.askParent(s.Now, i)

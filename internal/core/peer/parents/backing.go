@@ -38,7 +38,7 @@ func (t *Table) Weigh(now mesh.Time, base float64) {
 	keep := math.Exp(-float64(now-t.weighed) / float64(backingMemory))
 	var room [Max]*Parent
 	voters, half := room[:0], 0.0
-	for _, q := range t.All() {
+	for _, q := range t.Outside() {
 		if q.fade(keep); q.report.Supply > 0 && !q.Queued() {
 			voters, half = append(voters, q), half+q.backing()/2
 		}
@@ -56,7 +56,7 @@ func (t *Table) Weigh(now mesh.Time, base float64) {
 
 // Sanguine returns those who say that there is far more supply than the little that the viewer believes.
 func (t *Table) Sanguine(believed float64) (set Set) {
-	for i, q := range t.All() {
+	for i, q := range t.Outside() {
 		if believed > 0 && believed < t.full && q.report.Supply > gloomFactor*believed && !q.Queued() && !q.Unreliable() {
 			set |= Only(i)
 		}

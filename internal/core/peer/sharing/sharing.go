@@ -6,6 +6,8 @@
 package sharing
 
 import (
+	"cmp"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
@@ -38,9 +40,10 @@ type Uplink interface {
 
 // Budget is the choice, and the accounts of one who shares nothing.
 type Budget struct {
-	up      Uplink
-	nothing bool
-	limit   float64
+	up       Uplink
+	nothing  bool
+	limit    float64
+	confined float64 // see [Budget.Confine]
 
 	since      mesh.Time // when it chose so
 	sentBefore int64
@@ -60,7 +63,19 @@ func (b *Budget) SetLimit(now mesh.Time, limit float64) {
 		b.since, b.sentBefore, b.played, b.saved = now, b.up.Sent(), 0, 0
 	}
 	b.nothing, b.limit = limit < 0, limit
+	b.confined = 0
 	b.up.SetLimit(max(limit, 0))
+}
+
+// Limit returns the choice.
+func (b *Budget) Limit() float64 { return b.limit }
+
+// Confine holds the uplink to less than that, or to the choice again if it is 0.
+func (b *Budget) Confine(limit float64) {
+	if limit != b.confined {
+		b.confined = limit
+		b.up.SetLimit(cmp.Or(limit, max(b.limit, 0)))
+	}
 }
 
 // Upload returns what the viewer offers the mesh.

@@ -1,0 +1,48 @@
+package fetch
+
+// A viewer that follows its site's lead fetches from its mates. Its few other parents take it for one that is queued, and
+// are asked only for a base that is late. Each viewer has its own time for that, so that the first to ask can feed the rest.
+
+import (
+	"math"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+)
+
+// By lastOutsideAge every follower asks. For each outsideStep before that, e times fewer do, and none before firstOutsideAge.
+// So a site of any size sends out only a few requests in the time that a block takes to come and to spread.
+const (
+	firstOutsideAge = 0.45
+	lastOutsideAge  = 0.75
+	outsideStep     = 0.045
+)
+
+// stated returns the aim and the upload to tell a parent of.
+func (f *Fetcher) stated(i, aim int, upload float64) (int, float64) {
+	if f.Parents.Reserve().Has(i) {
+		return 0, 0
+	}
+	return aim, upload
+}
+
+// allowed returns the parents that may be asked for a piece.
+func (f *Fetcher) allowed(now mesh.Time, slot *serving.Slot, seq uint32, piece int, p *Policy) parents.Set {
+	mates := f.Parents.Mates()
+	if f.Parents.Main() != mates || mates == 0 {
+		return ^parents.Set(0)
+	}
+	if f.lot == 0 {
+		f.lot = 1 - f.Rand.Float64()
+	}
+	failures, _ := f.Window.Failures(seq, piece)
+	offered := f.Window.Holders(seq, piece)&mates&^f.Parents.Quiet(now) != 0 && failures == 0
+	switch {
+	case slot == nil && !offered && (failures > 0 || p.Starved || seq < f.Window.Newest().Seq):
+	case slot != nil && !offered && slot.LayerOf(piece) == 0 && f.Clock.Age(now, slot.Manifest) > max(lastOutsideAge+outsideStep*math.Log(f.lot), firstOutsideAge):
+	default:
+		return mates
+	}
+	return ^parents.Set(0)
+}

@@ -1,0 +1,154 @@
+package site
+
+// The lead beats, and mates pass each beat on. A viewer that hears none claims the lead itself, and gives way to any who came before it.
+// Anyone can claim anything, so a lead is judged by what reaches the viewer.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// A lead beats every beatEvery, and has gone after lapse. A claim is acted on when it has stood for trial.
+	beatEvery = 250 * time.Millisecond
+	lapse     = 1100 * time.Millisecond
+	trial     = 350 * time.Millisecond
+	// A lead is passed over when the viewer has had less than it claims of segment after segment, and the parts that it lacked add up to letDowns.
+	letDowns = 2
+	// After mostStrikes such leads within strikeMemory, the viewer leaves the site for as long, and twice as long each time, up to mostDoublings.
+	mostStrikes   = 3
+	strikeMemory  = 2 * time.Minute
+	mostDoublings = 4
+)
+
+// election is who a viewer takes to be the lead.
+type election struct {
+	current wire.Lead // which may be its own claim
+	since   mesh.Time // when that became so
+	heard   mesh.Time // its latest beat
+	follows bool
+	led     mesh.Time // when it last followed
+
+	had, claimed int     // layers of the last segment to fall due: the viewer's, and the lead's as of then
+	short        float64 // see letDowns
+	struck       []resting
+	departures   int
+}
+
+// outranks reports whether a claim is better than another.
+func outranks(a, b wire.Lead) bool {
+	if b.Addr == 0 || a.Fit != b.Fit {
+		return a.Fit || b.Addr == 0
+	}
+	return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Addr, b.Addr)) < 0
+}
+
+// hear takes a mate's word, and reports whether it is news.
+func (e *election) hear(now mesh.Time, self mesh.Addr, l wire.Lead) bool {
+	switch {
+	case l.Addr == 0 || l.Addr == self || l.Layers == 0 || slices.ContainsFunc(e.struck, func(r resting) bool { return r.addr == l.Addr && now < r.until }):
+		return false
+	case l.Addr == e.current.Addr:
+		if int16(l.Count-e.current.Count) <= 0 {
+			return false
+		}
+	case !outranks(l, e.current):
+		return false
+	default:
+		e.since, e.short = now, 0
+	}
+	e.current, e.heard, e.follows = l, now, true
+	return true
+}
+
+// contest forgets a lead that has gone, and has the viewer claim its place if it should.
+func (e *election) contest(now mesh.Time, own wire.Lead, mates bool) {
+	if e.current.Addr != own.Addr && (now-e.heard > lapse || !mates) || e.current.Addr == own.Addr && own.Layers == 0 {
+		e.current = wire.Lead{}
+	}
+	if own.Layers > 0 && (e.current.Addr == 0 || own.Fit && !e.current.Fit && e.current.Addr != own.Addr) {
+		e.current.Addr, e.since, e.heard = own.Addr, now, 0
+	}
+}
+
+// review reports whether the viewer is the lead, and it is time for its beat.
+func (e *election) review(now mesh.Time, own wire.Lead, mates bool) bool {
+	if e.follows {
+		e.led = now
+	}
+	if e.contest(now, own, mates); e.current.Addr != own.Addr {
+		e.follows = mates && now-e.heard <= lapse+2*trial // one that cannot lead gives the rest time to choose
+		return false
+	}
+	e.follows = e.follows && mates && now-e.since < trial
+	if now-e.heard < beatEvery {
+		return false
+	}
+	own.Count, own.Had = uint16(now/(beatEvery/2)), e.had
+	e.current, e.heard = own, now
+	return true
+}
+
+// judge notes the layers that the viewer had of a segment, and those that it could take. It reports whether the site has failed it too often.
+func (e *election) judge(now mesh.Time, had, wanted int, settled time.Duration) bool {
+	owed := min(e.claimed, e.current.Had, wanted) // the lead's word may be of this segment, or of the last
+	if e.had, e.claimed = had, e.current.Had; !e.follows || now-e.since < settled || had >= owed {
+		e.short = 0
+	} else {
+		e.short += 1 - float64(had)/float64(owed)
+	}
+	if e.short < letDowns {
+		return false
+	}
+	e.struck = append(slices.DeleteFunc(e.struck, func(r resting) bool { return now >= r.until }), resting{e.current.Addr, now + strikeMemory})
+	e.current, e.short = wire.Lead{}, 0
+	return len(e.struck) >= mostStrikes
+}
+
+// depart returns how long to stay away.
+func (e *election) depart() time.Duration {
+	e.struck, e.departures = nil, e.departures+1
+	return strikeMemory << min(e.departures-1, mostDoublings)
+}
+
+// elect reports whether the viewer has a beat of its own to send.
+func (s *Site) elect(now mesh.Time) bool {
+	v := s.viewer
+	own := wire.Lead{Addr: s.cfg.Self, Since: uint32(v.Since / time.Second)}
+	if s.shares() {
+		own.Layers, own.Fit = v.Layers, !v.Capped && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
+	}
+	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)
+}
+
+// Played notes how many layers of a segment were whole when it fell due, and how many the viewer's own download and choice allow.
+func (s *Site) Played(now mesh.Time, had, allowed int) {
+	if s.lead.judge(now, had, allowed, s.viewer.Format.Delay) {
+		s.Leave(now, s.lead.depart())
+	}
+}
+
+// Follows reports whether another viewer fetches from outside for this one.
+func (s *Site) Follows() bool { return s.lead.follows }
+
+// Leads reports whether this one does so for others.
+func (s *Site) Leads() bool { return !s.lead.follows && len(s.mates.all) > 0 }
+
+// Followed reports whether it has followed since a time.
+func (s *Site) Followed(since mesh.Time) bool { return s.lead.led != 0 && s.lead.led >= since }
+
+// Layers returns how many the lead expects to have, or 0 if there is none.
+func (s *Site) Layers() int { return s.lead.current.Layers }
+
+// Circle returns what to tell a tracker.
+func (s *Site) Circle() wire.Circle {
+	if len(s.mates.all) == 0 {
+		return 0
+	}
+	return wire.CircleOf(s.lead.current.Addr)
+}

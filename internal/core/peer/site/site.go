@@ -1,0 +1,227 @@
+// Package site makes the viewers behind one line count as one.
+//
+// Viewers of a site who are a short round trip apart are mates (mates.go). They serve each other by a server and a pacer of their own,
+// so nothing that they do shows in what the rest of the mesh is told. One of them, the lead, is an ordinary viewer of that mesh (lead.go).
+// The others follow it: they fetch from their mates, serve nobody else, and keep a few parents outside in case the site should fail them.
+package site
+
+import (
+	"math/rand/v2"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+)
+
+const (
+	// The way to a mate is taken to carry firstRate, until that is measured.
+	firstRate = 20 * mesh.Mbps
+	// A viewer with mates that has set a limit gives them insideShare of it, and others outsideShare. The rest is for headers.
+	insideShare, outsideShare = 0.6, 0.3
+	// With crowd mates or more, a lead sends outsiders no more than exportCopies of the stream. That pays for what the site takes, with a margin.
+	crowd        = 3
+	exportCopies = 1.8
+	// A lead is fit if its limit lets it send its mates fitCopies of the stream.
+	fitCopies = 1.5
+)
+
+// Config is what a [Site] works with.
+type Config struct {
+	Stream uint64 // its tag
+	Self   mesh.Addr
+	Rand   *rand.Rand
+
+	Network mesh.Network
+	Parents *parents.Table
+	Outside *serving.Server // whose cache and bulletins are served to mates too
+
+	// Subscribe and Forget tell the fetcher of a parent, by its index.
+	Subscribe func(now mesh.Time, parent int)
+	Forget    func(parent int)
+	// Claim ends any other dealings with a node that is to be a mate, and Release hangs up on one unless there are some.
+	Claim   func(now mesh.Time, addr mesh.Addr)
+	Release func(addr mesh.Addr)
+}
+
+// Viewer is where the viewer stands.
+type Viewer struct {
+	Format stream.Format // zero until there is a manifest
+	Since  mesh.Time     // when it came, by the origin's clock
+	Layers int           // that it expects to have; 0 if it cannot lead
+	Limit  float64       // that it has set on its upload: 0 for none, and negative if it shares nothing
+	Capped bool          // it has chosen not to take the best picture
+}
+
+// Site is one viewer's part in its site. It does nothing until it has a label.
+type Site struct {
+	cfg    Config
+	label  wire.Label
+	viewer Viewer
+	mates  mates
+	lead   election
+
+	uplink *serving.Uplink // nil until there has been a mate, as is server
+	server *serving.Server
+	limit  float64 // of that uplink
+	buffer []byte
+}
+
+// New returns that of a viewer which has just arrived.
+func New(cfg Config) *Site { return &Site{cfg: cfg} }
+
+// Locate takes what a tracker says of where the viewer is.
+func (s *Site) Locate(now mesh.Time, tracker mesh.Addr, w wire.Whereabouts) {
+	if w.Site != 0 {
+		s.label = w.Site
+	}
+	if w.Mate != 0 && s.label != 0 {
+		s.mates.hearOf(name{w.Mate, tracker, true})
+		s.seek(now)
+	}
+}
+
+// Tick should be called several times a second.
+func (s *Site) Tick(now mesh.Time, v Viewer) {
+	if s.label == 0 {
+		return
+	}
+	shared := s.shares()
+	if s.viewer = v; s.server != nil {
+		s.tend(now)
+	}
+	s.reviewMates(now)
+	if s.elect(now) || shared != s.shares() {
+		s.beat(now, 0)
+	}
+	s.cfg.Parents.Follow(s.Follows())
+	s.seek(now)
+}
+
+// tend keeps the server and its uplink up to date.
+func (s *Site) tend(now mesh.Time) {
+	if limit := insideShare * max(s.viewer.Limit, 0); limit != s.limit {
+		s.limit = limit
+		s.uplink.SetLimit(limit)
+	}
+	if !s.shares() {
+		for _, m := range s.mates.all {
+			s.server.Forget(m.addr)
+		}
+	}
+	if s.mates.reviewDue(now) {
+		s.uplink.Review(now)
+		s.server.Review(now, func(mesh.Addr) {})
+	}
+	rate := s.uplink.Goodput()
+	s.server.SetReport(wire.Report{Upload: rate, Share: rate / float64(max(s.server.Taking(), 1)), Aim: max(s.viewer.Layers, 1)})
+	s.server.Advertise(now)
+}
+
+// open readies the server, for a first mate.
+func (s *Site) open(now mesh.Time) {
+	if s.server == nil {
+		s.uplink = serving.NewUplink(now, s.cfg.Network, nil, 0)
+		s.uplink.SetFloor(firstRate)
+		s.uplink.SetFloor(0)
+		s.server = s.cfg.Outside.Beside(s.uplink)
+		s.tend(now)
+	}
+}
+
+func (s *Site) shares() bool { return s.viewer.Limit >= 0 }
+
+// Serve sends what there is room for. Gained says that the viewer has a new piece, of which its mates are told at once.
+func (s *Site) Serve(now mesh.Time, gained bool) {
+	if s.server == nil {
+		return
+	}
+	if gained {
+		s.server.Advertise(now)
+	}
+	s.server.Serve(now)
+}
+
+// NextWake returns when Serve next has something to do.
+func (s *Site) NextWake() mesh.Time {
+	if s.server == nil {
+		return mesh.Never
+	}
+	return s.server.NextWake()
+}
+
+// Notify passes a notice of a pause to the mates.
+func (s *Site) Notify(now mesh.Time, m wire.Notice) {
+	if s.server != nil {
+		s.server.Notify(now, m)
+	}
+}
+
+// Receive takes in a message that is between mates and is not a parent's, and reports whether it was one. An error is the sender's doing.
+func (s *Site) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) (taken bool, err error) {
+	kind := wire.KindOf(f)
+	if kind == wire.KindMate {
+		return true, s.hear(now, from, f)
+	}
+	m := s.mates.find(from)
+	if m == nil {
+		return false, nil
+	}
+	m.hear(now)
+	switch c := s.server.Child(from); {
+	case kind == wire.KindRequest && c != nil:
+		return true, s.server.Request(now, c, f)
+	case kind == wire.KindSubscribe:
+		return true, s.subscribed(now, from, f)
+	}
+	// Mates name outsiders to each other, as any neighbours do. The rest were sent before it was a mate.
+	return kind != wire.KindAskContacts && (!s.cfg.Parents.Has(from) || !wire.FromParent(kind) && kind != wire.KindContacts), nil
+}
+
+func (s *Site) subscribed(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	var m wire.Subscribe
+	if m.Decode(f) != nil || m.Stream != s.cfg.Stream {
+		return wire.ErrMalformed
+	}
+	err := s.server.ChargeAnswer(now, from)
+	if err == nil && s.shares() {
+		s.server.Tell(now, s.server.Adopt(now, from, m))
+	}
+	return err
+}
+
+// OutsideLimit returns the most that the viewer may send to others than its mates, or 0 if the site sets no limit.
+func (s *Site) OutsideLimit() float64 {
+	if len(s.mates.all) == 0 || !s.shares() {
+		return 0
+	}
+	limit, export := outsideShare*s.viewer.Limit, exportCopies*s.viewer.Format.Rate(stream.MaxLayers)
+	if len(s.mates.all) >= crowd && export > 0 && (limit == 0 || export < limit) {
+		return export
+	}
+	return limit
+}
+
+// Stats is a summary of a viewer's part in its site.
+type Stats struct {
+	Mates        int
+	Follows      bool  // one of the others fetches from outside for it
+	Served, Sent int64 // to mates: bytes of video, and of every kind
+}
+
+// Stats returns it.
+func (s *Site) Stats() Stats {
+	if s.server == nil {
+		return Stats{}
+	}
+	return Stats{len(s.mates.all), s.Follows(), s.server.Served(), s.uplink.Sent()}
+}
+
+// Sent returns the bytes that its own uplink has spent.
+func (s *Site) Sent() int64 {
+	if s.uplink == nil {
+		return 0
+	}
+	return s.uplink.Sent()
+}
