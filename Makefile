@@ -30,9 +30,9 @@ player:
 
 .PHONY: npm-package npm-tools test-embed
 NPM_OUT ?= bin/npm
-npm-package: player npm-tools ## Pack the <layermesh-player> element for npm, into NPM_OUT
+npm-package: player npm-tools ## Pack the <layermesh-player> element and the loader for npm, into NPM_OUT
 	rm -rf bin/npm-package && mkdir -p bin/npm-package $(NPM_OUT) && rm -f $(NPM_OUT)/layermesh-player-*.tgz
-	go run ./cmd/layermesh player bin/npm-package/page && rm bin/npm-package/page/built/layermesh-player-*.js
+	go run ./cmd/layermesh player bin/npm-package/page && rm bin/npm-package/page/built/layermesh-*-*.js
 	mv bin/npm-package/page/built/* bin/npm-package && rm -r bin/npm-package/page
 	cp internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
 	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md >bin/npm-package/README.md # its links lead nowhere from there
@@ -52,7 +52,7 @@ race-tools:
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
-test: build video-tools race-tools browser-tools lint-tools ## Lint, and run the tests, the simulations and real browsers; see SUITE=-h (Linux; 6 minutes on 32 cores)
+test: build video-tools race-tools browser-tools player-tools lint-tools ## Lint, and run the tests, the simulations and real browsers; see SUITE=-h (Linux; 6 minutes on 32 cores)
 	go run ./internal/lab/suite -lint $(SUITE)
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
@@ -61,13 +61,12 @@ test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100
 		{ echo "seed $$seed:"; echo "$$out" | grep -v '^ok\|^?'; failed="$$failed $$seed"; }; \
 	done; test -z "$$failed" || { echo "failed on seeds$$failed"; exit 1; }
 
-test-browser: build video-tools browser-tools ## Put real video through Chromium and ffmpeg (Linux)
+test-browser: build video-tools browser-tools player-tools ## Put real video through Chromium and ffmpeg (Linux)
 	go run ./internal/lab/suite -packages ./internal/programs/web/e2e $(SUITE)
 
 .PHONY: test-relay bench-relay
-test-relay: build video-tools browser-tools npm-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 20 minutes)
+test-relay: build video-tools browser-tools player-tools ## Block UDP, kill relays, and play HLS through nginx (Linux; 20 minutes)
 	@{ command -v nginx && command -v Xvfb && command -v xdotool; } >/dev/null || $(call install,nginx-light xvfb xdotool)
-	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
 	go test -tags browser,relay -count=1 -timeout 30m -v -run ^TestRelay ./internal/network/objectserver ./internal/programs/relay ./internal/video/hls ./internal/programs/web/e2e
 
 bench-relay: build video-tools browser-tools ## Measure a relay's Mbps and viewers for each core (Linux; 8 cores; 8 minutes)
@@ -151,6 +150,7 @@ lint: lint-js ## Check formatting, go.mod, go vet and staticcheck, and the JavaS
 	GOOS=linux go vet -tags failover ./internal/lab/failover
 	GOOS=linux go vet -tags browser,tickets,relay,embed,season ./internal/programs/web/e2e ./internal/programs/relay ./internal/video/hls
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
+	GOOS=js GOARCH=wasm go vet -tags loader ./internal/programs/web/wasm
 	go tool staticcheck ./...
 	go tool staticcheck -tags browser,tickets,relay,embed,season,netns,failover ./...
 

@@ -1,4 +1,3 @@
 .PHONY: test-season
-test-season: build video-tools browser-tools npm-tools ## Play two matches on one link, with a group, a failover, a relay, an embedded player and hls.js; and timed data (Linux; 4 minutes)
-	npm ci --prefix internal/programs/web/e2e/testdata/hlsjs --ignore-scripts --no-audit --no-fund
+test-season: build video-tools browser-tools player-tools ## Play two matches on one link, with a group, a failover, a relay, an embedded player and hls.js; and timed data (Linux; 4 minutes)
 	go test -tags browser,season -count=1 -v -run ^TestSeason ./internal/programs/web/e2e

@@ -35,8 +35,8 @@ func Export(dir string) error {
 
 func export(dir string, contents map[string][]byte) error {
 	list, _ := os.ReadFile(filepath.Join(dir, exported)) // without which nothing is replaced
-	// The files with fixed names go last, so that neither refers to one that is not there yet.
-	fixed := []string{Script, index}
+	// The files with fixed names go last, so that none refers to one that is not there yet.
+	fixed := []string{LoaderScript, Script, index}
 	names := slices.SortedFunc(maps.Keys(contents), func(a, b string) int { return cmp.Or(slices.Index(fixed, a)-slices.Index(fixed, b), cmp.Compare(a, b)) })
 	for _, name := range names {
 		line := func(data []byte) []byte { return fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(data), name) }

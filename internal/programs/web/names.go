@@ -12,7 +12,7 @@ import (
 
 // renamed lists the files that are named by their content, so that no cache can give one release another's.
 // Each comes before those that refer to it. The bundler has already named whatever the script loads later.
-var renamed = []string{peer, "built/timer-worker.js", Script, "hint.js", "page.js", "page.css"}
+var renamed = []string{peer, loaderPeer, "built/timer-worker.js", LoaderScript, Script, "hint.js", "page.js", "page.css"}
 
 // contentName matches a name that is never used for other bytes.
 var contentName = regexp.MustCompile(`-[0-9A-Z]{8,}\.\w+$`)
@@ -20,13 +20,13 @@ var contentName = regexp.MustCompile(`-[0-9A-Z]{8,}\.\w+$`)
 // site is the page's files, by their paths.
 type site map[string]file
 
-// nameByContent renames the files, and every reference to them. The script keeps its own name too, for the sites that embed it.
+// nameByContent renames the files, and every reference to them. The scripts keep their own names too, for the sites that embed them.
 func (s site) nameByContent() {
 	for i, plain := range renamed {
 		ext := path.Ext(plain)
 		name := fmt.Sprintf("%s-%.6X%s", strings.TrimSuffix(plain, ext), sha256.Sum256(s[plain].plain), ext)
 		s[name] = s[plain]
-		if plain != Script {
+		if plain != Script && plain != LoaderScript {
 			delete(s, plain)
 		}
 		for _, other := range slices.Concat(renamed[i+1:], []string{index}) {

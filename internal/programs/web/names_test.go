@@ -13,7 +13,8 @@ import (
 func release(core string) site {
 	s := site{}
 	for name, text := range map[string]string{
-		peer: core, "built/timer-worker.js": "worker", Script: "./mesh.bin ./timer-worker.js?no-inline", "hint.js": "built/mesh.bin",
+		peer: core, loaderPeer: core, LoaderScript: "./loader.bin ./timer-worker.js",
+		"built/timer-worker.js": "worker", Script: "./mesh.bin ./timer-worker.js?no-inline", "hint.js": "built/mesh.bin",
 		"page.js": Script, "page.css": "style", index: "hint.js page.js page.css " + Script,
 	} {
 		s[name] = file{plain: []byte(text)}
@@ -25,7 +26,7 @@ func release(core string) site {
 func TestOnlyThePageAndTheEmbeddedScriptKeepTheirNamesAcrossReleases(t *testing.T) {
 	old, fresh := release("old"), release("new")
 	for name, f := range fresh {
-		fixed := name == index || name == Script
+		fixed := name == index || name == Script || name == LoaderScript
 		if was, shared := old[name]; shared && !fixed && !bytes.Equal(was.plain, f.plain) {
 			t.Errorf("%s has changed under one name", name)
 		}
@@ -45,7 +46,7 @@ func TestOnlyThePageAndTheEmbeddedScriptKeepTheirNamesAcrossReleases(t *testing.
 func TestEveryBuiltFileIsNamedByItsContent(t *testing.T) {
 	files, _ := load()
 	for name := range files {
-		if name != index && name != Script && !contentName.MatchString(name) {
+		if name != index && name != Script && name != LoaderScript && !contentName.MatchString(name) {
 			t.Errorf("%s is not", name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -84,7 +85,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "use GET", http.StatusMethodNotAllowed)
 	case book != nil:
 		giveTurn(w, book())
-	case name == index && load > longestLoad, name == s.peer && load > 2*longestLoad: // the second, for those who skip the page
+	case name == index && load > longestLoad, path.Ext(name) == path.Ext(peer) && load > 2*longestLoad: // the second, for those who skip the page
 		askToWait(w, longestLoad/3+rand.N(longestLoad), "This page will try again by itself.")
 	case contentName.MatchString(name):
 		f.serve(w, r, "max-age=31536000, immutable")

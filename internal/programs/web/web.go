@@ -22,9 +22,14 @@ var embedded embed.FS
 // Script is the path of the player's script, for a site that embeds it.
 const Script = "built/layermesh-player.js"
 
+// LoaderScript is that of the loader, for a site that keeps its own player.
+const LoaderScript = "built/layermesh-loader.js"
+
 const (
 	index = "index.html"
 	peer  = "built/mesh.bin"
+	// loaderPeer is the loader's build of it.
+	loaderPeer = "built/loader.bin"
 )
 
 // ErrNotBuilt says that the program was built without running go generate.

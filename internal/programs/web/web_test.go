@@ -2,6 +2,7 @@ package web
 
 import (
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -30,7 +31,8 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 	// A browser accepts brotli only over https.
 	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_135_000, "gzip, deflate": 1_460_000} {
 		h, total := Handler(), 0
-		delete(files, Script) // which a page fetches under one of its two names
+		delete(files, Script)                                                                              // which a page fetches under one of its two names
+		maps.DeleteFunc(files, func(name string, _ file) bool { return strings.Contains(name, "loader") }) // which it never fetches
 		for name := range files {
 			total += get(h, "/"+name, "Accept-Encoding", encodings).Body.Len()
 		}

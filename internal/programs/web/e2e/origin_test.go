@@ -134,3 +134,23 @@ func (o *origin) feed(segment func(n int) ingest.Segment) (held *atomic.Bool) {
 	}()
 	return held
 }
+
+const nginxConfig = `daemon off; master_process off; user root; pid nginx.pid; error_log stderr; error_log error.log; events {}
+http {
+	log_format cache '$request_uri $status $upstream_cache_status';
+	access_log access.log cache;
+	client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
+	%s
+}`
+
+// blockUDP has the kernel drop all but what passes among the ports that newAddress gives out.
+func blockUDP(t testing.TB) (unblock func()) {
+	const rules = `add table inet office; add chain inet office out { type filter hook output priority 0; };
+		add rule inet office out udp sport 20000-29999 udp dport 20000-29999 accept; add rule inet office out meta l4proto udp drop`
+	if out, err := exec.Command("nft", rules).CombinedOutput(); err != nil {
+		t.Fatal(err, string(out))
+	}
+	unblock = func() { exec.Command("nft", "delete table inet office").Run() }
+	t.Cleanup(unblock)
+	return unblock
+}

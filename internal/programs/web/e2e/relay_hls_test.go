@@ -16,14 +16,6 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
-const nginxConfig = `daemon off; master_process off; user root; pid nginx.pid; error_log stderr; error_log error.log; events {}
-http {
-	log_format cache '$request_uri $status $upstream_cache_status';
-	access_log access.log cache;
-	client_body_temp_path t; proxy_temp_path t; fastcgi_temp_path t; uwsgi_temp_path t; scgi_temp_path t;
-	%s
-}`
-
 // guideConfig returns what the guide gives for nginx, before two relays.
 func guideConfig(a, b, own string) string {
 	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../../docs/relays.md"))), "```nginx")
@@ -97,7 +89,7 @@ func TestRelayHLSPlaysInHLSJSThroughACache(t *testing.T) {
 		b := newTab(t)
 		b.limitDownload(0)
 		b.do(chromedp.Navigate(site + "/built/")) // any page of another site
-		eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+"true")
+		eval[bool](b, string(must(os.ReadFile("testdata/players/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(hlsPage, c.address)+"true")
 		return b
 	}
 	plays := func(b tab, variant int) {

@@ -39,7 +39,7 @@ func idleTelevision(t *testing.T, name string) television {
 
 func newTelevision(t *testing.T, address string, own bool) television {
 	tv := idleTelevision(t, "hls.js")
-	script := string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js"))) + "\n" + fmt.Sprintf(hlsPage, address)
+	script := string(must(os.ReadFile("testdata/players/node_modules/hls.js/dist/hls.min.js"))) + "\n" + fmt.Sprintf(hlsPage, address)
 	if own {
 		tv.name, script = ownPlayer, fmt.Sprintf(`window.faults = [];
 			document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true, src: %q }));`, address)

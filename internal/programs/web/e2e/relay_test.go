@@ -67,18 +67,6 @@ func (r relayProcess) health() (h relay.Health) {
 	return h
 }
 
-// blockUDP has the kernel drop all but what passes among the ports that newAddress gives out.
-func blockUDP(t testing.TB) (unblock func()) {
-	const rules = `add table inet office; add chain inet office out { type filter hook output priority 0; };
-		add rule inet office out udp sport 20000-29999 udp dport 20000-29999 accept; add rule inet office out meta l4proto udp drop`
-	if out, err := exec.Command("nft", rules).CombinedOutput(); err != nil {
-		t.Fatal(err, string(out))
-	}
-	unblock = func() { exec.Command("nft", "delete table inet office").Run() }
-	t.Cleanup(unblock)
-	return unblock
-}
-
 // openTrusting opens the origin's link in a tab that accepts the relays' certificate.
 func (o *origin) openTrusting() tab {
 	b := newTab(o.t)

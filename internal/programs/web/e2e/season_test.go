@@ -137,7 +137,7 @@ func (s *season) switchOn() tab {
 	eventually(s, "a master playlist", func() bool { return fetchText(s.link.HLS()) != "" })
 	b := newVisitor(s)
 	b.do(chromedp.Navigate(site + "/built/")) // any page of another site
-	eval[bool](b, string(must(os.ReadFile("testdata/hlsjs/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(televisionPage, s.link.HLS())+"true")
+	eval[bool](b, string(must(os.ReadFile("testdata/players/node_modules/hls.js/dist/hls.min.js")))+"\n"+fmt.Sprintf(televisionPage, s.link.HLS())+"true")
 	b.until("hls.media.getVideoPlaybackQuality().totalVideoFrames > 25")
 	return b
 }

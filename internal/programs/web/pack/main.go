@@ -10,13 +10,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/andybalholm/brotli"
+	"github.com/evanw/esbuild/pkg/api"
 )
 
 const (
 	built = "static/built/"
-	raw   = built + "mesh.wasm"
 	// The best quality takes twice as long as the next, to save 3%. The window, in bits, holds the whole module.
 	brotliQuality, brotliWindow = 11, 23
 )
@@ -30,8 +31,42 @@ var notInlined = []string{
 
 const peer = "layermesh/internal/core/peer/"
 
+// product is a script, and the build of the peer that it runs.
+type product struct {
+	entries      []api.EntryPoint
+	module, tags string
+}
+
+// The loader is built and bundled apart, so that the page has none of its bytes.
+var products = []product{
+	{[]api.EntryPoint{{InputPath: "player/element.js", OutputPath: "layermesh-player"}, {InputPath: "player/timer-worker.js", OutputPath: "timer-worker"}}, "mesh.bin", ""},
+	{[]api.EntryPoint{{InputPath: "player/loader/index.js", OutputPath: "layermesh-loader"}}, "loader.bin", "loader"},
+}
+
 func main() {
-	build := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", raw}
+	// The glue must come from the same release as the compiler.
+	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
+	check(err)
+	sizes := make([]int, len(products))
+	var compiling sync.WaitGroup
+	for i, p := range products {
+		compiling.Go(func() { sizes[i] = p.compile() })
+	}
+	compiling.Wait()
+	stale, _ := filepath.Glob(built + "*.js") // fails only on a malformed pattern
+	for _, name := range stale {
+		check(os.Remove(name))
+	}
+	for i, p := range products {
+		check(p.bundle(string(glue), sizes[i]))
+	}
+}
+
+// compile writes the module, and returns its size before packing.
+func (p product) compile() int {
+	file := built + p.module
+	raw := file + ".wasm"
+	build := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-tags", p.tags, "-o", raw}
 	for _, pattern := range notInlined {
 		build = append(build, "-gcflags="+pattern+"=-l")
 	}
@@ -43,7 +78,7 @@ func main() {
 	check(err)
 
 	// Packing takes many seconds.
-	if old, _ := os.ReadFile(built + "mesh.bin"); !unzipsTo(old, wasm) || missing(built+"mesh.bin.br") {
+	if old, _ := os.ReadFile(file); !unzipsTo(old, wasm) || missing(file+".br") {
 		// The page unzips it, so that it is small on any host, however that is set up.
 		zipped := make(chan []byte)
 		go func() { zipped <- zip(wasm) }()
@@ -52,18 +87,14 @@ func main() {
 		br := brotli.NewWriterOptions(&small, brotli.WriterOptions{Quality: brotliQuality, LGWin: brotliWindow})
 		_, err = br.Write(wasm)
 		check(cmp.Or(err, br.Close()))
-		check(os.WriteFile(built+"mesh.bin.br", small.Bytes(), 0o644))
+		check(os.WriteFile(file+".br", small.Bytes(), 0o644))
 		packed := <-zipped
 		if !unzipsTo(packed, wasm) {
 			log.Fatal("cannot build the player: what was zipped does not unzip")
 		}
-		check(os.WriteFile(built+"mesh.bin", packed, 0o644))
+		check(os.WriteFile(file, packed, 0o644))
 	}
-
-	// The glue must come from the same release as the compiler.
-	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
-	check(err)
-	check(bundle(string(glue), len(wasm)))
+	return len(wasm)
 }
 
 func missing(name string) bool {

@@ -21,7 +21,7 @@ export class Strain {
 
   /**
    * note takes what became of a segment, and reports whether the cap has been reviewed.
-   * @param {Outcome} outcome
+   * @param {{ reason: string }} outcome
    * @param {number} limit
    */
   note({ reason }, limit) {

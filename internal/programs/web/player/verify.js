@@ -35,12 +35,15 @@ const numbersIn = (bytes) => (at, width) => bytes.subarray(at, at + width).reduc
  * @property {number} answered
  */
 
+/** @param {{ key: Bytes, name: string }} stream */
+export const tagOf = ({ key, name }) => digest(joined("layermesh stream\0", key, name), 8);
+
 /**
  * @param {{ key: Bytes, name: string }} stream
  * @returns {Promise<Identity>}
  */
 export async function identify({ key, name }) {
-  const [imported, tag] = await Promise.all([crypto.subtle.importKey("raw", key, "Ed25519", false, ["verify"]), digest(joined("layermesh stream\0", key, name), 8)]);
+  const [imported, tag] = await Promise.all([crypto.subtle.importKey("raw", key, "Ed25519", false, ["verify"]), tagOf({ key, name })]);
   return { key: imported, tag };
 }
 

@@ -28,7 +28,7 @@ export function write(node, text) {
 export const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(bytes < 1e7 ? 1 : 0)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 
 // A page cannot see how often TCP acknowledges a relay's video, so it reckons on the most that is usual, which may be twice the truth.
-/** @param {PlayerStats} stats */
+/** @param {{ fromRelay: number }} stats */
 export const upTo = ({ fromRelay }) => (fromRelay ? "up to " : "");
 
 // These are outlines on a grid of 24.

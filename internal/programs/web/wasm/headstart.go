@@ -1,11 +1,8 @@
-//go:build js
+//go:build js && !loader
 
 package main
 
 import (
-	"syscall/js"
-	"time"
-
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/cdn"
@@ -39,12 +36,4 @@ func (stack) HeadStart() (h viewer.HeadStart) {
 		}
 	}
 	return h
-}
-
-func milliseconds(v js.Value) time.Duration { return time.Duration(v.Float()*1000) * time.Microsecond }
-
-func fromJS(array js.Value) []byte {
-	b := make([]byte, array.Length())
-	js.CopyBytesToGo(b, array)
-	return b
 }

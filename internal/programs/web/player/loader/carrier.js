@@ -1,0 +1,222 @@
+// Decides which of a player's files to ask the mesh for, which swarm to be in, and how long the player can wait.
+
+import { now } from "../timers.js";
+import { Line } from "./line.js";
+import { Swarm } from "./swarm.js";
+
+// Times are in ms. RESERVE of the player's buffer is never spent on waiting. It doubles with each stall that comes within BLAME of a wait.
+const RESERVE = 1000, BLAME = 2000;
+// A wait takes at most this share of the player's own timeout.
+const OF_PATIENCE = 0.6;
+// A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
+const SETTLED = 2;
+// The mesh's headers and duplicates need a line of so many times the rendition's rate.
+const ROOM = 1.25;
+// It leaves once the mesh has brought so many segments, and for at least LEAST_WASTE, with none of use. A swarm that is silent costs nothing.
+const WASTED = 5, LEAST_WASTE = 10_000;
+// It then stays out for FIRST_REST, and twice as long each time, up to LONGEST_REST.
+const FIRST_REST = 4000, LONGEST_REST = 300_000;
+// A swarm that has given no parent for so long may be gone.
+const LOST = 15_000;
+// A full mesh says nothing of the CDN's speed. So below the best rendition, one file in so many comes whole from there.
+const SAMPLE = 30;
+// The CDN is taken to refuse ranges once so many in a row have failed, though the whole file then came.
+const REFUSALS = 3;
+// Names are short, so the sound or an advert may have the same. Another folder is tried only after so many files with none from a proven one.
+const STRAYS = 3;
+
+const time = () => 1000 * now();
+
+/** @param {string} url */
+const folderOf = (url) => url.replace(/[^/?#]*([?#].*)?$/, "");
+
+/** @param {HTMLMediaElement} video */
+export function secondsInHand({ buffered, currentTime }) {
+  // Players jump small gaps.
+  const GAP = 0.1;
+  let end = currentTime;
+  for (let i = 0; i < buffered.length; i++) if (buffered.start(i) <= end + GAP) end = Math.max(end, buffered.end(i));
+  return end - currentTime;
+}
+
+export class Carrier {
+  /** @type {LoaderState} */
+  state = "idle";
+  /** @type {Swarm | undefined} */
+  swarm;
+  #counts = { played: 0, fromMesh: 0, fromCdn: 0, requests: 0, fromPeers: 0, fromOrigin: 0, served: 0, sent: 0 };
+  #line = new Line();
+  #list; #upload;
+  #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
+  #run = { link: "", files: 0, rate: 0, segment: 0 }; // of the player's latest files
+  #useful = { at: 0, received: 0 }; #parented = 0;
+  #rest = FIRST_REST; #restUntil = 0;
+  #unsampled = 0; #refusals = 0; #strays = STRAYS;
+  #proven = "";
+  /** @type {Map<string, LoaderState>} Folders that the mesh is of no use for, and why. */
+  #barred = new Map();
+
+  /**
+   * @param {import("./list.js").List} list
+   * @param {() => number} upload
+   */
+  constructor(list, upload) {
+    this.#list = list;
+    this.#upload = upload;
+  }
+
+  stats() {
+    const { parents = 0, children = 0, ...now } = this.swarm?.stats() ?? {}, counts = { ...this.#counts };
+    for (const [name, n] of Object.entries(now)) if (name in counts) counts[/** @type {keyof typeof counts} */ (name)] += Number(n);
+    return { ...counts, parents, children, track: this.swarm?.track ?? "" };
+  }
+
+  get lost() {
+    return Boolean(this.swarm) && time() - this.#parented > LOST;
+  }
+
+  /** @param {Errand} errand */
+  #find({ url, span }) {
+    return this.#list.core?.find(new URL(url, document.baseURI).href, span?.from ?? -1);
+  }
+
+  /** @type {Depot["take"]} */
+  take(errand) {
+    const found = this.#list.included && this.#find(errand), folder = folderOf(errand.url), barred = this.#barred.get(folder);
+    if (errand.prompt) return void ((this.#run.files = 0), this.leave("low_latency"));
+    if (found && barred && !this.swarm) this.state = barred;
+    if (!found || barred) return;
+    this.#strays = folder === this.#proven ? 0 : this.#strays + 1;
+    this.#follow(found);
+    const { swarm } = this;
+    if (swarm) return this.#carry(swarm, found, errand, swarm.link === found.link && (folder === this.#proven || this.#strays >= STRAYS));
+  }
+
+  /** @type {Depot["loaded"]} */
+  loaded(errand, bytes, timing) {
+    const found = this.#find(errand);
+    if (!errand.prompt && (found || !this.#list.core)) this.#line.measure(bytes, bytes, timing);
+    if (found) this.#count(bytes, 0, [bytes]);
+  }
+
+  /** @type {(played: number, fromMesh: number, requests: number[]) => void} */
+  #count(played, fromMesh, requests) {
+    const counts = this.#counts;
+    counts.played += played;
+    counts.fromMesh += fromMesh;
+    counts.requests += requests.length;
+    for (const bytes of requests) counts.fromCdn += bytes;
+  }
+
+  // follow keeps the viewer in the swarm of the player's rendition.
+  /** @param {Found} found */
+  #follow(found) {
+    const { link, rate, segment } = found, { core } = this.#list;
+    this.#run = { link, rate, segment, files: link === this.#run.link ? this.#run.files + 1 : 1 };
+    if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
+    if (this.swarm) this.leave("joining");
+    if (time() < this.#restUntil) return;
+    if (this.#line.rate < ROOM * rate) return void (this.state = "narrow");
+    this.swarm = new Swarm(core, found, this.#upload(), (head) => this.#list.hear(head));
+    [this.state, this.#useful, this.#parented, this.#unsampled] = ["joining", { at: time(), received: 0 }, time(), 0];
+  }
+
+  /**
+   * @template R
+   * @param {Swarm} swarm
+   * @param {Found} found
+   * @param {Errand<R>} errand
+   * @param {boolean} hopeful
+   * @returns {Promise<Got<R>>}
+   */
+  async #carry(swarm, { name, top }, errand, hopeful) {
+    const sample = hopeful && !top && ++this.#unsampled >= SAMPLE;
+    /** @type {import("./swarm.js").Wait} */
+    let wait = { verdict: "not_carried", fromMesh: 0, ranges: [] };
+    if (hopeful && !sample && !swarm.awaits(name)) wait = await this.#wait(swarm, name, errand);
+    errand.signal.throwIfAborted();
+    if (wait.timeout && !wait.file) throw wait.timeout;
+    const gots = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
+    if (hopeful && swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url));
+    if (!wait.file || !gots.length) gots.push(await swarm.get(errand, undefined, errand.signal));
+    if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
+
+    const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
+    if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
+    this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
+    return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+  }
+
+  /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */
+  #wait(swarm, name, errand) {
+    const { video, start = 0, patience = Infinity } = errand, latest = time() + OF_PATIENCE * patience;
+    const left = () => {
+      const inHand = video ? secondsInHand(video) : 0;
+      if (!video || 1000 * inHand <= this.#reserve) return 1000 * inHand - this.#reserve;
+      // Shaka asks for a file while the one before is still on its way.
+      const needed = Math.min(Math.max(inHand, start - video.currentTime), inHand + this.#run.segment / 1000);
+      return Math.min((1000 * needed) / Math.max(video.playbackRate, 1) - this.#reserve, latest - time());
+    };
+    this.#waiting++;
+    return swarm.want(name, errand, left).finally(() => ([this.#waiting, this.#waitedUntil] = [this.#waiting - 1, time()]));
+  }
+
+  /** @type {(swarm: Swarm, verdict: Verdict, folder: string) => void} */
+  #judge(swarm, verdict, folder) {
+    if (verdict === "differs" || verdict === "no_ranges") return this.#bar(folder, verdict);
+    if (verdict !== "whole") return;
+    [this.state, this.#proven, this.#strays, this.#refusals] = ["carrying", folder, 0, 0];
+    [this.#useful, this.#rest] = [{ at: time(), received: swarm.received }, FIRST_REST];
+  }
+
+  /** @type {(folder: string, why: LoaderState) => void} */
+  #bar(folder, why) {
+    this.#barred.set(folder, why);
+    this.#stayOut(why);
+  }
+
+  /** @param {LoaderState} why */
+  #stayOut(why) {
+    this.leave(why);
+    [this.#restUntil, this.#rest] = [time() + this.#rest * (1 + Math.random()), Math.min(2 * this.#rest, LONGEST_REST)];
+  }
+
+  everySecond() {
+    const { swarm } = this, { rate, segment } = this.#run, upload = this.#upload();
+    if (!swarm) return;
+    const { parents, leastUpload, refused } = swarm.stats();
+    if (parents) this.#parented = time();
+    if (refused) this.state = "no_ticket";
+    else if (this.state !== "carrying" || time() - this.#useful.at > WASTED * segment) this.state = "joining";
+    // A browser acknowledges whatever it receives, so only leaving keeps to such a limit.
+    if (upload > 0 && upload < leastUpload) return this.#stayOut("low_limit");
+    if (time() - this.#useful.at > LEAST_WASTE && swarm.received - this.#useful.received > WASTED * rate * segment) this.#stayOut("resting");
+  }
+
+  // stalled reports whether waiting for the mesh may have been the cause.
+  stalled() {
+    const blamed = this.#waiting > 0 || time() - this.#waitedUntil < BLAME;
+    if (blamed) this.#reserve *= 2;
+    return blamed;
+  }
+
+  // The viewer may be back at live.
+  moved() {
+    [this.#rest, this.#restUntil] = [FIRST_REST, 0];
+  }
+
+  // The player has another source, or none.
+  reset() {
+    this.leave("idle");
+    this.moved();
+    [this.#proven, this.#strays, this.#refusals, this.#run.files] = ["", STRAYS, 0, 0];
+  }
+
+  /** @param {LoaderState} why */
+  leave(why) {
+    this.swarm?.leave();
+    const { fromPeers, fromOrigin, served, sent } = this.stats();
+    Object.assign(this.#counts, { fromPeers, fromOrigin, served, sent });
+    [this.swarm, this.state] = [undefined, why];
+  }
+}

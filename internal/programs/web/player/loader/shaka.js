@@ -1,0 +1,73 @@
+// Stands between Shaka and its plugin for HTTP. A plugin serves all the page's players, so each marks the requests that are its own.
+
+import { OVERDUE, readRange, writeRange } from "./ranges.js";
+
+/** @type {WeakMap<object, { depot: Depot, player: any, segment: any }>} */
+const marked = new WeakMap();
+
+/**
+ * @param {any} shaka
+ * @param {any} own the plugin that would have made the request
+ */
+const pluginOver = (shaka, own) => (/** @type {any[]} */ ...[url, request, type, progressed, headed, config]) => {
+  const mark = marked.get(request), span = readRange(request.headers.Range);
+  if (!mark || span === null) return own(url, request, type, progressed, headed, config);
+  const { depot, player, segment } = mark, stopped = new AbortController(), { timeout, connectionTimeout } = request.retryParameters;
+
+  /** @type {(request: object, progressed: unknown, headed: (headers: unknown) => void, done: (response: any, timing: Timing) => void) => any} */
+  const timed = (request, progressed, headed, done) => {
+    const began = performance.now();
+    let first = began;
+    const operation = own(url, request, type, progressed, (/** @type {unknown} */ headers) => ((first = performance.now()), headed(headers)), config);
+    operation.promise.then((/** @type {unknown} */ response) => done(response, { wait: first - began, ms: performance.now() - first }), () => {});
+    return operation;
+  };
+
+  /** @type {Errand<object>} */
+  const errand = {
+    url, span, video: player.getMediaElement(), frame: player.getVideoContainer?.(), start: segment?.getStartTime(), signal: stopped.signal,
+    patience: Math.min(timeout || Infinity, connectionTimeout || Infinity), prompt: Boolean(segment?.isPartial?.() || request.streamDataCallback),
+    get: (span, signal) => new Promise((resolve, reject) => {
+      const overdue = performance.now() + OVERDUE, headers = { ...request.headers, ...(span && { Range: writeRange(span) }) };
+      const operation = timed({ ...request, headers }, (/** @type {unknown[]} */ ...news) => performance.now() > overdue && progressed(...news), () => {},
+        (reply, timing) => resolve({ bytes: new Uint8Array(reply.data), status: reply.status, ...timing, reply }));
+      operation.promise.catch((/** @type {any} */ error) => reject({ status: error.code === shaka.util.Error.Code.BAD_HTTP_STATUS ? error.data[1] : 0, error }));
+      signal.addEventListener("abort", () => operation.abort());
+    }),
+  };
+  const taken = depot.take(errand);
+  if (!taken) return timed(request, progressed, headed, ({ data }, timing) => depot.loaded(errand, data.byteLength, timing));
+
+  const { Severity, Category, Code } = shaka.util.Error;
+  return new shaka.util.AbortableOperation(taken.then(({ bytes, wait, ms, reply }) => {
+    const { headers } = /** @type {any} */ (reply);
+    if (!span) delete headers["content-range"];
+    return { ...reply, originalRequest: request, data: bytes.buffer, status: span ? 206 : 200, headers: { ...headers, "content-length": `${bytes.length}` }, timeMs: wait + ms };
+  }, ({ error }) => Promise.reject(error ?? new shaka.util.Error(Severity.RECOVERABLE, Category.NETWORK, Code.OPERATION_ABORTED, url, type))), async () => stopped.abort());
+};
+
+/**
+ * attachShaka returns a way to undo it.
+ * @param {any} player
+ * @param {Depot} depot
+ * @param {any} shaka
+ * @param {unknown} plugin the site's own, if it has one
+ */
+export function attachShaka(player, depot, shaka, plugin) {
+  if (!shaka?.net) throw new TypeError("there is no global shaka; pass the library too, as in mesh.attachShaka(player, shaka)");
+  const { NetworkingEngine: Engine, HttpFetchPlugin } = shaka.net, { PREFERRED, APPLICATION } = Engine.PluginPriority, engine = player.getNetworkingEngine();
+  // It outranks Shaka's own plugins, but none of the site's that it does not know how to call.
+  for (const scheme of ["http", "https"]) Engine.registerScheme(scheme, pluginOver(shaka, plugin ?? HttpFetchPlugin.parse), plugin ? APPLICATION : (PREFERRED + APPLICATION) / 2, true);
+  const mark = (/** @type {any[]} */ ...[type, request, context]) => {
+    const video = type === Engine.RequestType.SEGMENT && context?.type === Engine.AdvancedRequestType.MEDIA_SEGMENT && context.stream?.type === "video";
+    if (video && request.method === "GET") marked.set(request, { depot, player, segment: context.segment });
+  };
+  // Shaka has no event for its own end, but it lets go of its engine then.
+  const unloading = () => setTimeout(() => player.getLoadMode() === shaka.Player.LoadMode.DESTROYED && depot.destroy());
+  engine.registerRequestFilter(mark);
+  player.addEventListener("unloading", unloading);
+  return () => {
+    engine.unregisterRequestFilter(mark);
+    player.removeEventListener("unloading", unloading);
+  };
+}

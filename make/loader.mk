@@ -1,0 +1,13 @@
+.PHONY: player-tools
+PLAYERS := internal/programs/web/e2e/testdata/players
+
+player-tools: $(PLAYERS)/node_modules/.package-lock.json
+	@command -v nginx >/dev/null || $(call install,nginx-light)
+
+$(PLAYERS)/node_modules/.package-lock.json: $(PLAYERS)/package-lock.json | npm-tools
+	npm ci --prefix $(PLAYERS) --ignore-scripts --no-audit --no-fund
+
+.PHONY: example-loader
+example-loader: build video-tools npm-tools ## Share a stream in hls.js, Shaka and video.js, on this computer
+	npm ci --prefix examples/loader --ignore-scripts --no-audit --no-fund
+	node examples/loader/run.mjs bin/layermesh
