@@ -3,7 +3,7 @@
 import js from "@eslint/js";
 import globals from "globals";
 
-const node = ["examples/**", "**/compare/origin.js", ".lint/*"];
+const node = ["examples/**", "**/compare/tracker.js", ".lint/*"];
 
 export default [
   { ignores: ["bin/", "runs/", "**/built/", "internal/programs/web/player/lib/"] },

@@ -3,3 +3,4 @@
 declare module "bittorrent-tracker/server";
 declare module "hls.js";
 declare module "p2p-media-loader-hlsjs";
+declare module "p2p-media-loader-core";

@@ -5,43 +5,109 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net/url"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"layermesh/internal/programs/web"
 )
 
-// camera is the feed of both systems, as a graph of ffmpeg's filters. The picture
-// is small, so that one machine can decode forty, and grainy, so that it needs
-// every bit of its rate. Along its top is the time, which probe.js reads.
-const camera = `color=s=12x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0)*50/2^X),2)',scale=384:24:flags=neighbor,setsar=1,format=yuv420p[clock];
-	testsrc2=s=384x192:r=30,noise=c0s=40:c0f=t[picture]; [clock][picture]vstack[out0]; sine=r=48000[out1]`
+const (
+	racePage       = "testdata/compare"
+	soundKbps      = 48
+	segmentSeconds = 2
+)
 
-const soundKbps = 48
-
-// builtProgram has the page built in.
-const builtProgram = "../../../bin/layermesh"
-
-// startLayermesh runs it as a broadcaster would, with every setting but the addresses at its default.
-func startLayermesh(t *testing.T, origin []string) func(int) string {
-	data, page := t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", builtProgram, page)
-	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)},
-		command: slices.Concat(origin, []string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080"})}
-	b.start()
-	start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-		"--receipts", t.TempDir(), "--size", "384x216", "--layers-kbps", "400,1200,2400", "--sound-kbps", fmt.Sprint(soundKbps), "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
-	return func(int) string { return b.link }
+// ownCDN is the broadcaster's, in the middle of the internet, with the live stream that every system is given.
+type ownCDN struct {
+	master          string
+	kbps            []int // of each rendition, with its sound
+	bytes, requests atomic.Int64
 }
 
-const rivalFolder = "testdata/compare"
+func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
+	folder := t.TempDir()
+	var renditions, pairs []string
+	for i, rate := range kbps {
+		renditions = append(renditions, strings.Fields(fmt.Sprintf("-map 0:v -map 0:a -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[2]dk", i, rate-soundKbps))...)
+		pairs = append(pairs, fmt.Sprintf("v:%[1]d,a:%[1]d", i))
+	}
+	start(t, nil, slices.Concat([]string{"ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", camera}, renditions, strings.Fields(fmt.Sprintf(
+		`-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a %dk -f hls -hls_time %d -hls_list_size 30
+		-hls_segment_type fmp4 -hls_flags delete_segments+independent_segments+temp_file -master_pl_name live.m3u8`, 30*segmentSeconds, soundKbps, segmentSeconds)),
+		[]string{"-var_stream_map", strings.Join(pairs, " "), filepath.Join(folder, "r%v-.m3u8")})...)
+	listener, err := net.Listen("tcp", serverIP+":0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, files := &ownCDN{master: "http://" + listener.Addr().String() + "/live.m3u8", kbps: kbps}, http.FileServer(http.Dir(folder))
+	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for name, value := range map[string]string{"Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": "*", "Access-Control-Expose-Headers": "*", "Cache-Control": "no-store"} {
+			w.Header().Set(name, value)
+		}
+		if r.Method == http.MethodOptions {
+			return
+		} else if strings.HasSuffix(r.URL.Path, ".m4s") {
+			c.requests.Add(1)
+			w = counted{w, &c.bytes}
+		}
+		files.ServeHTTP(w, r)
+	})}
+	go server.Serve(listener)
+	t.Cleanup(func() { server.Close() })
+	time.Sleep(3 * segmentSeconds * time.Second) // for a playlist
+	return c
+}
 
-// rivalSettings are entries of settings.json, such as single+urgent-5, laid in
-// turn over the one named common.
+type counted struct {
+	http.ResponseWriter
+	bytes *atomic.Int64
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	n, err := c.ResponseWriter.Write(b)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+// system starts what it needs on the origin's machine. It returns what the page is to be told, for a viewer with so much upload.
+type system func(t *testing.T, origin []string, cdn *ownCDN) (settings func(kbps int) map[string]any)
+
+func systemNamed(name string) system {
+	switch name {
+	case "layermesh":
+		return startLayermesh
+	case "none":
+		return func(*testing.T, []string, *ownCDN) func(int) map[string]any {
+			return func(int) map[string]any { return map[string]any{} }
+		}
+	}
+	return rival(name)
+}
+
+// startLayermesh runs it as a broadcaster would. But for its addresses and its upload, every setting is the default.
+func startLayermesh(t *testing.T, origin []string, cdn *ownCDN) func(int) map[string]any {
+	data, page, kbps := t.TempDir(), t.TempDir(), 0
+	for _, rate := range cdn.kbps {
+		kbps += rate
+	}
+	shell(t, nil, "%s player %s", builtProgram, page)
+	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer}, command: slices.Concat(origin,
+		[]string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
+	b.start()
+	start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", cdn.master, "--as-is", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir()})...)
+	settings := map[string]any{"link": b.link, "script": startSite(t, page) + "/" + web.LoaderScript}
+	return func(int) map[string]any { return map[string]any{"layermesh": settings} }
+}
+
+// rivalSettings are entries of settings.json, such as more-peers+urgent-2, laid in turn over the one named common.
 type rivalSettings struct {
-	Kbps            []int          `json:"kbps"`            // of each rendition, with its sound
 	AnnounceSeconds int            `json:"announceSeconds"` // how often the tracker gives a viewer more peers
 	ShareFromKbps   int            `json:"shareFromKbps"`   // a viewer with less upload keeps it, which no real page could know to do
 	HLS             map[string]any `json:"hls"`
@@ -50,7 +116,7 @@ type rivalSettings struct {
 
 func readRivalSettings(t *testing.T, name string) (s rivalSettings) {
 	var entries map[string]json.RawMessage
-	text, err := os.ReadFile(filepath.Join(rivalFolder, "settings.json"))
+	text, err := os.ReadFile(filepath.Join(racePage, "settings.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &entries)
 	}
@@ -65,25 +131,15 @@ func readRivalSettings(t *testing.T, name string) (s rivalSettings) {
 	return s
 }
 
-// rival is p2p-media-loader with some settings, playing H.264 by HLS.
+// rival is p2p-media-loader with some settings.
 func rival(name string) system {
-	return func(t *testing.T, origin []string) func(int) string {
-		settings, folder := readRivalSettings(t, name), t.TempDir()
-		var renditions, pairs []string
-		for i, kbps := range settings.Kbps {
-			renditions = append(renditions, strings.Fields(fmt.Sprintf(
-				"-map 0:v -map 0:a -b:v:%[1]d %[2]dk -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[2]dk", i, kbps-soundKbps))...)
-			pairs = append(pairs, fmt.Sprintf("v:%[1]d,a:%[1]d", i))
-		}
-		start(t, nil, slices.Concat([]string{"ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", camera}, renditions, strings.Fields(fmt.Sprintf(
-			`-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 30 -c:a aac -b:a %dk -f hls -hls_time 1 -hls_list_size 30
-			-hls_segment_type fmp4 -hls_flags delete_segments+independent_segments+temp_file -master_pl_name live.m3u8`, soundKbps)),
-			[]string{"-var_stream_map", strings.Join(pairs, " "), filepath.Join(folder, "r%v-.m3u8")})...)
-		start(t, nil, slices.Concat(origin, []string{"node", filepath.Join(rivalFolder, "origin.js"), folder, fmt.Sprint(settings.AnnounceSeconds)})...)
-		site := startSite(t, rivalFolder)
-		return func(kbps int) string {
-			text, _ := json.Marshal(map[string]any{"origin": originIP, "stun": stunServer, "kbps": kbps, "settings": settings})
-			return site + "/#" + url.PathEscape(string(text))
+	return func(t *testing.T, origin []string, _ *ownCDN) func(int) map[string]any {
+		s := readRivalSettings(t, name)
+		start(t, nil, slices.Concat(origin, []string{"node", filepath.Join(racePage, "tracker.js"), fmt.Sprint(s.AnnounceSeconds)})...)
+		s.Core["announceTrackers"], s.Core["rtcConfig"] = []string{"ws://" + originIP + ":8000"}, map[string]any{"iceServers": []any{map[string]any{"urls": stunServer}}}
+		return func(kbps int) map[string]any {
+			s.Core["isP2PUploadDisabled"] = kbps < s.ShareFromKbps
+			return map[string]any{"rival": s}
 		}
 	}
 }

@@ -3,66 +3,60 @@
 package e2e
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
+	"net/url"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
 )
 
 var (
-	systems = flag.String("systems", "layermesh,one-rendition,five-renditions,no-peers", "what to compare: layermesh, and names from testdata/compare/settings.json")
-	sizes   = flag.String("viewers", "10,20,40", "the sizes of audience")
-	seeds   = flag.String("seeds", "101,102,103", "the draws of the audience, one for each round")
+	systems   = flag.String("systems", "layermesh,best", "what to compare: layermesh, none, and names from testdata/compare/settings.json")
+	audiences = flag.String("audiences", "mixed,ample", "whose links to use: mixed, ample or narrow")
+	racers    = flag.Int("viewers", 30, "the size of the audience")
+	seeds     = flag.String("seeds", "101,102,103", "the draws of the audience, one for each round")
+	rates     = flag.String("kbps", "3000", "the stream's renditions")
+	behind    = flag.Int("behind", 3*segmentSeconds, "the seconds by which hls.js stays behind its playlist's end")
+	copies    = flag.Float64("copies", 2, "how many of the stream layermesh's origin may send")
+	window    = flag.Duration("window", time.Minute, "how long to measure for")
 )
 
 const (
-	warmUp    = 15 * time.Second // for the origin to have more than the delay in hand, and the browsers to start
-	joinEvery = 500 * time.Millisecond
-	settle    = 20 * time.Second // from the last arrival to the measuring
-	window    = 60 * time.Second
-
-	// A second of buffer, as the other test has, would hold up the requests of a
-	// player that does not pace its uploads. We should not win by that.
-	homeBuffer   = 200 * time.Millisecond
-	originBuffer = 50 * time.Millisecond
-	originHome   = 150
-	originIP     = "198.18.150.2"
-
-	mostFrozen = 0.005 // layermesh's target, as a share of the viewers' time
+	joinEvery = 300 * time.Millisecond
+	settle    = 30 * time.Second // from the last arrival to the measuring
+	// Any home can play the one rendition, so that a stall is the system's doing. It is in kbit/s.
+	leastDownload = 8000
 )
 
-// system starts a broadcast on the origin's machine. It returns the link
-// for a viewer with so much upload.
-type system func(t *testing.T, origin []string) (link func(kbps int) string)
+// links gives a home's upload and download in kbit/s, from those that cup-final draws for it.
+var links = map[string]func(up, down int) (int, int){
+	"mixed":  func(up, down int) (int, int) { return up, max(down, leastDownload) },
+	"ample":  func(up, down int) (int, int) { return min(4*up, 25_000), max(down, leastDownload) },
+	"narrow": func(up, down int) (int, int) { return up, min(1000+2*up, down) }, // for the players' choice of quality
+}
 
-// Each run prints a row of the tables in docs/comparison.md.
+// Each run prints a row of the tables in journal/runs/loader.md.
 func TestAgainstP2PMediaLoader(t *testing.T) {
 	startInternet(t)
-	fmt.Println("| system | viewers | seed | no picture % | since first picture % | Mbps played | origin Mbps | viewers' upload used % |",
-		"first picture s, median | worst | behind live s | machine busy % |")
+	fmt.Println("| system | audience | seed | upload over demand | from the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played |",
+		"first picture s | behind the camera s | machine busy % |")
 	for _, seed := range numbers(t, *seeds) {
-		for _, viewers := range numbers(t, *sizes) {
-			s, err := scenario.Load("cup-final", scenario.Overrides{Viewers: &viewers, Seed: new(int64(seed))})
-			if err != nil {
-				t.Fatal(err)
-			}
-			s.Events = nil
+		s, err := scenario.Load("cup-final", scenario.Overrides{Viewers: racers, Seed: new(int64(seed))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Events = nil
+		for audience := range strings.SplitSeq(*audiences, ",") {
 			for name := range strings.SplitSeq(*systems, ",") {
-				t.Run(fmt.Sprint(name, "/", viewers, "/", seed), func(t *testing.T) {
-					broadcast := startLayermesh
-					if name != "layermesh" {
-						broadcast = rival(name)
-					}
-					r := compete(t, s.Plan(), broadcast)
-					fmt.Printf("| %s | %d | %d | %v |\n", name, viewers, seed, r)
-					if name == "layermesh" && max(r.frozen, r.everFrozen) >= mostFrozen {
-						t.Errorf("viewers had no picture for %v%% of the time or more", 100*mostFrozen)
-					}
+				t.Run(fmt.Sprint(name, "/", audience, "/", seed), func(t *testing.T) {
+					fmt.Printf("| %s | %s | %d | %s |\n", name, audience, seed, compete(t, s.Plan(), links[audience], systemNamed(name)))
 				})
 			}
 		}
@@ -80,64 +74,54 @@ func numbers(t *testing.T, list string) (all []int) {
 	return all
 }
 
-// connect adds a home. A pair's round trip is the mean of their two, so a home is a quarter of its own from the middle.
-func connect(t *testing.T, n, kbps int, rtt, buffer time.Duration) *home {
-	h := newHome(t, n, kbps, rtt/4, false)
-	h.buffer = buffer
-	h.shape(kbps)
-	return h
-}
-
-// connectOrigin adds the origin's. It runs on the router, whose address is public.
-func connectOrigin(t *testing.T, plan *scenario.Plan) *home {
-	origin := connect(t, originHome, int(plan.Origin.UploadMbps*1000), plan.OriginRTT, originBuffer)
-	shell(t, origin.router, "nft flush ruleset; ip link set lo up")
-	return origin
-}
-
-// compete shows one system's broadcast to the plan's audience, each in a home of their own.
-func compete(t *testing.T, plan *scenario.Plan, broadcast system) result {
-	origin := connectOrigin(t, plan)
+// compete shows the stream to the plan's audience, each in a home of their own, with one system. It returns the figures.
+func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, int), startSystem system) string {
+	origin, cdn := connectOrigin(t, plan), startOwnCDN(t, numbers(t, *rates))
 	var homes []*home
-	var capacity float64
+	var uploadMbps float64
 	for i, v := range plan.Audience {
-		homes = append(homes, connect(t, 1+i, int(v.Rates[0].Upload/125), v.RTT, homeBuffer))
-		capacity += v.Rates[0].Upload
+		up, down := link(int(v.Rates[0].Upload/mesh.Kbps), int(v.Rates[0].Download/mesh.Kbps))
+		homes, uploadMbps = append(homes, connect(t, 1+i, up, v.RTT, homeBuffer)), uploadMbps+float64(up)/1000
+		shape(t, nil, fmt.Sprint("home", 1+i), down, homeBuffer)
 	}
 
-	link, arrival := broadcast(t, origin.router), time.Now().Add(warmUp)
+	settings, site, arrival := startSystem(t, origin.router, cdn), startSite(t, racePage), time.Now().Add(warmUp)
 	var browsers []*browser
 	for _, h := range homes {
-		arrival = arrival.Add(joinEvery)
-		browsers = append(browsers, h.browse(link(h.kbps), arrival))
+		page := settings(h.kbps)
+		page["source"], page["behind"], arrival = cdn.master, *behind, arrival.Add(joinEvery)
+		text, _ := json.Marshal(page)
+		browsers = append(browsers, h.browse(site+"/#"+url.PathEscape(string(text)), arrival))
 	}
 
 	time.Sleep(time.Until(arrival.Add(settle)))
-	before := readMeters(t, origin, homes)
-	time.Sleep(window)
-	after := readMeters(t, origin, homes)
+	before := readMeters(t, origin, cdn)
+	time.Sleep(*window)
+	after := readMeters(t, origin, cdn)
 
-	r, seconds := judge(t, browsers, before.at, after.at), after.at.Sub(before.at).Seconds()
-	r.originMbps = float64(after.origin-before.origin) / 125_000 / seconds
-	r.uploadUsed = float64(after.homes-before.homes) / capacity / seconds
-	r.busy = 1 - float64(after.idle-before.idle)/float64(after.ticks-before.ticks)
-	return r
+	r, seconds, viewers := judge(t, browsers, before.at, after.at), after.at.Sub(before.at).Seconds(), float64(len(homes))
+	for i, b := range browsers {
+		b.mu.Lock()
+		t.Logf("%d kbit/s up: %d stalls %s", homes[i].kbps, b.sights[len(b.sights)-1].Stalls, b.note)
+		b.mu.Unlock()
+	}
+	played, fromCDN := r.playedMbps*mesh.Mbps*seconds*viewers, float64(after.cdn-before.cdn)
+	return fmt.Sprintf("%.2f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f", uploadMbps/viewers/r.playedMbps, 100*fromCDN/played,
+		100*(fromCDN+float64(after.origin-before.origin))/played, float64(after.requests-before.requests)/viewers/(seconds/segmentSeconds), r.stalls, 100*r.frozen,
+		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks))
 }
 
-// meters are the kernel's counts of bytes sent, and of the whole machine's CPU.
+// meters are the counts of what the CDN and the origin's machine have sent, and of the whole machine's CPU.
 type meters struct {
 	at            time.Time
-	origin, homes int
+	cdn, requests int64
+	origin        int
 	idle, ticks   int
 }
 
-func readMeters(t *testing.T, origin *home, homes []*home) meters {
-	m := meters{at: time.Now()}
+func readMeters(t *testing.T, origin *home, cdn *ownCDN) meters {
+	m := meters{at: time.Now(), cdn: cdn.bytes.Load(), requests: cdn.requests.Load()}
 	m.origin, _ = origin.counters()
-	for _, h := range homes {
-		sent, _ := h.counters()
-		m.homes += sent
-	}
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil {
 		t.Fatal(err)

@@ -1,22 +1,21 @@
-// p2p-media-loader with hls.js, for index.html.
+// The player of index.html.
 
-import Hls from "hls.js";
-import { HlsJsP2PEngine } from "p2p-media-loader-hlsjs";
+const { source, behind, layermesh, rival } = JSON.parse(decodeURIComponent(location.hash.slice(1)));
+// All are fetched at once, as they would be from one bundle.
+const [{ default: Hls }, ours, theirs] = await Promise.all([import("hls.js"), layermesh && import(layermesh.script), rival && import("p2p-media-loader-hlsjs"), rival && import("p2p-media-loader-core")]);
 
-const { origin, stun, kbps, settings } = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-const core = {
-  announceTrackers: [`ws://${origin}:8000`],
-  rtcConfig: { iceServers: [{ urls: stun }] },
-  isP2PUploadDisabled: kbps < settings.shareFromKbps,
-  ...settings.core,
-};
-const hls = new (HlsJsP2PEngine.injectMixin(Hls))({ ...settings.hls, p2p: { core } });
-const video = document.querySelector("video");
+const config = { liveSyncDuration: behind };
+const hls = rival ? new (theirs.HlsJsP2PEngine.injectMixin(Hls))({ ...config, ...rival.hls, p2p: { core: rival.core } }) : new Hls(config);
+if (layermesh) {
+  const mesh = new ours.Mesh({ link: layermesh.link });
+  mesh.attachHls(hls);
+  setInterval(() => console.log("NOTE", JSON.stringify(mesh.stats())), 5000);
+}
 // hls.js gives up on some errors, and leaves it to the page to carry on.
 hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {{ fatal: boolean, type: string }} */ { fatal, type }) => {
   if (!fatal) return;
   if (type === Hls.ErrorTypes.MEDIA_ERROR) hls.recoverMediaError();
   else hls.startLoad();
 });
-hls.attachMedia(video);
-hls.loadSource(`http://${origin}:8080/live.m3u8`);
+hls.attachMedia(document.querySelector("video"));
+hls.loadSource(source);

@@ -20,10 +20,45 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"layermesh/internal/lab/scenario"
 	"layermesh/internal/programs/watch"
 )
 
-//go:embed testdata/compare/probe.js
+const (
+	warmUp = 15 * time.Second // for the origin to have more than the delay in hand, and the browsers to start
+	// A second of buffer, as the other test has, would hold up the requests of a
+	// player that does not pace its uploads. We should not win a race by that.
+	homeBuffer   = 200 * time.Millisecond
+	originBuffer = 50 * time.Millisecond
+	originHome   = 150
+	originIP     = "198.18.150.2"
+)
+
+// camera is a feed, as a graph of ffmpeg's filters. The picture
+// is small, so that one machine can decode forty, and grainy, so that it needs
+// every bit of its rate. Along its top is the time, which probe.js reads.
+const camera = `color=s=12x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0)*50/2^X),2)',scale=384:24:flags=neighbor,setsar=1,format=yuv420p[clock];
+	testsrc2=s=384x192:r=30,noise=c0s=40:c0f=t[picture]; [clock][picture]vstack[out0]; sine=r=48000[out1]`
+
+// builtProgram has the page built in.
+const builtProgram = "../../../bin/layermesh"
+
+// connect adds a home. A pair's round trip is the mean of their two, so a home is a quarter of its own from the middle.
+func connect(t *testing.T, n, kbps int, rtt, buffer time.Duration) *home {
+	h := newHome(t, n, kbps, rtt/4, false)
+	h.buffer = buffer
+	h.shape(kbps)
+	return h
+}
+
+// connectOrigin adds the origin's. It runs on the router, whose address is public.
+func connectOrigin(t *testing.T, plan *scenario.Plan) *home {
+	origin := connect(t, originHome, int(plan.Origin.UploadMbps*1000), plan.OriginRTT, originBuffer)
+	shell(t, origin.router, "nft flush ruleset; ip link set lo up")
+	return origin
+}
+
+//go:embed testdata/probe.js
 var probe string
 
 // startSite serves a player's page from the middle of the internet, as a CDN
@@ -38,7 +73,10 @@ func startSite(t *testing.T, folder string) (address string) {
 		t.Fatal(err)
 	}
 	mux := http.NewServeMux()
-	mux.Handle("/", http.FileServer(http.Dir(folder)))
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		http.FileServer(http.Dir(folder)).ServeHTTP(w, r)
+	})
 	mux.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
 		w.Write(bytes.Replace(page, []byte("<head>"), []byte("<head><script>{"+probe+"}</script>"), 1))
 	})
@@ -55,6 +93,7 @@ type sight struct {
 	At            float64 // since then
 	Position      float64
 	Frames, Bytes int             // decoded so far
+	Stalls        int             // so far
 	Play          *watch.PlayLine // if set, there is nothing else
 	Behind        float64         // the age of the picture, or 0 if it was not read
 }
@@ -63,6 +102,7 @@ type sight struct {
 type browser struct {
 	viewer // with only its plays, and only if the player is ours
 	sights []sight
+	note   string // the page's latest
 }
 
 var sightLine = regexp.MustCompile(`SIGHT ({.*})`)
@@ -86,6 +126,11 @@ func (h *home) browse(address string, at time.Time) *browser {
 	go func() {
 		for p.stdout.Scan() {
 			var s sight
+			if _, note, found := strings.Cut(p.stdout.Text(), "NOTE "); found {
+				b.mu.Lock()
+				b.note, _, _ = strings.Cut(note, `", source`)
+				b.mu.Unlock()
+			}
 			if match := sightLine.FindSubmatch(p.stdout.Bytes()); match != nil && json.Unmarshal(match[1], &s) == nil {
 				b.mu.Lock()
 				if s.Play != nil {
@@ -100,21 +145,13 @@ func (h *home) browse(address string, at time.Time) *browser {
 	return b
 }
 
-// result is what one run came to. Shares are of the whole audience's time, or upload.
+// result is what an audience saw.
 type result struct {
-	frozen       float64 // in the window, whether or not a viewer ever had a picture
-	everFrozen   float64 // from each viewer's first picture to the end
+	frozen       float64 // the share of its time in the window, whether or not a viewer ever had a picture
+	stalls       int     // from each viewer's first picture to the end
 	playedMbps   float64
-	originMbps   float64
-	uploadUsed   float64
 	firstPicture []float64 // infinite for a viewer who had none
 	behind       []float64
-	busy         float64
-}
-
-func (r result) String() string {
-	return fmt.Sprintf("%.2f | %.2f | %.2f | %.1f | %.0f | %.1f | %.1f | %.1f | %.0f", 100*r.frozen, 100*r.everFrozen, r.playedMbps, r.originMbps,
-		100*r.uploadUsed, quantile(r.firstPicture, 0.5), quantile(r.firstPicture, 1), quantile(r.behind, 0.5), 100*r.busy)
 }
 
 // judge reads what the browsers showed. There was a picture between two sights
@@ -122,7 +159,7 @@ func (r result) String() string {
 // account for, because it had died or hung, is time without one.
 func judge(t *testing.T, browsers []*browser, from, to time.Time) (r result) {
 	time.Sleep(2 * time.Second) // for the sights that close the window
-	var moved, everMoved, ever, decoded float64
+	var moved, decoded float64
 	for i, b := range browsers {
 		b.mu.Lock()
 		sights := b.sights
@@ -134,11 +171,13 @@ func judge(t *testing.T, browsers []*browser, from, to time.Time) (r result) {
 		first := math.Inf(1)
 		for n, s := range sights[1:] {
 			last := sights[n]
-			overlap := func(from float64) float64 { return max(0, min(s.At, end)-max(last.At, from)) }
 			// The first frames come with a seek to the start, which is not yet playing.
 			if s.Frames > last.Frames && s.Position > last.Position && last.Frames > 0 {
 				first = min(first, s.At)
-				moved, everMoved = moved+overlap(begin), everMoved+overlap(first)
+				moved += max(0, min(s.At, end)-max(last.At, begin))
+			}
+			if s.At <= end {
+				r.stalls += s.Stalls - last.Stalls
 			}
 			if begin < s.At && s.At <= end {
 				decoded += float64(max(0, s.Bytes-last.Bytes))
@@ -147,13 +186,12 @@ func judge(t *testing.T, browsers []*browser, from, to time.Time) (r result) {
 				}
 			}
 		}
-		ever += max(0, end-first)
 		r.firstPicture = append(r.firstPicture, first)
 	}
 	if len(r.behind) == 0 {
 		t.Fatal("nobody had a picture")
 	}
 	all := to.Sub(from).Seconds() * float64(len(browsers))
-	r.frozen, r.everFrozen, r.playedMbps = max(0, 1-moved/all), max(0, 1-everMoved/ever), decoded/125_000/all
+	r.frozen, r.playedMbps = max(0, 1-moved/all), decoded/125_000/all
 	return r
 }

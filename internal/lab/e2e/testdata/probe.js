@@ -1,4 +1,4 @@
-// Runs before either player, and says ten times a second what its <video> has shown.
+// Runs before the player, and says ten times a second what its <video> has shown.
 // It reports by the console, which costs no upload.
 
 // The camera draws the time, in fiftieths of a second, as a row of so many bits.
@@ -19,6 +19,9 @@ function secondsBehind(video) {
 addEventListener("layermesh:segment", ({ detail: { seq, layers } }) => console.log("SIGHT", JSON.stringify({ Play: { seq, layers } })));
 localStorage.setItem("layermesh.sharing", "25");
 
+let stalls = 0;
+addEventListener("waiting", ({ target }) => target instanceof HTMLVideoElement && target.played.length && !target.seeking && stalls++, true);
+
 const { setTimeout } = window; // before a player replaces it
 
 /** @param {number} n */
@@ -27,6 +30,7 @@ function look(n) {
   console.log("SIGHT", JSON.stringify({
     At: performance.now() / 1000,
     Opened: performance.timeOrigin,
+    Stalls: stalls,
     Position: video?.currentTime,
     Frames: video?.getVideoPlaybackQuality().totalVideoFrames,
     Bytes: video && video.webkitVideoDecodedByteCount + video.webkitAudioDecodedByteCount,
