@@ -60,11 +60,12 @@ func (c *doctorCmd) Run(ctx context.Context, stdout io.Writer) error {
 func (c *doctorCmd) subjects(ctx context.Context) (all []subject, _ error) {
 	if c.Link != "" {
 		link, err := streamlink.Parse(c.Link)
-		return []subject{{checks: func() []doctor.Check { return c.forLink(doctor.Current(ctx, link)) }}}, err
+		return []subject{{checks: func() []doctor.Check { return c.forLink(ctx, doctor.Current(ctx, link)) }}}, err
 	}
 	channels, err := c.channels()
 	for _, cfg := range channels {
-		s := subject{checks: func() []doctor.Check { return doctor.ForOrigin(ctx, cfg, ffmpeg.Program(c.FFmpeg), c.forLink) }}
+		forLink := func(link streamlink.Link) []doctor.Check { return c.forLink(ctx, link) }
+		s := subject{checks: func() []doctor.Check { return doctor.ForOrigin(ctx, cfg, ffmpeg.Program(c.FFmpeg), forLink) }}
 		if cfg.HasOthers() {
 			s.heading = fmt.Sprintf("\nChannel %s\n", cfg.ChannelName())
 		}
@@ -89,13 +90,13 @@ func (c *doctorCmd) channels() ([]settings.Config, error) {
 	return []settings.Config{one}, err
 }
 
-func (c *doctorCmd) forLink(link streamlink.Link) []doctor.Check {
+func (c *doctorCmd) forLink(ctx context.Context, link streamlink.Link) []doctor.Check {
 	if c.Tickets == (ticketFlags{}) { // a paywall would only refuse a stranger
-		return doctor.ForLink(link, nil)
+		return doctor.ForAny(ctx, link, nil)
 	}
 	tickets, err := c.Tickets.source(link)
 	if err != nil {
 		tickets = func(ticket.Request) (string, error) { return "", err }
 	}
-	return doctor.ForLink(link, tickets)
+	return doctor.ForAny(ctx, link, tickets)
 }

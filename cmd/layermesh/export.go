@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/programs/export"
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/tally"
 )
 
 type exportCmd struct {
@@ -36,7 +37,7 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if _, err := os.Lstat(c.Out); err == nil || c.Out == "-" {
 		return fmt.Errorf("%s already exists or is not a file, and is left as it is; choose another --out", c.Out)
 	}
-	kept, err := library.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
+	kept, err := c.open(ctx, cfg)
 	if err != nil {
 		return err
 	}
@@ -57,6 +58,14 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 		fmt.Fprintln(stdout, "the list of this broadcast's matches has been lost, so this is all of its video")
 	}
 	return nil
+}
+
+func (c *exportCmd) open(ctx context.Context, cfg settings.Config) (library.Kept, error) {
+	kept, err := library.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
+	if c.Broadcast == "" && kept.Last.Seq == 0 && tally.CarriedAsIs(cfg, 0) {
+		err = errors.New("this channel carries a stream as it is, and keeps none of it; take the recording from your own packager")
+	}
+	return kept, err
 }
 
 // verdict says whether the file and its holes are all that there was. It is empty if they are, and there are holes.

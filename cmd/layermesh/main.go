@@ -41,8 +41,9 @@ type commands struct {
 	Demo    demoCmd    `cmd:"" group:"Broadcasting and watching:" help:"Broadcast a clip to a small emulated audience that you can join, until Ctrl-C."`
 	Origin  originCmd  `cmd:"" group:"Broadcasting and watching:" help:"Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link."`
 	Match   matchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Schedule, start and end matches, all under the one link."`
+	Rollout rolloutCmd `cmd:"" group:"Broadcasting and watching:" help:"Turn the mesh on for a share of viewers, or off for all, for a stream that is shared as it is."`
 	Group   groupCmd   `cmd:"" group:"Broadcasting and watching:" help:"Set up a group of origins, and change the servers of a running broadcast."`
-	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, and hand them to an origin. Needs ffmpeg."`
+	Encode  encodeCmd  `cmd:"" group:"Broadcasting and watching:" help:"Turn a feed into layers of H.264, with ffmpeg, and hand them to an origin. Or share your own HLS or DASH as it is."`
 	Watch   watchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Play a stream, and pass it on to other viewers."`
 	Export  exportCmd  `cmd:"" group:"Broadcasting and watching:" help:"Write a match, or a part of one, from the origin's archive to an MP4 file."`
 	Summary summaryCmd `cmd:"" group:"Broadcasting and watching:" help:"Say how a match went, or is going: its audience, their pictures, and who carried the video."`

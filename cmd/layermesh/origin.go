@@ -72,7 +72,8 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.Channel != "" && !c.New {
 		return errors.New("--channel only says where --new is to begin a broadcast; an origin runs every channel in its settings")
 	}
-	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: cfg.Logger(serverLog)})
+	log := cfg.Logger(serverLog)
+	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: log, Rollout: settings.WatchRollout(cfg, c.Config, os.Environ(), log)})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/streamlink"
 )
 
 // `make test-tickets` runs these as WebAssembly too, where the browser's JSON reads the claims.
@@ -117,5 +118,15 @@ func BenchmarkCheck(b *testing.B) {
 	token := signed(nil)
 	for b.Loop() {
 		rule.Check(token, ann)
+	}
+}
+
+func TestAStreamsTicketOpensItsTracksAndNoOtherStreams(t *testing.T) {
+	link := func(name string) (l streamlink.Link) {
+		l.Stream.Name = name
+		return l
+	}
+	if track := RuleOf(link("final~track_a")).Audience; track != RuleOf(link("final")).Audience || track == RuleOf(link("semi~track_a")).Audience {
+		t.Errorf("a track's audience is %q", track)
 	}
 }

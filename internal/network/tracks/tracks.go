@@ -6,7 +6,7 @@
 //
 // The list is lines of text, each in the form of an address's query, so that a page can read it before it has the core:
 //
-//	rollout=100&edition=1799060126919&again_s=5
+//	rollout=100&edition=1799060126919&again_s=5&in_use=1
 //	track=720p&kbps=3000&segment_ms=2000&delay_ms=3000&begins=v1%2Fseg&ends=.m4s&link=...
 //	signature=...
 package tracks
@@ -36,6 +36,9 @@ const (
 	// BarePath is where, under its address, an origin gives the list to anyone, unless the stream is unlisted.
 	BarePath = "/tracks"
 
+	// Withheld begins the note of a stream that differs between viewers.
+	Withheld = "nothing is shared: "
+
 	listContext  = "layermesh tracks\x00"
 	signatureKey = "signature="
 )
@@ -48,6 +51,8 @@ type Head struct {
 	Edition uint64
 	// Again is how long to wait before asking for the list again. The origin lengthens it as more ask, so that its work does not grow.
 	Again time.Duration
+	// InUse says that an encoder has offered a stream, whether or not any of that is shared.
+	InUse bool
 	// Note, if not empty, tells a developer what is not shared, and why.
 	Note string
 }
@@ -58,6 +63,9 @@ func (h Head) Includes(lot float64) bool { return 100*lot < float64(h.Rollout) }
 // Encode returns the line, without its end.
 func (h Head) Encode() []byte {
 	line := fmt.Appendf(nil, "rollout=%d&edition=%d&again_s=%d", h.Rollout, h.Edition, h.Again/time.Second)
+	if h.InUse {
+		line = append(line, "&in_use=1"...)
+	}
 	if h.Note != "" {
 		line = append(line, "&note="+url.QueryEscape(h.Note)...)
 	}
@@ -69,7 +77,7 @@ func DecodeHead(line []byte) Head {
 	fields, _ := url.ParseQuery(string(line))
 	edition, _ := strconv.ParseUint(fields.Get("edition"), 10, 64)
 	again := time.Duration(number(fields, "again_s")) * time.Second
-	return Head{Rollout: min(number(fields, "rollout"), 100), Edition: edition, Again: again, Note: fields.Get("note")}
+	return Head{Rollout: min(number(fields, "rollout"), 100), Edition: edition, Again: again, InUse: fields.Has("in_use"), Note: fields.Get("note")}
 }
 
 // number returns 0 for a field that is not one.

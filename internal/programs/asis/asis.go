@@ -210,10 +210,11 @@ func (c *carrier) draft() (o ingest.Offer, tried bool) {
 	tried = true
 	for _, name := range slices.Sorted(maps.Keys(c.tracks)) {
 		t := c.tracks[name]
+		o.InBreak = o.InBreak || t.inBreak.Load()
 		t.mu.Lock()
 		if tried = tried && t.tried; t.offer.Name != "" {
 			o.Tracks = append(o.Tracks, t.offer)
-		} else if t.problem != nil && !errors.Is(t.problem, errDiffers) {
+		} else if t.problem != nil && !errors.Is(t.problem, errDiffers) && t.problem != errTooFew {
 			notes = append(notes, fmt.Sprintf("%s is not shared: %v", name, t.problem))
 		}
 		if t.hasParts && !slices.Contains(notes, partsNote) {

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A track's length is the mean of its latest lengthFiles, unless its latest steadyFiles are all alike.
+	// A track's length is that of its latest steadyFiles if they are alike, or else of most of its latest lengthFiles, or else their mean.
 	lengthFiles, steadyFiles = 30, 5
 	// Each new length needs a new swarm, so an unsteady one must be out by unsteadySlack.
 	unsteadySlack = 0.25
@@ -48,16 +48,22 @@ func (m *measure) length(has time.Duration) time.Duration {
 		return has
 	}
 	last := latest(m.lengths, steadyFiles)
-	if len(last) == steadyFiles && slices.Max(last)-slices.Min(last) <= slices.Max(last)/100 {
+	if len(last) == steadyFiles && areAlike(slices.Min(last), slices.Max(last)) {
 		return mean(last)
 	}
 	sorted := slices.Sorted(slices.Values(m.lengths))
-	usual := mean(slices.DeleteFunc(slices.Clone(sorted), func(d time.Duration) bool { return d < sorted[len(sorted)/2]/2 }))
+	median := sorted[len(sorted)/2]
+	usual := mean(sorted)
+	if alike := slices.DeleteFunc(slices.Clone(sorted), func(d time.Duration) bool { return !areAlike(d, median) }); 2*len(alike) > len(sorted) {
+		usual = mean(alike)
+	}
 	if has > 0 && (float64((usual-has).Abs()) < unsteadySlack*float64(has) || len(m.lengths) < 2*steadyFiles) {
 		return has
 	}
 	return usual
 }
+
+func areAlike(a, b time.Duration) bool { return (a - b).Abs() <= b/100 }
 
 func mean(lengths []time.Duration) (sum time.Duration) {
 	for _, d := range lengths {

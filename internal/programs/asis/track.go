@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -36,6 +37,7 @@ var (
 	errTooFew   = errors.New("it does not list two files yet, outside a break")
 	errFinished = errors.New("it has ended, and only a live stream can be shared")
 	errNameless = errors.New("its files' paths do not tell them apart, from each other or from another rendition's; have the packager number them, and name the rendition")
+	errNoRanges = errors.New("its server ignores requests for a range of bytes, without which nothing can be saved; turn those on, and any compression of video off")
 	errRenamed  = errors.New("each viewer is given other names for its files, as with a session's number in them, so no two would ask for the same")
 )
 
@@ -46,6 +48,7 @@ type track struct {
 	stream        *carrier
 	log           *slog.Logger
 	stop          context.CancelFunc
+	inBreak       atomic.Bool
 
 	// These are its follower's own.
 	measure measure
@@ -79,7 +82,9 @@ func (t *track) run(ctx context.Context) {
 			err = t.follow(ctx, files)
 		}
 		wait = max(t.measure.length(0)/2-time.Since(t.grew), pollEvery)
-		if err != nil {
+		if errors.Is(err, errDiffers) && t.grew.IsZero() || err == errNoRanges { // each trial fetches several files
+			wait = differsFor / 2
+		} else if err != nil {
 			wait = failingEvery
 		}
 		if ctx.Err() == nil && (err != nil || time.Since(t.grew) < pollEvery) {
@@ -140,6 +145,8 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 	}
 	if t.measure.kbps == 0 {
 		return err
+	} else if ranged, err := t.first.HasRanges(ctx, shared[len(shared)-2]); err == nil && !ranged {
+		return errNoRanges
 	}
 	for _, f := range files.All {
 		t.breaks.Next(f)
@@ -230,7 +237,7 @@ func (t *track) news(all []playlist.File) []playlist.File {
 func (t *track) follow(ctx context.Context, files playlist.Files) (err error) {
 	news := t.news(files.All)
 	for i, f := range news {
-		if inBreak := t.breaks.Next(f); !inBreak && i >= len(news)-backlog {
+		if t.inBreak.Store(t.breaks.Next(f)); !t.inBreak.Load() && i >= len(news)-backlog {
 			err = t.carry(ctx, f, files.Parts)
 		}
 		t.see(f)

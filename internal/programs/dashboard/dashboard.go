@@ -11,6 +11,7 @@
 //	cdn.go       what the CDN sends, and whether it works
 //	programme.go the matches
 //	group.go     what the other members know
+//	asis.go      a stream that is carried as it is; asis_verdict.go, its findings and metrics
 //	lineup.go    all of an origin's channels at a glance
 package dashboard
 
@@ -35,6 +36,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/chore"
+	"layermesh/internal/programs/summary"
 )
 
 // Interval is how often Record should be called.
@@ -78,6 +80,9 @@ type Snapshot struct {
 	Children    int     // viewers that this origin feeds itself
 	SentBytes   int64   // all its upload so far
 	UploadLimit float64 // bytes a second
+
+	AsIs       *AsIs   // if that is what the channel carries
+	UploadPart float64 // bytes a second that it is sure of
 
 	CDN       CDN
 	Archive   archive.Status
@@ -131,6 +136,7 @@ type Dashboard struct {
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)
 	segments   segments
+	signed     atomic.Int64 // bytes
 	relayAddrs atomic.Pointer[map[mesh.Addr]bool]
 
 	mu       sync.Mutex
@@ -149,6 +155,7 @@ type Dashboard struct {
 	others   map[string]*member
 	trackers map[string]int // the visits in a row that each has missed
 
+	asIs    asIs
 	savings savings
 	stored  *savings // if they are kept in a file, as far as they have been
 	// unplayed is the video that has been made and not yet counted as played. Reports are seconds old,
@@ -221,6 +228,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now, p := time.Now(), point{AtMs: s.At.Milliseconds()}
+	news := d.addTracks(&s)
 	if s.At < d.latest.At { // the broadcast's clock has been set back
 		d.history = nil
 	}
@@ -257,7 +265,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	}
 	d.facts = facts{
 		Status: s.Status, Problem: s.Problem, Seq: s.Seq, Delay: s.Format.Delay, NoMajority: s.NoMajority, Members: members, Overdue: s.overdue(), Closing: s.closing(), DownTrackers: d.downTrackers(),
-		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience, Counting: counting,
+		Encoders: d.encoders.review(now, s.Format.Segment, d.Log), Relays: relayViews, CDN: s.CDN, Archive: s.Archive, Audience: p.audience, Counting: counting, AsIs: s.AsIs, UploadPart: s.UploadPart,
 	}
 	if r := d.encoders.refusal; r != nil {
 		d.facts.Refusal = new(*r)
@@ -268,13 +276,22 @@ func (d *Dashboard) Record(s Snapshot) {
 	d.facts.OnAirFor, d.facts.UpFor = now.Sub(d.offAir), now.Sub(d.down)
 	d.facts.FeedBroke, p.OnTime = d.breaks.recent(now, d.facts), d.facts.baseOnTime()
 
-	d.save(&p, hls)
 	d.history = append(d.history[max(len(d.history)+1-points, 0):], p)
-	d.history[len(d.history)-1].CDNUpload = cdnRate(d.history)
-	if d.facts.onAir() {
-		d.history[len(d.history)-1].Saved = savedShare(d.history)
-	}
+	d.reckon(&d.history[len(d.history)-1], hls, news)
 	d.log(now, judge(d.facts))
+}
+
+// reckon gives the latest point what has been saved.
+func (d *Dashboard) reckon(p *point, hls float64, news []summary.Rendition) {
+	if a := d.latest.AsIs; a != nil {
+		d.facts.Encoders = a.encoders()
+		d.saveAsIs(p, news)
+		return
+	}
+	d.save(p, hls)
+	if p.CDNUpload = cdnRate(d.history); d.facts.onAir() {
+		p.Saved = savedShare(d.history)
+	}
 }
 
 // noteAbsence follows a snapshot. The origin has been away if it is unwell, or if it has only now started or thawed.
@@ -305,6 +322,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64) // all of them, if it names none
 	d.mu.Lock()
 	s, verdict := d.current()
+	asIs := d.viewAsIs(s)
 	f, saved, behind := d.facts, d.savings.Balance, d.encoders.behind()
 	fresh := slices.DeleteFunc(append([]point{}, d.history...), func(p point) bool { return p.AtMs <= after })
 	d.mu.Unlock()
@@ -320,7 +338,7 @@ func (d *Dashboard) state(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(map[string]any{ // a page that misses a reply asks again
 		"name": s.Name, "link": s.Link, "status": s.Status, "on_air": f.onAir(), "problem": s.Problem, "verdict": verdict,
 		"seq": s.Seq, "delay_ms": s.Format.Delay.Milliseconds(), "behind_ms": behind.Milliseconds(), "layers_kbps": s.Format.Ladder, "ladder": viewLadder(s, d.nominal(s)),
-		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved,
+		"children": f.Audience.Children, "upload_limit": limit, "saved_bytes": saved, "as_is": asIs,
 		"self": s.Self, "members": f.Members, "encoders": f.Encoders, "relays": f.Relays, "cdn": s.CDN, "programme": s.listing(),
 		"actions": d.actions, "summary": d.relays.told != nil, "points": fresh, "at_ms": s.At.Milliseconds(), "span_ms": points * Interval.Milliseconds(),
 	})

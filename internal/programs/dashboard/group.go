@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/tracker"
+	"layermesh/internal/programs/summary"
 )
 
 // SharePath is where, on the port between members, each asks the others what they know.
@@ -46,6 +47,7 @@ type share struct {
 	Relays   []sharedReport // those that were posted to it
 	Keys     map[string][]string
 	Savings  savings
+	Showings summary.Showings
 	Census   *tracker.Census
 }
 
@@ -102,7 +104,7 @@ func (d *Dashboard) members(now time.Time, upload float64) (views []Member) {
 func (d *Dashboard) Shares() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		d.mu.Lock()
-		now, out := time.Now(), share{Wall: time.Now(), Savings: d.savings, Keys: map[string][]string{}}
+		now, out := time.Now(), share{Wall: time.Now(), Savings: d.savings, Showings: d.asIs.showings, Keys: map[string][]string{}}
 		if len(d.history) > 0 {
 			out.Self = d.self(d.history[len(d.history)-1].own)
 		}
@@ -200,4 +202,5 @@ func (d *Dashboard) learn(s share, asked time.Time) {
 		}
 	}
 	d.savings.adopt(s.Savings)
+	d.asIs.adopt(s.Showings)
 }

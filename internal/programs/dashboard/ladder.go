@@ -28,6 +28,9 @@ type segment struct {
 
 // Signed takes each new segment's manifest, which says how large its layers are, and which are renditions. It never waits.
 func (d *Dashboard) Signed(m *stream.Manifest) {
+	for _, size := range m.Sizes {
+		d.signed.Add(int64(size))
+	}
 	s := &d.segments
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -34,12 +34,14 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	s, verdict := d.current()
 	f, c, p := d.facts, s.Census, d.history[len(d.history)-1]
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
+	give := giver(s, out)
 	one := func(kind prometheus.ValueType, name, help string, v float64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("layermesh_"+name, help, nil, nil), kind, v)
+		give(kind, name, help, v)
 	}
 	by := func(label, value, name, help string, v int) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("layermesh_"+name, help, []string{label}, nil), gauge, float64(v), value)
+		give(gauge, name, help, float64(v), label, value)
 	}
+	d.collectAsIs(s, out)
 
 	for _, level := range levels {
 		by("level", string(level), "verdict", "1 for how the broadcast is going, as the dashboard shows it.", oneIf(level == verdict.Level))
@@ -110,6 +112,15 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	one(gauge, "origin_children", "Viewers that this origin feeds itself.", float64(s.Children))
 	one(gauge, "origin_upload_limit_bytes_per_second", "The most that this origin may send.", s.UploadLimit)
 	one(counter, "origin_sent_bytes_total", "All that this origin has sent.", float64(s.SentBytes))
+}
+
+// giver returns what gives a metric, unless that says nothing of a snapshot's stream.
+func giver(s Snapshot, out chan<- prometheus.Metric) func(kind prometheus.ValueType, name, help string, v float64, label ...string) {
+	return func(kind prometheus.ValueType, name, help string, v float64, label ...string) {
+		if s.AsIs == nil || !slices.Contains(ofLayers, name) {
+			emit(out, kind, name, help, v, label...)
+		}
+	}
 }
 
 func oneIf(is bool) int {

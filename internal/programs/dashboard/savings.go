@@ -104,9 +104,13 @@ func loadSavings(path string) (s savings) {
 	return s
 }
 
-// store replaces the file, so that a power cut leaves the old total or the new.
 func (s savings) store(dir store.FS, name string) error {
 	data, _ := json.Marshal(s) // fails only for numbers that are not finite
+	return replace(dir, name, data)
+}
+
+// replace writes a file, so that a power cut leaves the old figures or the new.
+func replace(dir store.FS, name string, data []byte) error {
 	finish, err := store.Draft(dir, name+".new", data)
 	if err == nil {
 		err = finish()

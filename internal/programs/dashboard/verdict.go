@@ -81,9 +81,9 @@ const (
 
 // Causes lists them all. Of two that are as grave, the earlier is shown first.
 var Causes = []Cause{
-	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue,
+	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, StreamDiffers, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue, RenditionIdle,
 	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
-	MemberDown, MemberUnwell, MembersDiffer, TrackerDown, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, AudienceUnknown, NoMatch, Starting, NoAudience,
+	MemberDown, MemberUnwell, MembersDiffer, TrackerDown, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, UploadShort, PartlyUnshared, RolloutOff, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
 // Finding is one thing that is wrong, and what to do about it.
@@ -126,6 +126,8 @@ type facts struct {
 	CDN          CDN
 	Archive      archive.Status
 	Audience     audience
+	AsIs         *AsIs
+	UploadPart   float64
 }
 
 // IsUnwell reports whether the origin would not announce what it was handed.
@@ -167,7 +169,9 @@ func (b *breaks) recent(now time.Time, f facts) bool {
 // judge decides what the operator is told.
 func judge(f facts) Verdict {
 	found := slices.Concat(judgeOrigin(f), judgeGroup(f), judgeSettings(f.Members), judgeTrackers(f), judgeRelays(f), judgeDropping(f), judgeArchive(f))
-	if f.onAir() { // otherwise these would only be the same news again
+	if f.AsIs != nil {
+		found, f.FeedBroke = slices.Concat(judgeAsIs(f), judgeGroup(f), judgeSettings(f.Members), judgeTrackers(f)), false
+	} else if f.onAir() { // otherwise these would only be the same news again
 		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
 	}
 	if len(found) == 0 && f.FeedBroke { // which an encoder that has been restarted cannot report

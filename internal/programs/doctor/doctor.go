@@ -58,7 +58,7 @@ type Check struct {
 }
 
 // Topics lists what is checked, in the order of a report.
-var Topics = []string{"origin", "group", "ports", "address", "certificate", "stun", "turn", "clock", "disk", "files", "ffmpeg", "page", "tracker", "relay"}
+var Topics = []string{"origin", "stream", "group", "ports", "address", "certificate", "stun", "turn", "clock", "disk", "files", "ffmpeg", "page", "tracker", "relay"}
 
 // known is a check whose answer is already in.
 func known(topic string, f Finding) Check {

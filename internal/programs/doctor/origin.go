@@ -37,6 +37,7 @@ type localOrigin struct {
 
 	Problem string
 	Verdict dashboard.Verdict
+	AsIs    *dashboard.AsIs `json:"as_is"`
 	Self    string
 	Members []dashboard.Member
 }
@@ -75,7 +76,7 @@ func findOrigin(ctx context.Context, cfg settings.Config) (o localOrigin, runnin
 // checks gives what the dashboard shows too, but for what has a check of its own.
 func (o localOrigin) checks() (checks []Check) {
 	elsewhere := []dashboard.Cause{dashboard.FeedMissing, dashboard.OriginFailing, dashboard.OriginRecovering, dashboard.NoMajority, dashboard.MemberDown, dashboard.MemberUnwell,
-		dashboard.MembersDiffer, dashboard.TrackerDown, dashboard.RelayDown}
+		dashboard.MembersDiffer, dashboard.TrackerDown, dashboard.RelayDown, dashboard.StreamDiffers, dashboard.PartlyUnshared}
 	checks = append(checks, known("origin", o.finding))
 	for _, f := range o.Verdict.Findings {
 		if f.Level != dashboard.Idle && !slices.Contains(elsewhere, f.Cause) {

@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/video/ffmpeg"
 )
 
@@ -39,7 +40,6 @@ func forOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program,
 	cfg = cfg.Resolved()
 	checks := []Check{
 		{"disk", func(context.Context) Finding { return checkDisk(cfg, resumed, store.Free) }},
-		{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }},
 		{"address", func(ctx context.Context) Finding {
 			return checkAddress(ctx, cfg, ownAddresses(), net.DefaultResolver.LookupNetIP)
 		}},
@@ -47,9 +47,7 @@ func forOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program,
 	}
 	o, running := findOrigin(ctx, cfg)
 	checks = append(checks, o.checks()...)
-	if root, _ := library.Place(cfg); root != "" {
-		checks = append(checks, Check{"disk", func(context.Context) Finding { return checkArchive(cfg, resumed, store.Free) }})
-	}
+	checks = append(checks, layerChecks(cfg, resumed, encoder, o)...)
 	if resumed.Lost && !running {
 		checks = append(checks, known("origin", fail("%s has no trace of its broadcast, so nothing would be signed until a viewer or encoder showed how far that had got", cfg.Data).
 			so("Restore the folder, or begin another broadcast with --new.")))
@@ -94,6 +92,18 @@ func forOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program,
 	return append(checks, forLink(Current(ctx, link))...)
 }
 
+// layerChecks returns those that a stream which is carried as it is has no need of.
+func layerChecks(cfg settings.Config, resumed origin.Saved, encoder ffmpeg.Program, o localOrigin) []Check {
+	if o.AsIs != nil || o.Verdict.Level == "" && resumed.Ladder == nil && tally.CarriedAsIs(cfg, 0) {
+		return nil
+	}
+	checks := []Check{{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }}}
+	if root, _ := library.Place(cfg); root != "" {
+		checks = append(checks, Check{"disk", func(context.Context) Finding { return checkArchive(cfg, resumed, store.Free) }})
+	}
+	return checks
+}
+
 // Current returns a link with the servers that its broadcast has now, if any that it names will say. They may have changed since it was made.
 func Current(ctx context.Context, link streamlink.Link) streamlink.Link {
 	if list, err := rtc.FetchServers(ctx, link); err == nil {
@@ -122,6 +132,11 @@ func ForLink(link streamlink.Link, tickets ticket.Source) []Check {
 		checks = append(checks, known("relay", warn("there is none, so televisions and networks that block UDP cannot watch").
 			so("Run `layermesh relay` on another server, and list it in relays.")))
 	}
+	return append(checks, machineChecks(link)...)
+}
+
+// machineChecks returns those of the clock and the certificate of each server that a link names.
+func machineChecks(link streamlink.Link) (checks []Check) {
 	servers := slices.Concat(link.Trackers, link.Relays)
 	for _, server := range servers {
 		checks = append(checks, Check{"clock", func(ctx context.Context) Finding { return compareClock(ctx, server) }})

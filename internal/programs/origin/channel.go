@@ -147,7 +147,9 @@ func (c *Channel) assemble(o Options) {
 		c.intake.Withheld = c.house.parent.keeper.Withheld
 	}
 	c.openSwarms(o)
+	c.intake.HasFiles = c.swarms.IsFed
 	c.tally = tally.Open(cfg, id, c.seat, c.library.Catalogue, c.log)
+	c.tally.Showings = c.showings
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
 		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
@@ -162,7 +164,7 @@ func (c *Channel) assemble(o Options) {
 	}
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
-		Link: c.tender.Text, Condition: c.judge.Now, Log: c.log, Running: c.ctx, Stop: c.fail,
+		Link: c.tender.Text, Condition: c.condition, Swarms: c.swarms, Log: c.log, Running: c.ctx, Stop: c.fail,
 	}
 	c.seat.OnCensus(func(from string, message []byte) {
 		if c.seeding.IsPresent() {
@@ -176,6 +178,9 @@ func (c *Channel) assemble(o Options) {
 // signed hands what the ledger has signed to the parts that are not in the mesh.
 func (c *Channel) signed(news keeper.Signed) {
 	if c.cfg.IsTrack() { // nothing here can read a file, or needs to keep one
+		for _, seg := range news.Segments {
+			c.dashboard.Signed(seg.Manifest)
+		}
 		news.Segments = nil
 	}
 	c.shelf.Take(news)

@@ -114,6 +114,11 @@ func (g *laggard) wantOnlyStalls(err error) {
 func (g *laggard) moveOn() {
 	other := (g.i + 1) % 3
 	g.air(other, "New")
+	await(g.T, "the rollout is changed", func() bool {
+		_, err := g.client(other).Rollout(g.Context(), new(7))
+		g.wantOnlyStalls(err)
+		return err == nil
+	})
 	await(g.T, "the relay is added", func() bool {
 		_, err := g.client(other).Change(g.Context(), control.Change{Role: control.RoleRelay, Add: newRelay})
 		g.wantOnlyStalls(err)
@@ -155,6 +160,7 @@ func (g *laggard) questions() map[string][]question {
 	news := objects.Names{}.Name(objects.Object{Kind: objects.News, Seq: cdn.NewsAt(m.seat.Status().Time).Seq})
 	list := tracks.Path(m.broadcast.Identity())
 	return map[string][]question{
+		control.RolloutPath:            {{"GET " + control.RolloutPath, "", says(`"percent":7`)}},
 		"GET " + list:                  {{"GET " + list, "", says("signature=")}},
 		pull + list:                    {{pull + list, "", says("signature=")}},
 		"GET " + tracks.BarePath:       {{"GET " + tracks.BarePath, "", says("signature=")}},

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ import (
 	"layermesh/internal/programs/origin/allowance"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
+	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/programs/version"
 )
 
@@ -32,20 +34,25 @@ const savedFile = "saved"
 func (c *Channel) openDashboard() {
 	d := c.dashboard
 	d.Log, d.Access = c.log, c.shelf.Access
+	if c.cfg.IsTrack() { // its channel's speaks for it
+		d.Log = slog.New(slog.DiscardHandler)
+	}
 	d.Invitation = dashboard.Invite(c.broadcast.Key, c.roster.Bare().TagText(), c.roster.URL())
 	d.OnRelay(c.tally.Relayed)
 	d.Refresh(func(snap *dashboard.Snapshot) {
-		now := c.judge.Now()
+		now := c.condition()
 		snap.Status, snap.Problem, snap.Seq, snap.Programme = now.Status, now.Problem, now.Seq, nil
 		if now.Current && !c.seeding.IsLost() {
 			snap.Programme = new(c.seat.Status().Programme)
 		}
 	})
 	keep := d.Keep(filepath.Join(c.cfg.Data, savedFile))
+	keepShowings := d.KeepShowings(tally.ShowingsIn(c.cfg))
 	look := c.looker()
 	look()
 	c.seat.Handle("GET "+dashboard.SharePath, d.Shares())
 	c.tasks.Go(func() { keep(c.ctx) })
+	c.tasks.Go(func() { keepShowings(c.ctx) })
 	c.tasks.Go(func() { d.Run(c.ctx, c.seat.Client()) })
 	c.tasks.Go(func() { chore.After(c.ctx, dashboard.Interval, look) })
 }
@@ -53,10 +60,11 @@ func (c *Channel) openDashboard() {
 // looker returns what keeps the dashboard, and through it the log, up with the broadcast.
 func (c *Channel) looker() func() {
 	var was dashboard.Status
-	machine, shared := machineName(), c.sharedSettings()
+	machine, shared, part := machineName(), c.sharedSettings(), c.cfg.Part()
 	return func() {
 		_ = c.fresh.Confirm(c.ctx) // the condition has the outcome
 		snap := c.snapshot()
+		snap.UploadPart = part
 		if snap.Members != nil {
 			snap.Machine, snap.Settings = machine, shared
 		}
@@ -69,13 +77,13 @@ func (c *Channel) looker() func() {
 }
 
 func (c *Channel) snapshot() dashboard.Snapshot {
-	now, st, figures := c.judge.Now(), c.seat.Status(), c.seeding.Measure()
+	now, st, figures := c.condition(), c.seat.Status(), c.seeding.Measure()
 	list, _ := c.roster.Current()
 	snap := dashboard.Snapshot{
 		At: node.Now(), Name: c.broadcast.Name, Tag: c.roster.Bare().TagText(), Link: c.tender.Text(), Format: st.Format, Programme: &st.Programme,
 		Status: now.Status, Problem: now.Problem, Seq: now.Seq, Archive: c.library.Status(),
 		UploadLimit: figures.Upload, SentBytes: figures.Sent + c.seat.Sent(), Children: figures.Children, Census: figures.Census,
-		Ladder: c.seeding.Ladder(), Fixed: c.cfg.Ladder().MostKbps == 0,
+		Ladder: c.seeding.Ladder(), Fixed: c.cfg.Ladder().MostKbps == 0, AsIs: c.swarms.Describe(),
 		Trackers: list.Addresses(servers.Tracker), Relays: list.Addresses(servers.Relay), RelayKeys: c.cfg.RelayKeys,
 		CDN: dashboard.CDN{Address: list.CDN, Cap: c.cfg.CDNMbps * mesh.Mbps, Allowance: servers.DecodeAllowance(c.seat.Bulletin(stream.Allowance).Body), Problem: c.prober.Problem()},
 	}

@@ -36,7 +36,7 @@ func (c *Channel) publicRoutes() *fresh.Router {
 	if c.cfg.OwnTracker { // what it says of the broadcast is signed
 		rt.Handle(streamlink.TrackerPath, fresh.Anyone, fresh.Ageless, c.seeding)
 	}
-	rt.Handle("/", fresh.Anyone, fresh.Ageless, c.house.page)
+	rt.Handle("/", fresh.Anyone, fresh.Ageless, http.HandlerFunc(c.servePage))
 	return rt
 }
 
@@ -64,6 +64,7 @@ func (c *Channel) adminRoutes() *fresh.Router {
 	rt.Handle("PATCH "+control.GroupPath, operator, fresh.Referred, servers)
 	rt.Handle(control.ProgrammePath, operator, fresh.Current, c.unlessLost(matches))
 	rt.Handle("PATCH "+control.ProgrammePath, operator, fresh.Referred, matches)
+	rt.Handle(control.RolloutPath, operator, fresh.Current, c.desk.Rollouts())
 	rt.Handle(archive.Path, operator, fresh.Referred, c.library.Exports()) // with no majority, it lists what it has, and says that there may be more
 	rt.Handle("GET "+intake.PreviewPath, operator, fresh.Current, c.intake.Preview(c.seat))
 	rt.Handle("GET "+tally.Path, operator, fresh.Current, c.tally)
@@ -91,6 +92,16 @@ func (c *Channel) unlessLost(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+// servePage gives the player's files. A stream that is carried as it is has nothing that it could play.
+func (c *Channel) servePage(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/" || !c.swarms.IsInUse() {
+		c.house.page.ServeHTTP(w, r)
+		return
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	fmt.Fprintln(w, "This stream plays only in its broadcaster's own player. Watch it on their site, or give this link to the loader there.")
 }
 
 // anySite lets any page read the answer, or the refusal.
@@ -135,6 +146,6 @@ func (c *Channel) serveLink(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *Channel) health() health {
-	now := c.judge.Now()
+	now := c.condition()
 	return health{Status: now.Status, Seq: now.Seq, Cause: now.Cause}
 }

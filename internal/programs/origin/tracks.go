@@ -10,9 +10,11 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/origin/swarms"
+	"layermesh/internal/programs/summary"
 )
 
 // The swarm of each of a channel's tracks is a channel too, in a slot that comes and goes. The operator sees only the one that it belongs to.
@@ -93,7 +95,7 @@ func (c *Channel) startSwarm(t swarms.Track, o Options) *swarm {
 
 func (s *swarm) Parts() *swarms.Parts {
 	if c := s.channel.Load(); c != nil {
-		return &swarms.Parts{Seat: c.seat, Roster: c.roster, Tender: c.tender, Dashboard: c.dashboard}
+		return &swarms.Parts{Seat: c.seat, Roster: c.roster, Tender: c.tender, Judge: c.judge, Dashboard: c.dashboard}
 	}
 	return nil
 }
@@ -105,6 +107,14 @@ func (s *swarm) Stop() {
 	s.house.share.Leave()
 	s.house.port.Leave()
 	s.house.stack.Close()
+}
+
+// condition returns how the channel is faring, with any swarms that it has.
+func (c *Channel) condition() condition.Condition { return c.swarms.Judge(c.judge.Now()) }
+
+// showings returns what has been counted of the stream that it carries as it is, and whether it has one.
+func (c *Channel) showings() (summary.Showings, bool) {
+	return c.dashboard.Showings(), c.swarms.IsInUse()
 }
 
 // chooseSwarm takes a swarm's folder. Its name was drawn for it, so the folder need not remember which have been used.

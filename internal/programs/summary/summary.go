@@ -34,6 +34,9 @@ type Summary struct {
 	// Doubts has a sentence for each reason why the figures may not be whole.
 	Doubts []string `json:"doubts,omitempty"`
 
+	// AsIs is set for a stream that is carried as it is. Of the figures below, that has only the peak, the minutes, and the bytes that the CDN was spared.
+	AsIs *Showing `json:"as_is,omitzero"`
+
 	Viewers
 	Devices  []Viewers `json:"devices"`
 	Networks []Viewers `json:"networks"`

@@ -39,7 +39,9 @@ func (s Summary) When() string {
 func (s Summary) Sentences() []string { return slices.Concat(s.Doubts, s.findings()) }
 
 func (s Summary) findings() []string {
-	if s.Minutes+s.MinutesDark == 0 {
+	if s.AsIs != nil {
+		return s.AsIs.findings()
+	} else if s.Minutes+s.MinutesDark == 0 {
 		return []string{"No viewer has been counted."}
 	}
 	said := []string{fmt.Sprintf("Viewers watched %s minutes in all.", amount(s.Minutes))}

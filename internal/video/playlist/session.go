@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strings"
@@ -184,6 +185,22 @@ func (s *Session) Fetch(ctx context.Context, f File) ([]byte, error) {
 		err = ErrPage
 	}
 	return data, err
+}
+
+// HasRanges reports whether a file's server will send only its end.
+func (s *Session) HasRanges(ctx context.Context, f File) (bool, error) {
+	address, err := url.Parse(f.piece.address)
+	if err != nil {
+		return false, errors.Unwrap(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, silentFor)
+	defer cancel()
+	answer, err := s.client.Get(ctx, address, fmt.Sprintf("bytes=%d-%[1]d", f.piece.start+1))
+	if err != nil {
+		return false, err
+	}
+	answer.Body.Close()
+	return answer.StatusCode == http.StatusPartialContent, nil
 }
 
 // clock returns the time by which a server's manifest is to be read.

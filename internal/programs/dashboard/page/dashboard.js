@@ -1,5 +1,6 @@
 // Polls the origin once a second, and shows what it says. The verdict is the origin's: this page decides nothing but
 // whether the origin answers.
+import { showAsIs } from "./asis.js";
 import { spark, stack } from "./charts.js";
 import { $, ask, capital, element, PATIENCE_MS } from "./common.js";
 import { playPreview } from "./preview.js";
@@ -28,6 +29,7 @@ const compact = (/** @type {number} */ n) => n.toLocaleString("en", { notation: 
 const rate = (/** @type {number} */ bytes) => scaled(bytes / 125, ["kbps", "Mbps", "Gbps", "Tbps"]);
 const kbps = (/** @type {number} */ n) => rate(n * 125).join(" ");
 const size = (/** @type {number} */ bytes) => scaled(bytes / 1e6, ["MB", "GB", "TB", "PB"]);
+const balance = (/** @type {number} */ bytes) => `${size(Math.abs(bytes)).join(" ")}${bytes < 0 ? " lost" : ""}`;
 const dark = (/** @type {Point} */ p) => p.layers[0];
 /** Joins those parts of a note that apply. */
 const list = (/** @type {unknown[]} */ ...parts) => parts.filter(Boolean).join(" · ");
@@ -100,7 +102,8 @@ function showFailure(status) {
 function showHeader(state) {
   $("#name").textContent = state.name;
   const behind = state.behind_ms ? Math.round(state.behind_ms / 1000) : `at least ${state.delay_ms / 1000}`;
-  $("#facts").textContent = list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${behind} s behind live`);
+  document.body.classList.toggle("as-is", Boolean(state.as_is));
+  $("#facts").textContent = state.as_is ? "Your own stream, shared as it is" : list(state.seq ? `Segment ${count(state.seq)}` : "No segments yet", `${behind} s behind live`);
   $("#watch").setAttribute("href", state.link);
   $("#summary").hidden = !state.summary;
   $("main").className = "";
@@ -166,9 +169,13 @@ function showTiles(state, now) {
     figure: rate(now.upload), value: (p) => p.upload, top: state.upload_limit,
     note: list(`of ${rate(state.upload_limit).join(" ")} allowed`, now.relay_upload && `relays send ${rate(now.relay_upload).join(" ")}`),
   });
+  const { as_is } = state, uncounted = as_is?.showing.uncounted_s;
+  const loss = as_is ? "the CDN sends more than with no mesh" : "servers send more than is watched";
+  $("#saved h2").textContent = as_is ? "CDN bytes saved" : "Bandwidth saved";
   tile("#saved", {
     figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved && Math.max(p.saved, 0),
-    note: list(Number(now.saved) < 0 && "servers send more than is watched", `${size(Math.abs(state.saved_bytes)).join(" ")}${state.saved_bytes < 0 ? " lost" : ""} so far`),
+    note: list(Number(now.saved) < 0 && loss, as_is?.known === false && "not known while viewers are being counted",
+      `${balance((as_is ?? state).saved_bytes)} so far`, uncounted && `${count(uncounted)} s were not counted`),
     tone: Number(now.saved) < 0 ? "warn" : "",
   });
 }
@@ -230,14 +237,14 @@ function showCharts(state, now) {
  * @param {State} state
  * @param {Point} now
  */
-function showMachines({ encoders, members, relays, cdn, self, status }, now) {
+function showMachines({ encoders, members, relays, cdn, self, status, as_is }, now) {
   /** @type {(role: string, name: string, doing: string, well: boolean) => HTMLElement} */
   const row = (role, name, doing, well) =>
     Object.assign(element("div", element("b", role), element("span", name), element("small", doing)), { className: well ? "" : "warn" });
   const seconds = (/** @type {number} */ ns) => `${(ns / 1e9).toFixed(1)} s`;
   const rows = [
     ...(encoders ?? []).map((e) => row(e.lost ? "Lost encoder" : e.main ? "Main encoder" : status === "off_air" ? "Encoder" : "Standby", e.from,
-      e.lost ? "not sending" : `in the last 30 s, ${seconds(e.dropped_ns)} dropped and ${seconds(e.frozen_ns)} frozen`, !e.lost)),
+      e.lost ? "not sending" : as_is ? "sending files" : `in the last 30 s, ${seconds(e.dropped_ns)} dropped and ${seconds(e.frozen_ns)} frozen`, !e.lost)),
     ...(members ?? []).map((m) => row(m.leader && m.status ? "Leader" : "Member", m.address + (m.address === self ? " (this one)" : ""),
       m.status ? list(m.status.replace("_", " "), `feeds ${count(m.children)}`, rate(m.upload).join(" ")) : "does not answer",
       ["on_air", "no_feed", "off_air"].includes(m.status))),
@@ -256,6 +263,7 @@ function draw() {
   showTiles(latest, points[points.length - 1]);
   showCharts(latest, points[points.length - 1]);
   showMachines(latest, points[points.length - 1]);
+  if (latest.as_is) showAsIs(latest.as_is, { count, rate, balance });
 }
 
 /**
@@ -275,7 +283,7 @@ async function confirmed(button, work) {
 function show(state) {
   // The history is another's if the broadcast is, or if its clock has been set back.
   if (state.name !== latest?.name || state.at_ms < latest.at_ms) points = [];
-  if (state.programme && !latest) playPreview();
+  if (state.programme && !state.as_is && !latest) playPreview();
   latest = state;
   points = [...points, ...state.points].filter((p) => p.at_ms >= state.at_ms - state.span_ms);
   showHeader(state);

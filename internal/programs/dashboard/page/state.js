@@ -35,7 +35,20 @@
  */
 
 /**
+ * A stream that is carried as it is.
+ * @typedef {object} AsIs
+ * @property {number} rollout_percent
+ * @property {string} withheld
+ * @property {boolean} in_break
+ * @property {boolean} known whether all of its viewers are being counted
+ * @property {number} saved_bytes in the latest showing
+ * @property {{name: string, status: string, kbps: number, segment_ms: number, delay_ms: number, audience: number, upload: number}[]} tracks
+ * @property {{uncounted_s: number, renditions: {name: string, file_bytes: number, range_bytes: number, encoder_bytes: number}[] | null}} showing
+ */
+
+/**
  * @typedef {object} State
+ * @property {AsIs | null} as_is
  * @property {string} name
  * @property {string} link
  * @property {string} status

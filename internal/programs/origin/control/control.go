@@ -96,6 +96,7 @@ type Desk struct {
 	Seat    *seat.Seat
 	Roster  *roster.Roster
 	Archive Archive
+	Swarms  Swarms
 	// Rescue has another member save what one has counted.
 	Rescue    func(ctx context.Context, member string) error
 	Link      func() string // as it has been given out, or ""

@@ -133,6 +133,9 @@ func (e *errand) awaitTail() {
 
 // Obey has the group carry out an order.
 func (d *Desk) Obey(ctx context.Context, given Order) error {
+	if d.Swarms.IsFed() || d.Swarms.IsInUse() && d.Seat.Status().Programme.OnAir() { // off air, only a match lets layers in again
+		return errNoMatches
+	}
 	meant := programme.Order{
 		Action: given.Action, Match: given.Match, Title: given.Title, Planned: instant(given.Planned), WasTitle: given.Was.Title, WasPlanned: instant(given.Was.Planned),
 	}

@@ -24,6 +24,8 @@ type Intake struct {
 	ingest.Ledger
 	// Withheld is set for a track's swarm, which takes files. It says why none may be signed, or returns "".
 	Withheld func() string
+	// HasFiles, if set, reports whether the channel is being fed a stream as it is.
+	HasFiles func() bool
 
 	upload float64
 	log    *slog.Logger
@@ -45,13 +47,20 @@ func (in *Intake) SinceOverdue() time.Duration { return node.Now() - time.Durati
 // Aired takes the base of a segment that has been signed.
 func (in *Intake) Aired(base []byte, length time.Duration) { in.preview.add(onAir, base, length) }
 
-// Submit refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
+// Submit passes on a segment, if it is of the kind that the channel takes.
 func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 	if in.Withheld != nil {
 		return in.submitFile(h)
 	} else if h.Extras != nil {
 		return ledger.Receipt{}, fmt.Errorf("%w: send a file to the channel that %s gives for its track", ledger.ErrInvalid, ingest.TracksPath)
+	} else if h.Feed != "" && in.HasFiles != nil && in.HasFiles() {
+		return ledger.Receipt{}, fmt.Errorf("%w: another encoder is feeding this channel with --as-is; stop it and wait half a minute, or give this one another --channel", ledger.ErrInvalid)
 	}
+	return in.submitLayers(h)
+}
+
+// submitLayers refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
+func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
 	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
 		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
 	}

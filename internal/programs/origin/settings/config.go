@@ -322,7 +322,7 @@ func (c Config) ArchiveRoot() string { return filepath.Join(c.Data, "archive") }
 
 // Validate says what, if anything, makes the settings unusable.
 func (c Config) Validate() error {
-	return cmp.Or(c.checkStream(ledger.WithLadder(c.Format())), c.checkBroadcast(), c.checkGroup(), c.checkServers(), c.checkPorts(), c.checkChannels())
+	return cmp.Or(c.checkStream(ledger.WithLadder(c.Format())), c.checkBroadcast(), c.checkRollout(), c.checkGroup(), c.checkServers(), c.checkPorts(), c.checkChannels())
 }
 
 func (c Config) checkBroadcast() error {
@@ -338,8 +338,6 @@ func (c Config) checkBroadcast() error {
 		return errors.New("history_s, recover_s or rewind_s is negative; use a number of seconds")
 	case !(c.ArchiveGB >= 0 && c.ArchiveGB <= 1e6):
 		return fmt.Errorf("archive_gb is %v; use the most that the archive may take, up to a million, or 0 to keep nothing", c.ArchiveGB)
-	case c.RolloutPercent < 0 || c.RolloutPercent > 100:
-		return fmt.Errorf("rollout_percent is %d; use from 0 to 100", c.RolloutPercent)
 	case !(c.UploadShare >= 0.01 && c.UploadShare <= 1000):
 		return fmt.Errorf("upload_share is %v; use from 0.01 to 1000", c.UploadShare)
 	}

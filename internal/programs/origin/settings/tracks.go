@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"fmt"
 	"path/filepath"
 	"time"
 )
@@ -30,6 +31,13 @@ func (c Config) Track(name string, segment, delay time.Duration, members, tracke
 	t.HistoryS, t.ArchiveGB, t.RewindS, t.Unlisted = 0, 0, 0, true
 	t.Relays, t.RelayKeys, t.CDN = nil, nil, ""
 	return t
+}
+
+func (c Config) checkRollout() error {
+	if c.RolloutPercent < 0 || c.RolloutPercent > 100 {
+		return fmt.Errorf("rollout_percent is %d; use from 0 to 100", c.RolloutPercent)
+	}
+	return nil
 }
 
 // IsTrack reports whether they are the settings of such a swarm.

@@ -50,7 +50,7 @@ func (k *Keeper) List(byCDN bool) http.Handler {
 		if l.Again = leastAgain; !byCDN {
 			l.Again = k.turns.book(1 - float64(l.Rollout)/100)
 		}
-		if l.Edition == 0 {
+		if !l.InUse {
 			l.Note = "no stream has been offered yet; run `layermesh encode URL --as-is`"
 		}
 		w.Header().Set("Content-Type", "text/plain; charset=utf-8")

@@ -22,6 +22,8 @@ const (
 	lengthSlack = 0.02
 	// A stream that has differed between viewers is not shared until it has been the same for withheldFor. Adverts come in breaks.
 	withheldFor = 10 * time.Minute
+	// A note stands for notedFor.
+	notedFor = 30 * time.Second
 	// longestText bounds what an encoder says.
 	longestText = 500
 )
@@ -34,9 +36,13 @@ type plan struct {
 	Settings map[string]int
 	Tracks   []Track
 	Note     string    `json:",omitzero"`
+	Noted    mesh.Time `json:",omitzero"`
 	Differs  string    `json:",omitzero"` // as in [ingest.Offer],
 	Differed mesh.Time `json:",omitzero"` // and when that was last said
+	Break    mesh.Time `json:",omitzero"` // when an advert break began, while it lasts
 }
+
+func (p plan) isInUse() bool { return len(p.Tracks) > 0 || p.Differs != "" || p.Note != "" }
 
 // Track is a rendition, and its swarm.
 type Track struct {
@@ -59,12 +65,13 @@ func readPlan(b ledger.Bulletin) (p plan) {
 }
 
 func (p plan) head() tracks.Head {
+	h := tracks.Head{Edition: p.Edition, InUse: p.isInUse(), Note: p.Note}
 	if p.Differs != "" {
-		return tracks.Head{Edition: p.Edition, Note: "nothing is shared: " + p.Differs}
-	} else if len(p.Tracks) == 0 {
-		return tracks.Head{Edition: p.Edition}
+		h.Note = tracks.Withheld + p.Differs
+	} else if len(p.Tracks) > 0 {
+		h.Rollout = p.Rollout
 	}
-	return tracks.Head{Rollout: p.Rollout, Edition: p.Edition, Note: p.Note}
+	return h
 }
 
 // amendment replaces a bulletin with the plan. That is a new edition if viewers would see a change.
@@ -112,7 +119,24 @@ func (p *plan) take(o ingest.Offer, now mesh.Time) {
 		}
 	}
 	slices.SortStableFunc(p.Tracks, func(a, b Track) int { return cmp.Compare(a.Kbps, b.Kbps) })
-	p.Note = o.Note
+	if len(o.Tracks) > 0 || o.Note != "" { // or the encoder has only just started
+		p.hear(o, now)
+	}
+	p.withhold(o, now)
+}
+
+// hear takes an encoder's word on what is not shared. Each new note reaches every viewer, so two encoders that disagree must not keep changing that.
+func (p *plan) hear(o ingest.Offer, now mesh.Time) {
+	if o.Note != p.Note && now > p.Noted+notedFor {
+		p.Note, p.Noted = o.Note, now
+	}
+	if p.Break = cmp.Or(p.Break, now); !o.InBreak {
+		p.Break = 0
+	}
+}
+
+// withhold takes an encoder's word on whether the stream differs between viewers.
+func (p *plan) withhold(o ingest.Offer, now mesh.Time) {
 	if o.Differs != "" && (p.Differs == "" || now > p.Differed+withheldFor/10) {
 		p.Differs, p.Differed = o.Differs, now
 	} else if o.Differs == "" && len(o.Tracks) > 0 && now > p.Differed+withheldFor {

@@ -6,6 +6,7 @@
 //	plan.go    what the ledger keeps
 //	swarms.go  changes to that, by encoders and the operator
 //	tend.go    starting, stopping and replacing the swarms
+//	view.go    what the operator is told
 //	list.go    what viewers are told
 package swarms
 
@@ -72,9 +73,15 @@ func New(cfg Config) *Keeper {
 }
 
 // IsInUse reports whether the channel is carrying a stream as it is.
-func (k *Keeper) IsInUse() bool {
+func (k *Keeper) IsInUse() bool { return k.view.Load().isInUse() }
+
+// IsFed reports whether files are coming, or have lately been. The channel then takes no layers.
+func (k *Keeper) IsFed() bool {
 	v := k.view.Load()
-	return len(v.Tracks) > 0 || v.Differs != ""
+	return len(v.Tracks) > 0 && k.isInBreak(v) || slices.ContainsFunc(v.Tracks, func(t Track) bool {
+		p := v.running[t.Swarm].parts()
+		return p != nil && p.sinceFed() < droppedAfter
+	})
 }
 
 // Withheld says why no file may be signed, or returns "".
@@ -105,20 +112,17 @@ var errCrowded = errors.New("the channel still has an earlier stream's rendition
 // hasLayers reports whether the channel itself is being fed.
 func hasLayers(st ledger.Status) bool { return st.Fed != 0 && st.Last.Due > st.Time }
 
-// SetRollout is the operator's command.
-func (k *Keeper) SetRollout(percent int) error {
-	if percent < 0 || percent > 100 {
-		return seat.Invalid("the rollout is %d; use a percentage from 0 to 100", percent)
-	}
-	_, err := k.change(true, func(p *plan, _ ledger.Status) error {
-		p.Rollout = percent
-		return nil
-	})
-	return err
+// Roll drafts the operator's change of the rollout.
+func (k *Keeper) Roll(percent int) ledger.Amendment {
+	from := k.cfg.Seat.Bulletin(stream.Tracks)
+	p := readPlan(from)
+	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout())
+	p.Rollout = percent
+	return p.amendment(from, k.cfg.Seat.Status().Time)
 }
 
 // change edits the plan, gives a swarm to each track that then has none, and returns the result once the group has it.
-// An encoder or the operator claims a disk that may be a copy, since they show it to be the one in use.
+// An encoder claims a disk that may be a copy, since it shows that to be the one in use.
 func (k *Keeper) change(claims bool, edit func(*plan, ledger.Status) error) (plan, error) {
 	k.changing <- struct{}{}
 	defer func() { <-k.changing }()

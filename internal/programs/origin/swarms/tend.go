@@ -17,6 +17,7 @@ import (
 	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/lineup"
+	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/seat"
 	"layermesh/internal/programs/origin/tender"
@@ -45,6 +46,7 @@ type Parts struct {
 	Seat      *seat.Seat
 	Roster    *roster.Roster
 	Tender    *tender.Tender
+	Judge     *condition.Judge
 	Dashboard *dashboard.Dashboard
 }
 
@@ -66,11 +68,12 @@ func (r *running) parts() *Parts {
 
 func (r *running) isUnfed() bool {
 	p := r.parts()
-	if p == nil {
-		return false
-	}
+	return p != nil && min(time.Since(r.began), p.sinceFed()) > droppedAfter
+}
+
+func (p *Parts) sinceFed() time.Duration {
 	st := p.Seat.Status()
-	return time.Since(r.began) > droppedAfter && st.Time-st.Fed > droppedAfter
+	return st.Time - st.Fed
 }
 
 // Run keeps the swarms as the ledger has them until the context ends, and then stops them.
@@ -145,7 +148,7 @@ func (k *Keeper) tend(tasks *sync.WaitGroup) {
 		if !st.Leads {
 			return nil
 		} else if hasLayers(st) {
-			p.Tracks, p.Differs = nil, ""
+			p.Tracks, p.Differs, p.Note = nil, "", ""
 		}
 		for i := range p.Tracks {
 			k.review(&p.Tracks[i], v.running[p.Tracks[i].Swarm], st, tasks)

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/programs/origin/control"
@@ -34,7 +35,9 @@ func Summarise(ctx context.Context, cfg settings.Config, name, address string, i
 		}
 	}
 	broadcast, catalogue, err := library.ReadCatalogue(cfg, name)
-	if err != nil {
+	if name == current && CarriedAsIs(cfg, catalogue.Last.Due) {
+		return savedShowing(cfg, id)
+	} else if err != nil {
 		return sum, err
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
@@ -51,9 +54,28 @@ func Summarise(ctx context.Context, cfg settings.Config, name, address string, i
 	} else if err != nil {
 		return sum, fmt.Errorf("%w; that is by this member's disk alone, so try another member", err)
 	}
-	sum.Doubts = append(sum.Doubts, "This is from one member's disk alone. The others may know of more viewers, and of later events.")
+	sum.Doubts = append(sum.Doubts, fromOneDisk)
 	return sum, nil
 }
+
+// CarriedAsIs reports whether a channel has carried a stream as it is since a time on its clock.
+func CarriedAsIs(cfg settings.Config, since mesh.Time) bool {
+	showings, err := summary.ReadShowings(ShowingsIn(cfg))
+	return err != nil && since == 0 || showings.Latest().End.After(time.Unix(0, int64(since)))
+}
+
+func savedShowing(cfg settings.Config, id uint32) (sum summary.Summary, err error) {
+	showings, err := summary.ReadShowings(ShowingsIn(cfg))
+	if err == nil {
+		sum, err = showings.Sum(id, time.Now())
+	}
+	if sum.Live = false; len(cfg.Members) > 1 {
+		sum.Doubts = append(sum.Doubts, fromOneDisk)
+	}
+	return sum, err
+}
+
+const fromOneDisk = "This is from one member's disk alone. The others may know of more viewers, and of later events."
 
 func askForSummary(ctx context.Context, cfg settings.Config, name, address string, id uint32) (sum summary.Summary, answered bool, err error) {
 	c, err := control.NewClient(cfg, address)

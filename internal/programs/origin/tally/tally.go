@@ -38,6 +38,9 @@ const (
 
 func summariesIn(cfg settings.Config) string { return filepath.Join(cfg.Data, summariesDir) }
 
+// ShowingsIn returns the file that has a channel's [summary.Showings].
+func ShowingsIn(cfg settings.Config) string { return filepath.Join(cfg.Data, "showings") }
+
 // countsOf returns the name of a broadcast's folder of counts. Until [labelCounts] has run, that lacks the key.
 func countsOf(cfg settings.Config, id stream.Identity) string {
 	if _, err := os.Stat(filepath.Join(summariesIn(cfg), id.Name)); err == nil {
@@ -67,6 +70,9 @@ func airOf(now mesh.Time, c archive.Stock) summary.Air {
 // Tally is one member's counts.
 type Tally struct {
 	*summary.Clerk
+	// Showings, if set, returns what has been counted of a stream that is carried as it is, and whether the channel has one now.
+	Showings func() (summary.Showings, bool)
+
 	stream    stream.Identity
 	seat      *seat.Seat
 	catalogue func() archive.Stock
@@ -146,6 +152,31 @@ func summaryOf(a summary.Air, id uint32) (programme.Match, error) {
 	return programme.Match{}, errors.New("the broadcast has had no video yet")
 }
 
+// sum returns how a match or a showing went, and the other matches, or else the status with which to refuse.
+func (t *Tally) sum(ctx context.Context, air summary.Air, id uint32) (sum summary.Summary, others []programme.Match, status int, err error) {
+	if t.Showings != nil {
+		if showings, inUse := t.Showings(); inUse {
+			sum, err = showings.Sum(id, time.Unix(0, int64(air.Now)))
+			return sum, nil, http.StatusNotFound, err
+		}
+	}
+	match, err := summaryOf(air, id)
+	if err != nil {
+		return sum, nil, http.StatusNotFound, err
+	}
+	var silent []string
+	if t.seat.CanBeJoined() {
+		silent = t.Gather(ctx, t.seat.Client(), t.seat.Others(), match.First)
+	}
+	sum, err = t.Sum(match)
+	for _, member := range silent {
+		sum.Doubts = append(sum.Doubts, fmt.Sprintf("The member %s could not be asked, and may have counted more.", strings.TrimPrefix(member, "http://")))
+	}
+	others = slices.DeleteFunc(air.Matches(), func(m programme.Match) bool { return m.ID == match.ID })
+	slices.Reverse(others)
+	return sum, others, http.StatusServiceUnavailable, err
+}
+
 // ServeHTTP serves the operator a page, or its figures as JSON.
 func (t *Tally) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	query, air := r.URL.Query(), t.air()
@@ -157,23 +188,11 @@ func (t *Tally) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this origin is running another broadcast", http.StatusMisdirectedRequest)
 		return
 	}
-	match, err := summaryOf(air, uint32(id))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusNotFound)
-		return
-	}
-	var silent []string
-	if t.seat.CanBeJoined() {
-		silent = t.Gather(r.Context(), t.seat.Client(), t.seat.Others(), match.First)
-	}
-	sum, err := t.Sum(match)
-	for _, member := range silent {
-		sum.Doubts = append(sum.Doubts, fmt.Sprintf("The member %s could not be asked, and may have counted more.", strings.TrimPrefix(member, "http://")))
-	}
+	sum, others, status, err := t.sum(r.Context(), air, uint32(id))
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case err != nil:
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		http.Error(w, err.Error(), status)
 	case query.Has("format"):
 		w.Header().Set("Content-Type", "application/json")
 		json.NewEncoder(w).Encode(sum)
@@ -182,8 +201,6 @@ func (t *Tally) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if sum.Live {
 			w.Header().Set("Refresh", "15")
 		}
-		others := slices.DeleteFunc(air.Matches(), func(m programme.Match) bool { return m.ID == match.ID })
-		slices.Reverse(others)
 		sum.WritePage(w, others) // a browser that has gone needs no answer
 	}
 }

@@ -1,0 +1,201 @@
+package dashboard
+
+// A channel that carries a stream as it is has a swarm for each rendition, each with a dashboard that nobody sees. The channel's adds them up.
+
+import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/programs/summary"
+)
+
+const (
+	// An encoder reads each file readsPerFile times, as so many viewers.
+	readsPerFile = 2
+	// leastCopies of each rendition must leave the origin, or files spread too slowly. See journal/as-is-streams.md.
+	leastCopies = 3
+	// showingsEvery is how often the showings are saved.
+	showingsEvery = 5 * time.Second
+)
+
+// AsIs is such a stream.
+type AsIs struct {
+	Rollout  int     `json:"rollout_percent"`
+	Withheld string  `json:"withheld"` // why nothing is shared, or ""
+	Note     string  `json:"note"`     // what else is not
+	InBreak  bool    `json:"in_break"`
+	Tracks   []Track `json:"tracks"`
+}
+
+// Track is one of its renditions. Rates are in bytes a second.
+type Track struct {
+	Name      string `json:"name"`
+	Swarm     string `json:"swarm"`
+	SegmentMs int64  `json:"segment_ms"`
+	DelayMs   int64  `json:"delay_ms"`
+	Swarming
+}
+
+// Swarming is how its swarm is going.
+type Swarming struct {
+	Status   Status  `json:"status"`
+	Problem  string  `json:"problem"`
+	Kbps     int     `json:"kbps"`
+	Audience int     `json:"audience"`
+	Upload   float64 `json:"upload"` // of all members
+
+	census   tracker.Census
+	known    bool // its viewers, if it has any, are reporting
+	children int
+	limit    float64
+	sent     int64 // by this member, since it started
+	signed   int64 // likewise
+	encoders []encoderView
+	findings []Finding
+}
+
+// Swarming returns how the swarm of which this is the dashboard is going.
+func (d *Dashboard) Swarming() Swarming {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s, verdict := d.current()
+	w := Swarming{
+		Status: s.Status, Problem: s.Problem, Kbps: int(s.Format.Rate(len(s.Format.Ladder)) / mesh.Kbps), Audience: d.facts.Audience.Total,
+		census: s.Census, known: !d.facts.Counting && (d.facts.Audience.Reports > 0 || d.facts.Audience.Total == d.facts.Audience.Joining),
+		children: s.Children, limit: s.UploadLimit, sent: s.SentBytes, signed: d.signed.Load(), encoders: d.facts.Encoders, findings: verdict.Findings,
+	}
+	if n := len(d.history); n > 0 {
+		w.Upload = d.history[n-1].Upload
+	}
+	return w
+}
+
+// asIs is what a dashboard keeps of such a stream.
+type asIs struct {
+	showings summary.Showings
+	last     map[string]Swarming // by the swarm
+	sent     int64               // by all swarms, since the start
+	total    summary.Rendition   // likewise
+	recent   []summary.Rendition // one for each of the latest points
+}
+
+// addTracks counts what a snapshot's swarms have done since the last, and adds them to its own figures. It returns that count.
+func (d *Dashboard) addTracks(s *Snapshot) (news []summary.Rendition) {
+	a, last := &d.asIs, d.asIs.last
+	a.last = map[string]Swarming{}
+	if a.showings.Tag != s.Tag {
+		a.showings = summary.Showings{Tag: s.Tag}
+	}
+	elapsed := min(max(s.At-d.latest.At, 0), memberSilence)
+	for _, t := range s.AsIs.tracks() {
+		was := last[t.Swarm]
+		a.last[t.Swarm], a.sent = t.Swarming, a.sent+max(t.sent-was.sent, 0)
+		s.Census.Audience, s.Census.Margin, s.Census.Joins = s.Census.Audience+t.Audience, s.Census.Margin+t.census.Margin, s.Census.Joins+t.census.Joins
+		s.Children, s.UploadLimit = s.Children+t.children, s.UploadLimit+t.limit
+		readers := len(slices.DeleteFunc(slices.Clone(t.encoders), func(e encoderView) bool { return e.Lost }))
+		news = append(news, summary.Rendition{
+			Name: t.Name, Minutes: float64(t.Audience) * elapsed.Minutes(), Origin: t.Upload * elapsed.Seconds(),
+			Files: max(t.census.Drawn.Files-was.census.Drawn.Files, 0), Ranges: max(t.census.Drawn.All()-was.census.Drawn.All(), 0),
+			Encoders: float64(readsPerFile*max(readers, 1)) * float64(max(t.signed-was.signed, 0)),
+		})
+	}
+	s.SentBytes += a.sent
+	return news
+}
+
+func (a *AsIs) tracks() []Track {
+	if a == nil {
+		return nil
+	}
+	return a.Tracks
+}
+
+// isKnown reports whether every swarm's viewers are being counted.
+func (a *AsIs) isKnown() bool {
+	return !slices.ContainsFunc(a.tracks(), func(t Track) bool { return !t.known })
+}
+
+// saveAsIs counts the latest point, and gives it the CDN's figures. Viewers report every few seconds, so those are means over shareWindow.
+func (d *Dashboard) saveAsIs(p *point, news []summary.Rendition) {
+	a, s := &d.asIs, d.latest
+	if !s.NoMajority {
+		a.showings.Add(time.Unix(0, int64(s.At)), p.Total, news)
+	}
+	a.total = a.total.Plus(summary.Total(news))
+	a.recent = append(a.recent[max(len(a.recent)+1-shareWindow, 0):], summary.Total(news))
+	lately, span := summary.Total(a.recent), float64(len(a.recent))*Interval.Seconds()
+	p.Watched, p.CDNUpload, p.Saved = lately.Files/span, (lately.Ranges+lately.Encoders)/span, nil
+	if lately.Files > 0 && s.AsIs.isKnown() {
+		p.Saved = new(lately.Saved() / lately.Files)
+	}
+}
+
+// adopt takes another member's showings, if this one has missed some of them.
+func (a *asIs) adopt(other summary.Showings) {
+	if other.Tag == a.showings.Tag && other.Covers > a.showings.Covers+coversSlack {
+		a.showings = other
+	}
+}
+
+// Showings returns what has been counted.
+func (d *Dashboard) Showings() summary.Showings {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.asIs.showings
+}
+
+// KeepShowings is [Dashboard.Keep] for those.
+func (d *Dashboard) KeepShowings(path string) func(context.Context) {
+	stored, err := summary.ReadShowings(path)
+	if err != nil {
+		d.Log.Warn("what the CDN has been spared is counted afresh", "error", err)
+	}
+	d.asIs.showings = stored
+	var warn sync.Once
+	save := func() {
+		b := d.Showings()
+		if len(b.All) == 0 || b.Looked.Equal(stored.Looked) {
+			return
+		}
+		text, _ := json.Marshal(b) // fails only for numbers that are not finite
+		if err := replace(store.Peek(filepath.Dir(path)), filepath.Base(path), text); err != nil {
+			warn.Do(func() { d.Log.Warn("what the CDN has been spared will not outlive a restart", "error", err) })
+			return
+		}
+		stored = b
+	}
+	return func(ctx context.Context) { store.Regularly(ctx, showingsEvery, save) }
+}
+
+// asIsView is the stream as the page is shown it.
+type asIsView struct {
+	*AsIs
+	Known   bool            `json:"known"`
+	Showing summary.Showing `json:"showing"`
+	Saved   float64         `json:"saved_bytes"` // in that
+}
+
+func (d *Dashboard) viewAsIs(s Snapshot) *asIsView {
+	if s.AsIs == nil {
+		return nil
+	}
+	showing := d.asIs.showings.Latest()
+	return &asIsView{s.AsIs, s.AsIs.isKnown(), showing, summary.Total(showing.Renditions).Saved()}
+}
+
+// encoders returns those of the first swarm that has any. Each feeds all of them.
+func (a *AsIs) encoders() []encoderView {
+	for _, t := range a.Tracks {
+		if len(t.encoders) > 0 {
+			return t.encoders
+		}
+	}
+	return nil
+}
