@@ -37,6 +37,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
 | [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base no longer waits: see [base-4](bugs/base-4.md). |
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |
+| [a-ladder-that-holds-still](a-ladder-that-holds-still.md) | It tells a plunge from a drain, hears a small audience at once, and gives a rich one's narrow downloads a middle rendition. |
 | [a-ladder-that-follows](a-ladder-that-follows.md) | The origin sizes the renditions to the supply and the downloads that the census reports. |
 | [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |

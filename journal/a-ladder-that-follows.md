@@ -93,11 +93,8 @@ The real origin with 8 Mbps, the real encoder, and 16 `watch` processes behind l
 The top settled at 2,890. The four were killed, and 11 and 13 s later it began to fall, to about 1,060. It was at 1,460 within 51 s of the kill. They came back, and it was at 2,880 and 2,950 after 103 and 111 s.
 Nobody skipped a segment. In the first run, seven of the eleven who had the top had the base for about ten seconds.
 
-## What is left
+## What came next
 
-- After a sudden loss it falls a fifth too far, since it cannot yet tell a step from a slope.
-- When every download is narrow, it stays well under what they carry: about 1,500 kbit/s in all for links of 2 Mbps.
-- The simulator's encoder does not split the top into two layers, as the real one does at 50 frames a second.
-- A run of 20,000 viewers did not finish in the time that it was given.
+[A second entry](a-ladder-that-holds-still.md) changes how it falls, when it rises, and when it has a middle. It says what is left.
 
-The figures at 2,500 viewers are of 7ab7b9f6, in the history. It also has a cap for phones that was not kept.
+The first figures at 2,500 viewers were of 7ab7b9f6, in the history. It also has a cap for phones that was not kept.

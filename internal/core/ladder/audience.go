@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 const (
-	// The supply is read from the voices of the last recent, but from at least fewestRecent if there are so many.
-	// Among fewer, a third of liars would now and then be half.
+	// The supply is read from the voices of the last recent, but from as many as have the say of fewestRecent, if there are so many.
+	// Among fewer, a third of liars would now and then be half, and made-up viewers could be all.
 	recent       = 2 * time.Second
 	fewestRecent = 60
 	// A newcomer has a say after seasoning, by when it has measured its links. Until a part of the
@@ -25,6 +26,7 @@ const (
 type audience struct {
 	voices       int
 	supply, tide float64 // medians, or 0 if nobody knows
+	ample        bool    // it can afford a middle rendition for a few
 	limits       []say   // of the downloads that have one, least first, each with the part of the audience that has no more
 }
 
@@ -38,12 +40,15 @@ func hear(now mesh.Time, all []Voice) (a audience) {
 	}
 	slices.SortStableFunc(voices, func(v, w Voice) int { return cmp.Compare(w.At, v.At) })
 	var supplies, tides []say
-	for i, weight := range weigh(voices) {
-		v := voices[i]
+	weights, whole := weigh(voices)
+	heard := 0.0
+	for i, v := range voices {
+		weight := weights[i] / whole
 		if v.Most > 0 {
 			a.limits = append(a.limits, say{v.Most / mesh.Kbps, weight})
 		}
-		if v.Supply > 0 && (now-v.At <= recent || len(supplies) < fewestRecent) {
+		if v.Supply > 0 && (now-v.At <= recent || heard < fewestRecent) {
+			heard += weights[i]
 			supplies, tides = append(supplies, say{v.Supply / mesh.Kbps, weight}), append(tides, say{v.Tide / mesh.Kbps, weight})
 		}
 	}
@@ -57,26 +62,23 @@ func hear(now mesh.Time, all []Voice) (a audience) {
 
 func byRate(a, b say) int { return cmp.Compare(a.kbps, b.kbps) }
 
-// weigh returns each voice's part of the whole say.
-func weigh(voices []Voice) []float64 {
+// weigh returns each voice's say, which is at most 1, and their sum.
+func weigh(voices []Voice) (weights []float64, sum float64) {
 	from := map[uint32]float64{}
 	for _, v := range voices {
 		from[v.Source]++
 	}
 	most := max(sourcePart*float64(len(from)), 1)
-	weights, sum := make([]float64, len(voices)), 0.0
+	weights = make([]float64, len(voices))
 	for i, v := range voices {
 		weights[i] = min(most/from[v.Source], 1)
 		sum += weights[i]
 	}
-	for i := range weights {
-		weights[i] /= sum
-	}
-	return weights
+	return weights, sum
 }
 
-// middle returns the mean of the middle tenth of some figures, by weight, or 0 if there are none. That is
-// nearly as hard to move as their median, and is finer than the steps in which they travel.
+// middle returns the mean of the middle tenth of some figures, by weight, or 0 if there are none. That is nearly as hard to
+// move as their median. They travel in steps, and most are on one or two, so those on a step are taken to be spread across it.
 func middle(all []say) (kbps float64) {
 	slices.SortFunc(all, byRate)
 	var whole, before float64
@@ -84,9 +86,16 @@ func middle(all []say) (kbps float64) {
 		whole += s.weight
 	}
 	from, to := 0.45*whole, 0.55*whole
-	for _, s := range all {
-		kbps += s.kbps * max(min(before+s.weight, to)-max(before, from), 0) / (to - from)
-		before += s.weight
+	for len(all) > 0 {
+		step := say{kbps: all[0].kbps}
+		for ; len(all) > 0 && all[0].kbps == step.kbps; all = all[1:] {
+			step.weight += all[0].weight
+		}
+		if first, last := max(before, from), min(before+step.weight, to); last > first {
+			across := ((first+last)/2 - before) / step.weight
+			kbps += step.kbps * (1 + wire.MeansStep*(across-0.5)) * (last - first) / (to - from)
+		}
+		before += step.weight
 	}
 	return kbps
 }

@@ -1,9 +1,6 @@
 package ladder
 
-import (
-	"cmp"
-	"math"
-)
+import "math"
 
 const (
 	// A top rendition of under leastTop would look no better than the base.
@@ -22,6 +19,12 @@ const (
 	// hundredth costs leftOutCost hundredths of the picture, so a fifth get a rendition, as phones on mobile data must.
 	fewLeftOut  = 0.14
 	leftOutCost = 6
+	// A top of fineTop is a fine picture, and the base is a poor one. So where there is room for that top and a middle of fairMiddle,
+	// only fewestLeftOut may have less than that middle. A ladder that has a middle keeps to this while there is room for keptTop.
+	fineTop       = 2750
+	keptTop       = 2500
+	fairMiddle    = 700
+	fewestLeftOut = 0.03
 )
 
 // middles are the rates that a middle rendition may have.
@@ -51,14 +54,30 @@ func (a *audience) served(r Rates, spare float64, in room) float64 {
 // a difference of 0.01 is one of 1%. So a few viewers who are left with the base outweigh a little more for the rest.
 func (a *audience) worth(r Rates, spare float64, in room) float64 {
 	_, gain := a.load(r, spare)
-	few := max(fewLeftOut, 1/float64(max(a.voices, 1)))
-	return gain*min(a.served(r, spare, in), 1) - leftOutCost*max(a.leftOut(r, spare)-few, 0)
+	leftOut := a.leftOut(r, spare, middles[1], fewLeftOut)
+	if a.ample {
+		leftOut = max(leftOut, a.leftOut(r, spare, fairMiddle, fewestLeftOut))
+	}
+	return gain*min(a.served(r, spare, in), 1) - leftOutCost*leftOut
 }
 
-// leftOut returns the part of the audience that can take no rendition above the base, but could take the least middle.
-func (a *audience) leftOut(r Rates, spare float64) float64 {
-	second := cmp.Or(r.Middle, r.Top)
-	return a.under(spare*float64(r.Base+second)) - a.under(spareDownload*float64(r.Base+middles[1]))
+// leftOut returns the part of the audience that could take a rendition of some rate but gets less, beyond a few, or one viewer.
+func (a *audience) leftOut(r Rates, spare float64, least int, few float64) float64 {
+	needed := r.Total()
+	if r.Middle >= least {
+		needed = r.Base + r.Middle
+	}
+	part := a.under(spare*float64(needed)) - a.under(spareDownload*float64(r.Base+least))
+	return max(part-max(few, 1/float64(max(a.voices, 1))), 0)
+}
+
+// affords reports whether there is room for a fine top and a fair middle, within a total.
+func (a *audience) affords(present Rates, most int, in room) bool {
+	both := Rates{Base: present.Base, Middle: fairMiddle, Top: fineTop}
+	if present.Middle > 0 {
+		both.Top = keptTop
+	}
+	return both.Total() <= most && a.served(both, spareDownload, in) >= 1
 }
 
 // best returns the rates to have in place of the present ones, within a total. If no top fits that, it has the least. It has a middle only if there is room for all of it.

@@ -14,9 +14,24 @@ func TestAUsualShareOfPhonesGetsMoreThanTheBase(t *testing.T) {
 			m.run(5 * time.Minute)
 			changes := m.run(5 * time.Minute)
 			fits := m.made.Total() <= phone || m.made.Middle > 0 && m.made.Base+m.made.Middle <= phone
-			if fits != served || changes > 0 {
+			if fits != (served || supply > 4000) || changes > 0 {
 				t.Errorf("with %d%% of phones and a supply of %.0f, it makes %+v after %d more changes", phones, supply, m.made, changes)
 			}
+		}
+	}
+}
+
+func TestAnAudienceThatCanAffordAFineTopGivesItsFewNarrowDownloadsAMiddle(t *testing.T) {
+	for _, c := range []struct {
+		supply         float64
+		narrow, middle int
+	}{{3100, 8, 0}, {4400, 3, 0}, {4400, 8, 700}, {4100, 8, 700}} {
+		m := newMatch(t, 100-c.narrow, c.supply)
+		m.noise = 0.03
+		m.join(c.narrow, 1400)
+		m.run(8 * time.Minute)
+		if changes := m.run(5 * time.Minute); m.made.Middle != c.middle || m.made.Top < 2400 || changes > 0 {
+			t.Errorf("with %d%% narrow and a supply of %.0f, it makes %+v after %d more changes", c.narrow, c.supply, m.made, changes)
 		}
 	}
 }

@@ -27,12 +27,11 @@ const (
 	edgeUse = 0.975
 	// Advice shows in the segments within takesEffect. A supply that is falling is judged as of then, and new rates are for fallsFor later.
 	takesEffect = 4 * time.Second
-	fallsFor    = 12 * time.Second
+	fallsFor    = 20 * time.Second
 	// Advice lapses if it does not show within lapse, and two segments. An encoder that has let deaf in a row lapse is not following.
 	lapse = 8 * time.Second
 	deaf  = 3
-	// Falls come at least fallEvery apart, and are of at least leastFall.
-	fallEvery = 2 * time.Second
+	// Falls are of at least leastFall.
 	leastFall = 0.03
 
 	// Any other change waits riseEvery after the last, goes by the worst of that time, and adds at most riseStep to the total.
@@ -72,6 +71,7 @@ type Controller struct {
 	peopled  mesh.Time // when it last saw a viewer
 	advised  mesh.Time // when it last asked for a change
 	changed  mesh.Time // when either it did so, or the segments' rates changed
+	fell     mesh.Time // when the mesh last forced it down
 	unheeded int       // the advice that has lapsed since they did
 	past     history
 	regret   float64 // the gain that a change would have brought so far, times its seconds
@@ -80,7 +80,7 @@ type Controller struct {
 
 // New returns a controller that advises nothing until it has seen a segment, since a match may be under way.
 func New(now mesh.Time, cfg Config) *Controller {
-	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - time.Hour}
+	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - time.Hour, fell: now - time.Hour}
 }
 
 // Reset is for while the broadcast has no ladder, as between matches. It advises the first rates, if the member's upload allows them.
@@ -123,6 +123,7 @@ func (c *Controller) Review(now mesh.Time, s Situation) {
 	}
 	c.past.add(reading{now, in, a.supply})
 	c.caution.review(now, a.supply)
+	a.ample = a.affords(c.status.Advice, most, room{aimUse * c.past.last(riseEvery).least().mean, boundless.total})
 	c.status.Why = c.explain(&a, most, in)
 	if !c.fall(now, &a, most) {
 		c.improve(now, &a, most, elapsed)
@@ -179,10 +180,9 @@ func (c *Controller) fall(now mesh.Time, a *audience, most int) bool {
 	if float64(next.Total()) > (1-leastFall)*float64(present.Total()) {
 		return false
 	}
-	if now-c.advised >= fallEvery {
-		c.caution.fell(now, next, a.supply*(1-c.past.loss(fallsFor)))
-		c.advise(now, next)
-	}
+	c.caution.fell(now, next, a.supply*(1-c.past.loss(fallsFor)))
+	c.advise(now, next)
+	c.fell = now
 	return true
 }
 
@@ -200,7 +200,7 @@ func (c *Controller) improve(now mesh.Time, a *audience, most int, elapsed time.
 		return
 	}
 	c.regret += gain * elapsed.Seconds()
-	if c.regret < price || now-c.changed < riseEvery {
+	if c.regret < price || now-c.changed < riseEvery || rises && c.past.sinking() {
 		return
 	}
 	if rises {

@@ -22,6 +22,7 @@ type match struct {
 	made    ladder.Rates
 	coming  [2]ladder.Rates
 	deaf    bool // the encoder is
+	bunched bool // the liars have all reported since anyone else did
 	changes int
 
 	supply, usable float64 // the second is the part of the first that shows in the tide, once the ladder needs more
@@ -86,6 +87,9 @@ func (m *match) voices() (all []ladder.Voice) {
 	all = append(all, m.others...)
 	for i := range all {
 		all[i].At, all[i].Since = m.now-time.Duration(i%7)*time.Second, m.seated
+		if m.bunched && i < len(m.downloads) {
+			all[i].At = m.now - 3*time.Second
+		}
 	}
 	return all
 }
@@ -179,6 +183,36 @@ func TestItKeepsAheadOfASupplyThatIsFalling(t *testing.T) {
 	}
 }
 
+func TestItTellsAPlungeFromADrain(t *testing.T) {
+	for _, left := range []float64{2500, 1900, 1500} {
+		m := newMatch(t, 500, 3100)
+		m.run(2 * time.Minute)
+		changes, lowest := 0, m.made.Total()
+		for range 90 {
+			m.supply += 0.3 * (left - m.supply) // as the viewers' averaging has it
+			changes += m.run(time.Second)
+			lowest = min(lowest, m.made.Total())
+		}
+		if changes > 3 || float64(lowest) < 0.8*left {
+			t.Errorf("with %.0f left, it went down to %d, and changed %d times", left, lowest, changes)
+		}
+	}
+}
+
+func TestItDoesNotFollowASupplyThatSwellsAndSinks(t *testing.T) {
+	m := newMatch(t, 500, 3100)
+	changes := 0
+	for second := range 900 {
+		m.supply = 3100 * (1 + 0.025*math.Sin(float64(second)/10))
+		if n := m.run(time.Second); second > 180 {
+			changes += n
+		}
+	}
+	if changes > 0 || m.made.Total() < 2750 {
+		t.Errorf("it makes %+v, after %d changes", m.made, changes)
+	}
+}
+
 func TestAMiddleRenditionIsMadeOnlyWhileEnoughDownloadsAreNarrow(t *testing.T) {
 	m := newMatch(t, 90, 3100)
 	m.join(10, 1300)
@@ -247,6 +281,16 @@ func TestLiarsMoveItOnlyWithinBounds(t *testing.T) {
 		if part := float64(m.made.Top) / float64(honest.made.Top); part < c.least || part > c.highest || m.made.Middle > 0 {
 			t.Errorf("%s: it makes %+v, not %+v", name, m.made, honest.made)
 		}
+	}
+}
+
+func TestMadeUpViewersCannotCrowdAFewRealOnesOutOfTheNewest(t *testing.T) {
+	m := newMatch(t, 8, 2400)
+	m.run(2 * time.Minute)
+	m.lie(1000, 3, 100, 0)
+	m.bunched = true
+	if changes := m.run(time.Minute); changes > 0 {
+		t.Errorf("it makes %+v", m.made)
 	}
 }
 

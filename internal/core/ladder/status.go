@@ -19,7 +19,7 @@ type Why string
 const (
 	Unknown   Why = "unknown"   // too little is known of the audience, so it holds
 	Rising    Why = "rising"    // nothing but the pace at which it rises
-	Resting   Why = "resting"   // the last rise was too much
+	Resting   Why = "resting"   // it has lately been too high
 	Limit     Why = "limit"     // the operator's
 	Origin    Why = "origin"    // that one's upload
 	Supply    Why = "supply"    // the viewers' uploads
@@ -39,17 +39,18 @@ func (c *Controller) explain(a *audience, most int, in room) Why {
 	in = room{aimUse * in.mean, boundless.total}
 	ideal := a.best(c.status.Advice, most, in)
 	total := float64(c.status.Advice.Total())
-	short := total < nearly*float64(ideal.Total())
+	short, stuck := total < nearly*float64(ideal.Total()), c.reviewed-c.changed >= stuckAfter
 	switch {
-	case short && c.caution.resting(c.reviewed) && total >= nearly*float64(c.caution.ceiling):
+	case short && c.caution.resting(c.reviewed) && (stuck || total >= nearly*float64(c.caution.ceiling)):
 		return Resting
-	case short && c.reviewed-c.changed < stuckAfter:
+	case short && !stuck:
 		return Rising
 	case total >= atLimit*float64(most):
 		return c.limit(most)
-	case short && a.tide*nearly*aimUse < total, nearly*a.served(ideal, spareDownload, in) <= 1:
+	case short && a.tide*nearly*aimUse < total, !short && nearly*a.served(ideal, spareDownload, in) <= 1:
 		return Supply
-	case !short && float64(ideal.Total()) >= atLimit*float64(most):
+	case short && a.under(spareDownload*float64(ideal.Total())) <= a.under(spareDownload*total),
+		short && c.unsettled(), !short && float64(ideal.Total()) >= atLimit*float64(most):
 		return Rising
 	}
 	return Downloads

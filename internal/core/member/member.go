@@ -53,6 +53,7 @@ type Member struct {
 func New(now mesh.Time, cfg Config, net, trackerNet mesh.Network, rng *rand.Rand) *Member {
 	m := &Member{stream: cfg.Seeder.Stream, net: net, bulletins: new(serving.Bulletins), nextBrief: now}
 	cfg.Seeder.Bulletins, cfg.Tracker.Bulletins = m.bulletins, m.bulletins
+	cfg.Tracker.Steers = cfg.Ladder.MostKbps > 0
 	m.Seeder, m.Tracker = seeder.NewSeeder(now, cfg.Seeder, net, rng), tracker.New(now, cfg.Tracker, trackerNet, rng)
 	m.Ladder = ladder.New(now, cfg.Ladder)
 	return m

@@ -57,6 +57,7 @@ type census struct {
 	away            [wire.Ranks]mesh.Time
 	cutoff          int
 	size            int     // the most seats
+	steers          bool    // as in [Config]
 	returns         float64 // how many a second are asked back
 	began, reviewed mesh.Time
 	elsewhere       func(mesh.Addr) bool // may be nil
@@ -76,6 +77,7 @@ type seat struct {
 	room      float64
 	unreached bool
 	means     wire.Means
+	stated    mesh.Time // when those were
 	drawn     wire.Drawn
 	drawing   float64 // bytes a second of the live base, between its last two reports
 	told      wire.Experience
@@ -93,8 +95,12 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		c.review(now)
 	}
 	s := c.seats.find(m.Addr)
-	if t.rank < c.cutoff || s != nil && t.period(now) == t.period(s.reported) {
-		return t.rank >= c.cutoff && c.hear(now, m)
+	if t.rank < c.cutoff {
+		return false
+	}
+	if s != nil && t.period(now) == t.period(s.reported) {
+		restated := c.restate(now, s, m.Means)
+		return c.hear(now, m) || restated
 	}
 	if s == nil {
 		s = c.seats.put(m.Addr, seat{lot: t, seated: now, recalled: m.Floor})
@@ -103,7 +109,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	} else if floor := c.floor(now); t.rank >= floor {
 		s.drawing = c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
-	s.drawn, s.means = m.Drawn, m.Means
+	s.drawn, s.means, s.stated = m.Drawn, m.Means, now
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers

@@ -18,6 +18,8 @@ type Means struct {
 const (
 	leastRough       = 100 * mesh.Kbps
 	stepsPerDoubling = 32
+	// MeansStep is how far apart they are, as a part of either.
+	MeansStep = math.Ln2 / stepsPerDoubling
 )
 
 func roughByte(rate float64) byte {

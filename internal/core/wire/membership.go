@@ -178,6 +178,7 @@ type Introduction struct {
 	OnPanel  bool          // that is soon, because the census counts this viewer
 	Busy     bool          // the tracker has a surge of arrivals, so nobody is to visit one who need not
 	Unheard  bool          // it cannot pass reports on, so the viewer is to keep its own
+	Prompt   bool          // the panel is small, so the viewer is to report a fall in the supply at once
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Ward     int           // that the viewer's source is in
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
@@ -190,6 +191,9 @@ const Wards = 64
 
 // unheardBit is the top one of the field that has ComeBack.
 const unheardBit = 1 << 15
+
+// promptBit is that of the field that has Floor.
+const promptBit = 1 << 7
 
 // longestSpread is the most that an Introduction can carry, and far more than any viewer would play by.
 const longestSpread = time.Minute
@@ -204,7 +208,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 func (m *Introduction) Append(b []byte) []byte {
 	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
-	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor))
+	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor)|promptBit*flagByte(m.Prompt))
 	return m.Where.append(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
 
@@ -214,8 +218,10 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
 	wait := r.u16()
 	m.ComeBack, m.Unheard = time.Duration(wait&^unheardBit)*time.Second, wait&unheardBit != 0
-	flags := r.u8()
-	m.OnPanel, m.Busy, m.Ward, m.Floor = flags&1 != 0, flags&2 != 0, int(flags>>2), r.upto(Ranks)
+	flags, floor := r.u8(), r.u8()
+	m.OnPanel, m.Busy, m.Ward = flags&1 != 0, flags&2 != 0, int(flags>>2)
+	m.Prompt, m.Floor = floor&promptBit != 0, int(floor&^promptBit)
+	r.require(m.Floor <= Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Where, m.Contacts = r.whereabouts(m.Contacts)
 	return r.end()

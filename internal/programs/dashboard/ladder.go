@@ -110,7 +110,7 @@ var bounds = map[string]string{
 	boundEncoder:             "The encoder keeps to its own rates.",
 	string(ladder.Unknown):   "It holds until enough is known of the audience.",
 	string(ladder.Rising):    "It is rising, a step at a time, since the audience can take more.",
-	string(ladder.Resting):   "The last rise was too much for the audience, so it waits before it tries again.",
+	string(ladder.Resting):   "It was lately too much for the audience, so it waits before it tries again.",
 	string(ladder.Limit):     "It is at your limit. The origin's most_kbps sets that.",
 	string(ladder.Origin):    "The origin's upload cannot seed more. Raise upload_mbps if its line allows.",
 	string(ladder.Supply):    "It is as much as the viewers' uploads can carry.",

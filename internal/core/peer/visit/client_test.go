@@ -21,6 +21,7 @@ type newcomer struct {
 	clock   clock.Clock
 	parents *parents.Table
 	silent  bool // the tracker has stopped answering
+	prompt  bool // it asks to be told of a fall in the supply
 }
 
 func arrive() *newcomer {
@@ -39,7 +40,7 @@ func (n *newcomer) run(d time.Duration, v visit.Viewer) (sent []wire.Hello) {
 			if sent = append(sent, m); n.silent {
 				continue
 			}
-			n.Answer(n.now, to, &wire.Introduction{Nonce: m.Nonce, Time: n.now, ComeBack: time.Minute, Newest: stream.Mark{Seq: 1, Due: script.Start + 8*s}})
+			n.Answer(n.now, to, &wire.Introduction{Nonce: m.Nonce, Time: n.now, ComeBack: time.Minute, Prompt: n.prompt, Newest: stream.Mark{Seq: 1, Due: script.Start + 8*s}})
 		}
 	}
 	return sent
@@ -52,6 +53,22 @@ func TestANewcomerAsksOnceAndThenAgainIfNoManifestComes(t *testing.T) {
 	}
 	if sent := n.run(3*s, visit.Viewer{}); len(sent) == 0 || sent[0].First {
 		t.Errorf("with no manifest, it sent %+v", sent)
+	}
+}
+
+func TestAViewerTellsOfEachFallInTheSupplyOnlyIfItIsAskedTo(t *testing.T) {
+	for prompt, want := range map[bool]int{false: 0, true: 1} {
+		n := arrive()
+		n.prompt = prompt
+		n.run(s, visit.Viewer{Supply: 1000})
+		if sent := len(n.run(s, visit.Viewer{Supply: 950})) + len(n.run(s, visit.Viewer{Supply: 2000})); sent > 0 {
+			t.Errorf("with no fall, it sent %d", sent)
+		}
+		for _, supply := range []float64{900, 600} {
+			if sent := n.run(s, visit.Viewer{Supply: supply}); len(sent) != want {
+				t.Errorf("asked to: %v. Of a fall to %v, it sent %+v", prompt, supply, sent)
+			}
+		}
 	}
 }
 

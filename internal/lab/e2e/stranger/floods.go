@@ -96,6 +96,32 @@ func (r *run) lieToTheCensus() string {
 	return fmt.Sprint(introduced.Load(), " reports")
 }
 
+// misstate has a hundred identities keep their seats in the census, and say that the mesh can carry some rate.
+func misstate(rate float64) func(*run) string {
+	return func(r *run) string {
+		var said atomic.Int64
+		hello := &wire.Hello{Stream: r.link.Stream.Tag(), Seeded: true, State: mesh.Playing, Layers: 1, Means: wire.Means{Supply: rate, Tide: rate}}
+		r.many(100, 100, func(_ int, from source) {
+			ws, err := from.visit(r, r.link, newKey())
+			if err != nil {
+				return
+			}
+			defer ws.CloseNow()
+			go func() {
+				for r.Err() == nil && say(ws, hello.Append(nil)) {
+					time.Sleep(3 * time.Second)
+				}
+			}()
+			for _, msg, err := ws.Read(r); err == nil; _, msg, err = ws.Read(r) {
+				if wire.Kind(msg[0]) == wire.KindIntroduction {
+					said.Add(1)
+				}
+			}
+		})
+		return fmt.Sprint(said.Load(), " reports")
+	}
+}
+
 // babble aims at the CPU: 70,000 of the shortest messages a second, and some Hellos, on a thousand sockets.
 func (r *run) babble() string {
 	const sockets, pings, every = 1000, 70, time.Second
