@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
@@ -12,11 +13,16 @@ const (
 
 	funcCountAt, unitsAt, valuesAt, funcsAt = 8, 40, 56, 64
 
-	stackSizesAt, filesAt, linesAt, extraCountAt, unitAt, firstLineAt, extrasAt = 16, 20, 24, 28, 32, 36, 44
+	stackSizesAt, filesAt, linesAt, extraCountAt, unitAt, firstLineAt, dataCountAt, extrasAt = 16, 20, 24, 28, 32, 36, 43, 44
+
+	// These are numbers of a function's extra lists, and of its data. The first says where a signal may preempt
+	// a goroutine, and WebAssembly has no signals. The others serve only to print the arguments in a trace.
+	unsafePoints, liveArguments      = 0, 3
+	argumentLayout, argumentLiveness = 5, 6
 )
 
 // dropLines blanks the tables that give each instruction's file and line, which are an eighth of the packed module.
-// A panic's trace still names its functions. What the collector and the scheduler read is left as it was.
+// A panic's trace still names its functions, but not their arguments. What the collector and the scheduler read is left as it was.
 func dropLines(segments []segment) error {
 	i := slices.IndexFunc(segments, func(s segment) bool { return bytes.Count(s.data, []byte(tableMagic)) == 1 })
 	if i < 0 {
@@ -40,7 +46,14 @@ func dropLines(segments []segment) error {
 		}
 		keep(number(f, stackSizesAt))
 		for extra := range number(f, extraCountAt) {
-			keep(number(f, extrasAt+4*extra))
+			if at := extrasAt + 4*extra; extra == unsafePoints || extra == liveArguments {
+				clear(f[at : at+4])
+			} else {
+				keep(number(f, at))
+			}
+		}
+		for datum := argumentLayout; datum <= argumentLiveness && datum < int(f[dataCountAt]); datum++ {
+			binary.LittleEndian.PutUint32(f[extrasAt+4*(number(f, extraCountAt)+datum):], math.MaxUint32) // which stands for none
 		}
 	}
 	return nil
