@@ -143,6 +143,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [what-the-bytes-mean](what-the-bytes-mean.md) | No reader goes by where a packet was cut, or by which copy of a playlist came last. |
 | [timed-data](timed-data.md) | SCTE-35, ID3 and date ranges travel as boxes in the base layer. |
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
+| [commentaries-and-subtitles](commentaries-and-subtitles.md) | The encoder finds both by itself. Subtitles ride in the base, and no commentary may hold up a picture. |
 | [one-reader-of-ladders](one-reader-of-ladders.md) | Encoding and passthrough share one reader, whose followers hold a track and not an address. |
 | [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
 | [the-feeds-clock](the-feeds-clock.md) | The feed's limits run on a clock that stands still, in tests, while ffmpeg works. |

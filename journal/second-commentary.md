@@ -2,6 +2,8 @@
 
 **This describes commit cf260e37, which is in the history but was never released.** See [the work that did not land](unreleased-work.md).
 
+The code of this entry is in commit cf260e37. [A later entry](commentaries-and-subtitles.md) supersedes what it says of flags, waits and exports.
+
 **Decided.** The encoder appends each further audio track to the base, in a box. The origin takes it out again, saves it with the segment, and signs its size and digest in the manifest's extras.
 A viewer who chooses it fetches it from a relay or the CDN as soon as the manifest comes. If it has not come when the segment is due, the main audio plays. The guide has the costs and limits.
 

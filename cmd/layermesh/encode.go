@@ -52,7 +52,9 @@ type encodeCmd struct {
 	// the clear. Turn it on if you hold the rights, with tickets to say who may watch. No gain was measured. See journal/one-reader-of-ladders.md.
 	Decrypt bool `help:"Broadcast a playlist that is encrypted with AES-128. It goes out in the clear, to whoever can watch."`
 
-	SoundTrack string `placeholder:"TRACK" help:"The sound track to broadcast: its number from 1, its language or its name (default: the one marked as the default, or else the first)."`
+	SoundTrack   string   `placeholder:"TRACK" help:"The main sound track: its number from 1, its language or its name (default: the one marked as the default, or else the first)."`
+	Commentaries []string `placeholder:"TRACK[=NAME]" help:"Up to 4 other sound tracks that viewers may choose, or none (default: each that names another language). They need a relay or a CDN."`
+	Subtitles    []string `placeholder:"TRACK[=NAME]" help:"Up to 8 tracks of subtitles to carry, or none (default: all that are text)."`
 
 	PassphraseFile string `placeholder:"FILE" help:"The file that holds SRT's passphrase, in place of the variable LAYERMESH_FEED_PASSPHRASE. A listener beyond this machine needs one."`
 	StreamKeyFile  string `placeholder:"FILE" help:"The same for RTMP's stream key, in place of LAYERMESH_FEED_STREAM_KEY."`
@@ -97,9 +99,12 @@ func (c *encodeCmd) Run(ctx context.Context) error {
 }
 
 func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) error {
-	if c.AsIs {
+	chooses := slices.ContainsFunc(slices.Concat(c.Commentaries, c.Subtitles), func(wish string) bool { return wish != feed.None })
+	if passes := c.Passthrough || len(c.Renditions) > 0; chooses && (c.AsIs || passes) {
+		return errors.New("--commentaries and --subtitles are only for a feed that is encoded here; leave them out")
+	} else if c.AsIs {
 		return c.carryAsIs(ctx, log)
-	} else if c.Passthrough || len(c.Renditions) > 0 {
+	} else if passes {
 		return c.passThrough(ctx, log)
 	}
 	for {
@@ -211,6 +216,7 @@ func (c *encodeCmd) consult(ctx context.Context, cfg *encode.Config, log *slog.L
 func (c *encodeCmd) source(cfg encode.Config) (f feed.Config, err error) {
 	f = feed.Config{FFmpeg: cfg.FFmpeg, Loop: c.Loop, Hurry: c.Preview != "", SoundTrack: c.SoundTrack, Size: cfg.Size, FPS: c.FPS, Meter: &c.meter}
 	f.Config = source.Config{Input: c.Input, Options: c.FFArgs, Listen: c.Listen, Live: c.Live, Film: c.Film, AnySender: c.AllowAnySender}
+	f.Commentaries, f.Subtitles = c.Commentaries, c.Subtitles
 	f.Decrypt = c.Decrypt || c.Preview != "" // from which nothing goes out
 	if f.Passphrase, err = secretFrom(c.PassphraseFile, source.PassphraseVariable); err != nil {
 		return f, fmt.Errorf("%w; give --passphrase-file a file that holds the passphrase", err)

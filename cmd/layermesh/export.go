@@ -48,6 +48,12 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(stdout, "%s: %s of video, %.1f MB, segments %d to %d\n", c.Out, export.Clock(result.Length), float64(result.Bytes)/1e6, result.Span.First, result.Span.Last)
+	for _, l := range result.Commentaries {
+		fmt.Fprintf(stdout, "commentary: %s (%s)\n", l.Name, l.Language)
+	}
+	for _, l := range result.Subtitles {
+		fmt.Fprintf(stdout, "subtitles: %s (%s)\n", l.Name, l.Language)
+	}
 	for _, hole := range result.Holes {
 		fmt.Fprintln(stdout, "hole:", hole)
 	}

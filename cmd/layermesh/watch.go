@@ -22,6 +22,8 @@ type watchCmd struct {
 	Video   videoFlags  `embed:""`
 	Tickets ticketFlags `embed:""`
 
+	SoundTrack string `placeholder:"TRACK" help:"A commentary to have in place of the main sound, by its name or its language. It needs a relay or a CDN."`
+
 	UploadMbps *float64 `placeholder:"N" xor:"share" help:"The most to upload (default: what the link is found to carry)."`
 	// NoUpload holds what a viewer sends to 15% of what it plays, plus 50 kbit/s. It is off because the mesh lives on its viewers' upload,
 	// and one who brings none waits longest when it is full. Turn it on where upload is metered. See journal/non-sharing-viewers.md.
@@ -54,7 +56,7 @@ func (c *watchCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if c.NoUpload {
 		upload = -1
 	}
-	cfg := watch.Config{Link: link, Tickets: tickets, Network: rtc.Config{
+	cfg := watch.Config{Link: link, Tickets: tickets, SoundTrack: c.SoundTrack, Network: rtc.Config{
 		Listen: c.UDP, ICE: slices.Concat(c.ICE, link.ICE), Public: c.PublicIP, Loopback: link.IsLocal(),
 	}}
 	cfg.Peer.Upload, cfg.Peer.Download = upload, download

@@ -121,7 +121,8 @@ type Receipt struct {
 // it gets a receipt or is told to drop it. One with no Feed has no segment, and only shows a receipt.
 type Handover struct {
 	Feed, Index string        // the encoder's run, and the segment's count in it
-	Layers      [][]byte      `json:"-"` // base first; never written to again
+	Layers      [][]byte      `json:"-"`         // base first; never written to again
+	Annexed     int           `json:",omitzero"` // so many of the last of those are not layers, but the [stream.Segment.Annex]
 	Extras      []byte        // as in [stream.Heading]
 	Ladder      []int         // the rates that the layers were made for, if the encoder says
 	Length      time.Duration // of the segment, if it says

@@ -73,7 +73,7 @@ func (l *Ledger) open(now mesh.Time, r *request) {
 			return
 		}
 		r.record = describe(SegmentID(h.Feed, h.Index), h.Layers, h.Extras)
-		r.Sizes = r.record.Sizes
+		r.Sizes, r.record.Annexed = r.record.Sizes, h.Annexed
 	}
 	r.came = now
 	l.requests = append(l.requests, r)

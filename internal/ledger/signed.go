@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/extras"
 )
 
 // A ledger can make its signatures again, but the key may be changed while video is waiting for the archive. So each video
@@ -29,10 +30,7 @@ func (d *disk) manifests(b *book, videos map[string][]byte) map[string]*stream.M
 }
 
 func (s slip) sign(cfg Config, video []byte) (stream.Segment, error) {
-	heading := s.Record.receipt(s.Format).heading()
-	heading.Extras = s.Record.Extras
-	layers, _ := cut(video, s.Record.Sizes)
-	return heading.Sign(cfg.Key, cfg.Name, layers)
+	return s.Record.sign(cfg, s.Record.receipt(s.Format).heading(), video)
 }
 
 // readSigned joins a video to its saved manifest, and checks it.
@@ -41,7 +39,7 @@ func readSigned(fs store.FS, id stream.Identity, r record, video []byte) (stream
 	if err != nil {
 		return stream.Segment{}, err
 	}
-	seg, err := id.Assemble(raw, video)
+	seg, err := extras.Assemble(id, raw, video)
 	if err == nil && seg.Mark() != r.Mark {
 		return stream.Segment{}, fmt.Errorf("the manifest of segment %d is from a save that was cut short", r.Seq)
 	}

@@ -58,16 +58,13 @@ func (g *signer) announce(f stream.Format, r record, video []byte) {
 	h := r.receipt(f).heading()
 	if r.After != nil {
 		for _, void := range r.After.voids(h.Format, r.Seq) {
-			g.sign(void, make([][]byte, len(h.Format.Ladder)))
+			g.tell(void.Sign(g.cfg.Key, g.cfg.Name, make([][]byte, len(h.Format.Ladder))))
 		}
 	}
-	layers, _ := cut(video, r.Sizes)
-	h.Extras = r.Extras
-	g.manifests[r.Seq] = g.sign(h, layers)
+	g.manifests[r.Seq] = g.tell(r.sign(g.cfg, h, video))
 }
 
-func (g *signer) sign(h stream.Heading, layers [][]byte) *stream.Manifest {
-	seg, err := h.Sign(g.cfg.Key, g.cfg.Name, layers)
+func (g *signer) tell(seg stream.Segment, err error) *stream.Manifest {
 	if err != nil {
 		return nil // the leader logs nothing that cannot be signed
 	}

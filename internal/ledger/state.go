@@ -68,6 +68,7 @@ type record struct {
 	stream.Mark
 	ID, Sum string // digests of the encoder's name for the segment, and of its bytes
 	Sizes   []int
+	Annexed int   `json:",omitzero"` // as in [Handover]
 	Ladder  []int `json:",omitzero"` // or none, in a log of release 0.3, while it is the state's
 	Began   mesh.Time
 	Clock   uint32
@@ -262,6 +263,16 @@ func describe(id string, layers [][]byte, extras []byte) record {
 // sum returns what Sum is if the chunks, joined, are the record's video.
 func (r record) sum(chunks ...[]byte) string {
 	return digest(append([][]byte{fmt.Appendf(nil, "%v %x\n", r.Sizes, r.Extras)}, chunks...)...)
+}
+
+// sign returns the record's segment, under a heading that lacks only the extras.
+func (r record) sign(cfg Config, h stream.Heading, video []byte) (stream.Segment, error) {
+	parts, _ := cut(video, r.Sizes)
+	layers := min(max(len(parts)-r.Annexed, 0), len(parts))
+	h.Extras = r.Extras
+	seg, err := h.Sign(cfg.Key, cfg.Name, parts[:layers])
+	seg.Annex = append(seg.Annex, parts[layers:]...)
+	return seg, err
 }
 
 // file names the file that holds the video.

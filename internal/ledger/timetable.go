@@ -67,7 +67,7 @@ func (l *Ledger) agree(f stream.Format, h *Handover) (stream.Format, error) {
 		f.Ladder = h.Ladder
 	}
 	f = WithLadder(f)
-	err := cmp.Or(f.Validate(), f.Fits(h.Layers), f.Allows(h.Coding))
+	err := cmp.Or(f.Validate(), f.Fits(h.Layers[:len(h.Layers)-min(max(h.Annexed, 0), len(h.Layers))]), f.Allows(h.Coding))
 	switch {
 	case len(h.Ladder) > 0 && !slices.Equal(h.Ladder, f.Ladder):
 		err = fmt.Errorf("its ladder is %v kbit/s, but this broadcast's is %v; encode to that, or begin another broadcast", h.Ladder, f.Ladder)

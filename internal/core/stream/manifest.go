@@ -213,7 +213,7 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 	pieces[ManifestPiece] = raw
 
 	m, err := decode(raw)
-	return Segment{m, pieces}, err
+	return Segment{Manifest: m, Pieces: pieces}, err
 }
 
 // Open implements [Verifier].

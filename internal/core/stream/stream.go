@@ -122,6 +122,8 @@ type Segment struct {
 	*Manifest
 	// Pieces is indexed by piece number: the signed manifest, then the blocks.
 	Pieces [][]byte
+	// Annex is what the extras vouch for, and the mesh does not carry. A part that is not held is empty, or beyond the end.
+	Annex [][]byte
 }
 
 // Layer returns the blocks of one layer in order. The base is layer 0.

@@ -13,8 +13,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"slices"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 )
 
 // A Source has some of the segments of some broadcasts.
@@ -111,14 +113,14 @@ func (u Union) Read(ctx context.Context, label Label, seq uint32) (stream.Segmen
 	return stream.Segment{}, worst
 }
 
-// A segment is stored and sent as the length of its signed manifest, in prefixLen bytes, then that manifest, and then its layers.
+// A segment is stored and sent as the length of its signed manifest, in prefixLen bytes, then that manifest, its layers, and any commentaries.
 const (
 	prefixLen     = 2
 	longestRecord = prefixLen + stream.MaxManifestLen + stream.MaxSegmentBytes
 )
 
 func encode(seg stream.Segment) []byte {
-	return bytes.Join(append([][]byte{binary.BigEndian.AppendUint16(nil, uint16(len(seg.Raw)))}, seg.Pieces...), nil)
+	return bytes.Join(slices.Concat([][]byte{binary.BigEndian.AppendUint16(nil, uint16(len(seg.Raw)))}, seg.Pieces, seg.Annex), nil)
 }
 
 // decode checks all of a segment, as a viewer would.
@@ -129,7 +131,7 @@ func decode(id stream.Identity, seq uint32, data []byte) (stream.Segment, error)
 	}
 	rest := bytes.NewBuffer(data[prefixLen:])
 	manifest := rest.Next(int(binary.BigEndian.Uint16(data)))
-	seg, err := id.Assemble(manifest, rest.Bytes())
+	seg, err := extras.Assemble(id, manifest, rest.Bytes())
 	if err != nil || seg.Seq != seq {
 		return damaged()
 	}

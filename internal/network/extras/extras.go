@@ -6,13 +6,18 @@ package extras
 import "encoding/binary"
 
 // The kinds of field.
-const kindLines = 1
+const (
+	kindLines = 1
+	kindSound = 2 // one for each track
+)
 
 // Extras is what a manifest says. Each part is optional.
 type Extras struct {
 	// Lines is the shorter side of each layer's picture, as far as they have one.
 	// It lets a viewer be offered a quality that it has never fetched.
 	Lines []int
+	// Sounds is empty unless the segment has a choice of sound.
+	Sounds []Sound
 }
 
 // Encode returns the bytes for a manifest.
@@ -23,6 +28,9 @@ func (e Extras) Encode() (b []byte) {
 	}
 	if lines != nil {
 		b = appendField(append(b, kindLines), lines)
+	}
+	for _, s := range e.Sounds {
+		b = appendField(append(b, kindSound), s.encode())
 	}
 	return b
 }
@@ -38,6 +46,8 @@ func Decode(b []byte) (e Extras) {
 			for e.Lines = nil; len(field) >= 2; field = field[2:] {
 				e.Lines = append(e.Lines, int(binary.BigEndian.Uint16(field)))
 			}
+		} else if b[0] == kindSound && len(e.Sounds) <= MaxCommentaries {
+			e.Sounds = append(e.Sounds, decodeSound(field))
 		}
 		b = rest
 	}

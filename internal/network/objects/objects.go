@@ -3,8 +3,11 @@
 //	/objects/TAG/1234.manifest      the signed manifest of segment 1234
 //	/objects/TAG/2/1234.layer       its second layer, whole
 //	/objects/TAG/17/1234.block      its piece 17 alone
+//	/objects/TAG/1/1234.sound       its first commentary
 //	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
+//	/hls/TAG/v1/11/1234-RUN.ts      its first commentary likewise: see [MainSound]
+//	/hls/TAG/v1/1/1234-RUN.vtt      and its first track of subtitles
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
@@ -30,6 +33,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 )
 
 const (
@@ -59,7 +63,18 @@ const (
 	Layer    Kind = ".layer"
 	Block    Kind = ".block"
 	News     Kind = ".news"
+	Sound    Kind = ".sound"
 	HLS      Kind = ".ts"
+	WebVTT   Kind = ".vtt"
+)
+
+// ForHLS reports whether it is of an object that a playlist names.
+func (k Kind) ForHLS() bool { return k == HLS || k == WebVTT }
+
+// The segments of HLS that have only sound are numbered on from the layers. The commentaries follow these two, which stand in for them.
+const (
+	Silence = stream.MaxLayers + 1 + iota
+	MainSound
 )
 
 // Object is one part of a broadcast.
@@ -67,7 +82,7 @@ type Object struct {
 	Kind Kind
 	Seq  uint32
 	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
-	// A block has its piece number here.
+	// A block has its piece number here, and a commentary or a track of subtitles its number from 1.
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -83,7 +98,7 @@ type Names struct {
 
 // Folder returns the path, ending in a slash, under which all objects of a kind are.
 func (n Names) Folder(k Kind) string {
-	if k == HLS {
+	if k.ForHLS() {
 		return fmt.Sprintf("/hls/%016x/", n.Tag)
 	}
 	return fmt.Sprintf("/objects/%016x/", n.Tag)
@@ -122,8 +137,12 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 		least, most = 1, stream.MaxLayers
 	case Block:
 		least, most = 1, stream.MaxPieces-1
+	case Sound:
+		least, most = 1, extras.MaxCommentaries
 	case HLS:
-		most = stream.MaxLayers
+		most = MainSound + extras.MaxCommentaries
+	case WebVTT:
+		most = extras.MaxSubtitles
 	default:
 		return Object{}, false
 	}
@@ -136,7 +155,7 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 	if most > 0 {
 		o.Layer, _ = strconv.Atoi(path.Base(folder))
 	}
-	if o.Kind == HLS {
+	if o.Kind.ForHLS() {
 		ms, _ := strconv.ParseUint(run, 36, 43)
 		o.Run = mesh.Time(ms) * time.Millisecond
 	} else if period, _ := strconv.ParseUint(run, 10, 32); period%PassSegments == 0 {
@@ -175,9 +194,9 @@ func (n Names) Pass(seq uint32) Pass {
 func (p Pass) Name(o Object) string {
 	name := fmt.Sprint(o.Seq)
 	switch o.Kind {
-	case Layer, Block:
+	case Layer, Block, Sound:
 		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
-	case HLS:
+	case HLS, WebVTT:
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))
 	}
 	if len(p) > 0 && o.Kind != News {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -23,12 +24,14 @@ const (
 	spent  = "this server has no upload to spare for older video"
 )
 
+var keptKinds = []objects.Kind{objects.Manifest, objects.Layer, objects.Sound}
+
 // Past is the older video that a server has, or can get. Its methods are called from any goroutine.
 type Past interface {
 	Reach(context.Context) objects.Reach
-	// Find returns a manifest or a layer. The error is [os.ErrNotExist] if there is none, and any other if it may be had later.
+	// Find returns a manifest, a layer or a commentary. The error is [os.ErrNotExist] if there is none, and any other if it may be had later.
 	Find(context.Context, objects.Object) ([]byte, error)
-	// Allow is as [Config.Allow]. A manifest counts as the base.
+	// Allow is as [Config.Allow]. Anything but a layer counts as the base.
 	Allow(r *http.Request, layer, bytes int) bool
 }
 
@@ -69,7 +72,7 @@ func (s *Server) ServePast(past Past) http.Handler {
 			}
 		case !named && names.Secret != nil:
 			refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
-		case o.Kind != objects.Manifest && o.Kind != objects.Layer, o.Period != 0:
+		case !slices.Contains(keptKinds, o.Kind), o.Period != 0:
 			refuse(w, never, "there is no such object", http.StatusNotFound)
 		case !reach.Has(o.Seq):
 			deny(briefly, "that segment is out of reach")
@@ -101,7 +104,11 @@ func keptFor(life time.Duration) string {
 }
 
 func (s *Server) serveOlder(w http.ResponseWriter, r *http.Request, past Past, o objects.Object, caching string) {
-	if !past.Allow(r, max(o.Layer, 1), 0) {
+	layer := 1
+	if o.Kind == objects.Layer {
+		layer = o.Layer
+	}
+	if !past.Allow(r, layer, 0) {
 		Later(w, spent)
 		return
 	}

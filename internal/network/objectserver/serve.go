@@ -35,7 +35,7 @@ type Config struct {
 	Rule  ticket.Rule
 	// Clock returns the name of the origin's clock and bounds on what it shows, if those are known. It is called from any goroutine.
 	Clock func() (name uint32, earliest, latest mesh.Time, known bool)
-	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1.
+	// Allow, if set, is asked whether there is room to send so many bytes of a layer. The base is 1, and so is a commentary.
 	// A request for a whole layer is first asked about with no bytes, so that none is held only to be refused.
 	Allow func(r *http.Request, layer, bytes int) bool
 }
@@ -57,7 +57,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case !named && names.Secret != nil:
 		refuse(w, never, "this broadcast needs a ticket", http.StatusForbidden)
 	// With another spelling of an address, a stranger could draw the same bytes past a cache again and again.
-	case !named || o.Kind == objects.HLS || r.URL.RawPath != "" || r.URL.RawQuery != "" || r.URL.ForceQuery:
+	case !named || o.Kind.ForHLS() || r.URL.RawPath != "" || r.URL.RawQuery != "" || r.URL.ForceQuery:
 		refuse(w, never, "there is no such object", http.StatusNotFound)
 	case o.Kind == objects.News:
 		s.serveNews(w, r, o)

@@ -13,6 +13,7 @@ import (
 
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/objects"
 )
 
@@ -40,6 +41,7 @@ type segment struct {
 	stream.Segment
 	have   stream.Set
 	layers [stream.MaxLayers][]byte // each is joined when it is first asked for
+	sounds [extras.MaxCommentaries][]byte
 	came   time.Time
 }
 
@@ -67,7 +69,7 @@ func (s *Server) SetSecret(secret []byte) {
 	s.names.Secret = secret
 }
 
-// Add takes a segment's manifest, and whichever of its blocks are not nil.
+// Add takes a segment's manifest, and whichever of its blocks and commentaries are not nil.
 func (s *Server) Add(signed stream.Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -77,7 +79,23 @@ func (s *Server) Add(signed stream.Segment) {
 			held.Pieces[piece], held.have = data, held.have|stream.Only(piece)
 		}
 	}
+	for i, track := range signed.Annex[:min(len(signed.Annex), len(held.sounds))] {
+		if len(track) > 0 {
+			held.sounds[i] = track
+		}
+	}
 	s.wake()
+}
+
+// Annex returns what is here of a segment's [stream.Segment.Annex], with a place for every part that it could have.
+func (s *Server) Annex(seq uint32) [][]byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var sounds [extras.MaxCommentaries][]byte
+	if held := s.segments[seq]; held != nil {
+		sounds = held.sounds
+	}
+	return sounds[:]
 }
 
 // AddBlock takes one block of a segment.
@@ -161,6 +179,8 @@ func (s *Server) find(o objects.Object) (body []byte, layer int, ok bool) {
 	case held == nil:
 	case o.Kind == objects.Manifest:
 		return held.Raw, 0, true
+	case o.Kind == objects.Sound && held.sounds[o.Layer-1] != nil:
+		return held.sounds[o.Layer-1], 1, true
 	case o.Kind == objects.Block && held.have.Has(o.Layer):
 		return held.Pieces[o.Layer], held.LayerOf(o.Layer) + 1, true
 	case o.Kind == objects.Layer && o.Layer <= len(held.Sizes) && held.Upto(o.Layer)&^held.Upto(o.Layer-1)&^held.have == 0:

@@ -159,17 +159,9 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, wish 
 	if r.lot < s.allowance.NoReplays {
 		return seg, errBusy
 	}
-	id := r.c.v.link.Stream
-	pass, err := r.pass(stop, s, seq)
-	if err != nil {
+	var pass objects.Pass
+	if seg.Manifest, pass, err = r.manifestFrom(stop, s, seq); err != nil {
 		return seg, err
-	}
-	raw, err := r.get(stop, s, pass.Name(objects.Object{Kind: objects.Manifest, Seq: seq}), stream.MaxManifestLen, 0)()
-	if err != nil {
-		return seg, err
-	}
-	if seg.Manifest, err = id.Open(raw); err != nil || seg.Seq != seq {
-		return seg, ErrDamaged
 	}
 	most := min(wish.Layers, seg.Format.Within(wish.Kbps))
 	for most > 1 && seg.Format.Rate(most)-seg.Format.Rate(1) > s.allowance.Upper {
@@ -184,6 +176,24 @@ func (r *Recaller) segmentFrom(stop <-chan struct{}, s server, seq uint32, wish 
 		seg.Held = most
 	}
 	return seg, err
+}
+
+// manifestFrom returns a segment's, checked, and its pass.
+func (r *Recaller) manifestFrom(stop <-chan struct{}, s server, seq uint32) (*stream.Manifest, objects.Pass, error) {
+	o := objects.Object{Kind: objects.Manifest, Seq: seq}
+	pass, err := r.pass(stop, s, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	raw, err := r.get(stop, s, pass.Name(o), stream.MaxManifestLen, 0)()
+	if err != nil {
+		return nil, nil, err
+	}
+	m, err := r.c.v.link.Stream.Open(raw)
+	if err != nil || m.Seq != seq {
+		return nil, nil, ErrDamaged
+	}
+	return m, pass, nil
 }
 
 // layersFrom fills in so many of a segment's lowest layers, and returns how many of them came.
@@ -213,9 +223,13 @@ func (r *Recaller) layersFrom(stop <-chan struct{}, s server, pass objects.Pass,
 	return layers, err
 }
 
-// pass returns that of a segment, which is empty at an open broadcast.
-func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass objects.Pass, _ error) {
+// pass returns that of an object, which is empty at an open broadcast. A live one has a period.
+func (r *Recaller) pass(stop <-chan struct{}, s server, o objects.Object) (pass objects.Pass, _ error) {
 	v, proof := r.c.v, ""
+	find, key, from := objects.Passes.ForPast, o.Seq, strconv.Itoa(int(o.Seq))+"/"
+	if o.Period != 0 {
+		find, key, from = objects.Passes.For, o.Period, ""
+	}
 	if v.link.Issuer == nil {
 		return nil, nil
 	}
@@ -224,7 +238,7 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 			return
 		}
 		// A proof works for whoever is sent it, and anyone can write a link.
-		if pass = r.passes[s.address].ForPast(seq); pass == nil && s.signed {
+		if pass = find(r.passes[s.folder+s.suffix], key); pass == nil && s.signed {
 			proof = v.endpoint.ProveTicket(now, r.c.names)
 		}
 	})
@@ -233,9 +247,9 @@ func (r *Recaller) pass(stop <-chan struct{}, s server, seq uint32) (pass object
 	} else if proof == "" {
 		return nil, ErrUnavailable
 	}
-	passes, err := r.get(stop, s, objects.PassesName+strconv.Itoa(int(seq))+"/"+proof, objects.MaxPassesLen, 0)()
-	v.loop.Do(func(mesh.Time) { r.passes[s.address] = passes })
-	return objects.Passes(passes).ForPast(seq), err
+	passes, err := r.get(stop, s, objects.PassesName+from+proof, objects.MaxPassesLen, 0)()
+	v.loop.Do(func(mesh.Time) { r.passes[s.folder+s.suffix] = passes })
+	return find(passes, key), err
 }
 
 // get makes a request, and returns the step that waits for its answer.
@@ -261,7 +275,7 @@ func (r *Recaller) get(stop <-chan struct{}, s server, name string, limit int, l
 			r.fetched(s.carrier, len(reply.Body))
 			return reply.Body, nil
 		case 403: // the server has another secret now
-			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.address) })
+			r.c.v.loop.Do(func(mesh.Time) { delete(r.passes, s.folder+s.suffix) })
 		case 404:
 			return nil, ErrGone
 		case 429, 503:

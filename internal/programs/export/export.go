@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
@@ -84,6 +85,8 @@ type Result struct {
 	Length   time.Duration
 	Bytes    int64
 	Holes    []Hole
+	// These are the file's tracks besides the pictures and the main sound.
+	Commentaries, Subtitles []extras.Label
 	// Unproved is why there may have been more than the file and its holes, or nil.
 	Unproved error
 	// Open says that more may yet be broadcast.
@@ -271,6 +274,7 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 		return Result{}, err
 	}
 	w.Bytes = w.movie.Size()
+	w.Commentaries, w.Subtitles = w.movie.Tracks()
 	return w.Result, file.Sync()
 }
 
@@ -341,7 +345,7 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 		w.Holes = append(w.Holes, Hole{At: w.Length, Length: seg.Omitted, Cause: LeftOut})
 	}
 	w.last = seg.Manifest
-	if err := w.movie.Add(media.Layers(seg, layer)); errors.Is(err, media.ErrNotVideo) {
+	if err := w.movie.AddWith(media.Layers(seg, layer), extras.Sounds(seg.Heading), seg.Annex); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
 		return nil
 	} else if err != nil {

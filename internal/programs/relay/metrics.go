@@ -17,7 +17,7 @@ type televisions [stream.MaxLayers + 1]atomic.Int64
 func (t *televisions) counting(names func() objects.Names, allow func(*http.Request, int) bool) func(*http.Request, int) bool {
 	return func(r *http.Request, bytes int) bool {
 		allowed, part := allow(r, bytes), r.Header.Get("Range")
-		if o, ok := names().Parse(r.URL.Path); ok && allowed && r.Method == http.MethodGet && (part == "" || strings.HasPrefix(part, "bytes=0-")) {
+		if o, ok := names().Parse(r.URL.Path); ok && o.Kind == objects.HLS && o.Layer < len(t) && allowed && r.Method == http.MethodGet && (part == "" || strings.HasPrefix(part, "bytes=0-")) {
 			t[o.Layer].Add(1)
 		}
 		return allowed

@@ -8,6 +8,7 @@
 //	objects.go  serving the video over HTTPS
 //	places.go   which viewers are served so, and which wait
 //	rewind.go   older video, for viewers who rewind and for catchup.go
+//	commentary.go  the sound that the mesh does not carry
 //	link.go     how much its link really carries
 //
 // The viewers' side is in package cdn, and docs/relays.md explains the whole.
@@ -25,6 +26,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
@@ -106,6 +109,7 @@ type Relay struct {
 	places      *places
 	memory      *memory
 	visitors    visitors
+	sounds      singleflight.Group
 	source      *source // which belongs to the viewer's loop
 }
 
@@ -131,7 +135,7 @@ func (h *Host) Carry(cfg Stream, log *slog.Logger) *Relay {
 		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(upload, runtime.GOMAXPROCS(0)),
 	}
 	r.source = &source{
-		Identity: link.Stream, now: node.Now, opened: r.hls.Learn,
+		Identity: link.Stream, now: node.Now, opened: r.opened,
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.visitors.came = map[string]time.Time{}
@@ -282,6 +286,7 @@ func (r *Relay) packageHLS(ctx context.Context) {
 	for {
 		select {
 		case play := <-r.plays:
+			play.Segment.Annex = r.source.objects.Annex(play.Seq)
 			r.memory.add(play.Segment, play.Held)
 			if err := r.hls.Add(play.Segment, play.Held); err != nil {
 				once.Do(func() { r.log.Warn("cannot serve this stream as HLS", "segment", play.Seq, "error", err) })

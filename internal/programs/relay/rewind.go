@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
 )
@@ -68,6 +69,11 @@ func (m *memory) add(seg stream.Segment, layers int) {
 	for j := range layers {
 		m.keep(objects.Object{Kind: objects.Layer, Seq: seg.Seq, Layer: j + 1}, bytes.Join(seg.Layer(j), nil))
 	}
+	for i, track := range seg.Annex {
+		if track != nil {
+			m.keep(objects.Object{Kind: objects.Sound, Seq: seg.Seq, Layer: i + 1}, track)
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.reach.First > 0 { // so that the reach grows while the origin is away
@@ -113,7 +119,7 @@ func (m *memory) Reach(ctx context.Context) objects.Reach {
 			if m.reachAge() <= reachEvery { // another has just asked
 				return nil, nil
 			}
-			body, err := m.pull(objects.ReachName, func(body []byte) bool { return len(body) == objects.ReachLen })
+			body, err := m.pull(objects.PastName+objects.ReachName, func(body []byte) bool { return len(body) == objects.ReachLen })
 			m.mu.Lock()
 			defer m.mu.Unlock()
 			if m.reached, m.sure = time.Now(), err == nil; m.sure {
@@ -149,19 +155,24 @@ func (m *memory) Find(ctx context.Context, o objects.Object) ([]byte, error) {
 			m.order.MoveToFront(held)
 			return held.Value.(keepsake).body, nil
 		}
-		name := m.names.Name(o)
 		m.mu.Unlock()
 		sound, err := m.test(ctx, o)
 		if err != nil {
 			return []byte(nil), err
 		}
-		body, err := m.pull(name, sound)
+		body, err := m.pull(objects.PastName+m.name(o), sound)
 		if err == nil {
 			m.keep(o, body)
 		}
 		return body, err
 	})
 	return body.([]byte), err
+}
+
+func (m *memory) name(o objects.Object) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.names.Name(o)
 }
 
 // test returns the way to tell that an object is what was signed. Caches keep it for hours, so nothing else may be passed on.
@@ -173,6 +184,12 @@ func (m *memory) test(ctx context.Context, o objects.Object) (sound func([]byte)
 		}, nil
 	}
 	seg, err := m.manifest(ctx, o.Seq)
+	if err == nil && o.Kind == objects.Sound {
+		if all := extras.Commentaries(seg.Heading); o.Layer <= len(all) {
+			return all[o.Layer-1].Is, nil
+		}
+		return nil, os.ErrNotExist
+	}
 	return func(body []byte) bool { return objects.Fill(m.id, seg, o.Layer, body) }, err
 }
 
@@ -204,7 +221,7 @@ func (m *memory) base(ctx context.Context, seq uint32) (stream.Segment, error) {
 // pull asks each origin in turn for an answer that is sound. An object does not exist if one says so, and none may have it.
 func (m *memory) pull(name string, sound func([]byte) bool) ([]byte, error) {
 	m.mu.Lock()
-	origins, path := m.origins, m.names.Folder(objects.Layer)+objects.PastName+name
+	origins, path := m.origins, m.names.Folder(objects.Layer)+name
 	m.mu.Unlock()
 	denied, unsure := false, false
 	for i, origin := range origins {

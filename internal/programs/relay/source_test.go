@@ -29,7 +29,7 @@ func newFeed() *feed {
 	public, key, _ := ed25519.GenerateKey(nil)
 	f := &feed{at: time.Hour, key: key, signed: format}
 	f.source = &source{
-		Identity: stream.Identity{Key: public}, objects: objectserver.New(objectserver.Config{}), now: func() mesh.Time { return f.at }, opened: func(stream.Heading) {},
+		Identity: stream.Identity{Key: public}, objects: objectserver.New(objectserver.Config{}), now: func() mesh.Time { return f.at }, opened: func(*stream.Manifest) {},
 	}
 	f.clock.Observe(f.at, f.at, f.at)
 	f.next(1, true)

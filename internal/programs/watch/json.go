@@ -12,7 +12,9 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/programs/explain"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
 
@@ -34,6 +36,9 @@ type PlayLine struct {
 
 	Timed []TimedLine `json:"timed,omitempty"`
 
+	SoundTrack string    `json:"sound_track,omitempty"` // the name of the one that was played, if there is a choice
+	Subtitles  []CueLine `json:"subtitles,omitempty"`
+
 	Unwritten bool `json:"unwritten,omitempty"` // it came in time, but could not be given to the player
 }
 
@@ -44,6 +49,15 @@ type TimedLine struct {
 	Data     []byte     `json:"data"`
 	// ElapsedMs is set only for a break whose start was missed. It is how long before the segment that was.
 	ElapsedMs int64 `json:"elapsed_ms,omitempty"`
+}
+
+// CueLine is a segment's part of a subtitle.
+type CueLine struct {
+	Track    string `json:"track"`
+	Language string `json:"language"`
+	FromMs   int64  `json:"from_ms"` // from the segment's first picture
+	ToMs     int64  `json:"to_ms"`
+	Text     string `json:"text"`
 }
 
 // MissedLine is a deadline that came with no word of whether a segment was made for it.
@@ -116,6 +130,14 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 		}
 		for _, e := range timed.Events(base) {
 			line.Timed = append(line.Timed, TimedLine{Type: e.Kind, OffsetMs: e.At.Milliseconds(), Data: e.Data})
+		}
+		for _, track := range media.ReadSubtitles(base) {
+			for _, c := range track.Cues {
+				line.Subtitles = append(line.Subtitles, CueLine{track.Name, track.Language, c.From.Milliseconds(), c.To.Milliseconds(), c.Text})
+			}
+		}
+		if sounds := extras.Sounds(p.Segment.Heading); len(sounds) > 0 {
+			line.SoundTrack = sounds[len(p.Segment.Annex)].Name
 		}
 		line.DueMs, line.SHA256 = p.Segment.Due.Milliseconds(), hex.EncodeToString(digest.Sum(nil))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/network/extras"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/explain"
 )
@@ -25,6 +26,7 @@ type text struct {
 
 	teller         explain.Teller
 	news           [5]string // as last given
+	sound          string    // likewise
 	seq            uint32
 	layers, ladder int
 
@@ -37,6 +39,7 @@ type text struct {
 func (t *text) Play(_ mesh.Time, p peer.Play) error {
 	if p.Layers > 0 {
 		t.ladder = len(p.Segment.Sizes)
+		t.tellSound(p)
 	} else if t.layers > 0 && isUnwritten(p) {
 		t.line(fmt.Sprintf("Skipping from segment %d, which came in time, but could not be given to the player.", p.Seq), "\n")
 	} else if t.layers > 0 && p.Unused != 0 {
@@ -46,6 +49,21 @@ func (t *text) Play(_ mesh.Time, p peer.Play) error {
 	}
 	t.seq, t.layers = p.Seq, p.Layers
 	return nil
+}
+
+// tellSound says which track is being played whenever that changes, as it does while a commentary is not coming.
+func (t *text) tellSound(p peer.Play) {
+	var names []string
+	for _, s := range extras.Sounds(p.Segment.Heading) {
+		names = append(names, s.Name)
+	}
+	if names == nil {
+		return
+	}
+	if sound := fmt.Sprintf("The sound is %q. With a relay or a CDN, --sound-track chooses from %q.", names[len(p.Segment.Annex)], names); sound != t.sound {
+		t.sound = sound
+		t.line(sound, "\n")
+	}
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {

@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -25,21 +26,24 @@ type Segment struct {
 
 // encoder deals frames to its workers, and gathers what they make into segments.
 type encoder struct {
-	reel      *Reel
-	cadence   media.Cadence
-	log       *slog.Logger
-	ungrouped bool
-	runUp     runUp       // only for gathering
-	crew      *crew       // only for dealing
-	spare     *spareMeter // only for gathering; nil if the ladder is fixed
-	sound     *worker
-	dealt     chan dealt
-	dog       watchdog
+	reel       *Reel
+	cadence    media.Cadence
+	log        *slog.Logger
+	ungrouped  bool
+	runUp      runUp       // only for gathering
+	crew       *crew       // only for dealing
+	spare      *spareMeter // only for gathering; nil if the ladder is fixed
+	sound      *worker
+	voices     []*voice // only for dealing
+	startSound func() *worker
+	dealt      chan dealt
+	dog        watchdog
 }
 
 // dealt is a segment whose frames have all gone to the workers.
 type dealt struct {
 	plan
+	others
 	// The rest passes through no worker.
 	captions [][]byte // of each frame
 	events   []timed.Event
@@ -63,7 +67,8 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 		e.spare = &spareMeter{share: usualSpare}
 	}
 	start := func(args []string) *worker { return startWorker(ctx, group, &e.dog, c.FFmpeg, args) }
-	e.sound, e.crew = start(c.soundArguments()), newCrew(c, cadence, log, start)
+	e.startSound = func() *worker { return start(c.soundArguments()) }
+	e.sound, e.crew = e.startSound(), newCrew(c, cadence, log, start)
 	group.Go(func() error { return e.deal(ctx) })
 	group.Go(func() error { return e.gather(ctx, emit) })
 	go e.dog.watch(ctx, c.Clock, fail)
@@ -77,7 +82,9 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 func (e *encoder) deal(ctx context.Context) error {
 	defer func() {
 		e.crew.dismiss()
-		close(e.sound.in)
+		for _, w := range e.sounds() {
+			close(w.in)
+		}
 		close(e.dealt)
 		e.dog.draining.Store(true)
 	}()
@@ -87,7 +94,10 @@ func (e *encoder) deal(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if !ok { // the last packet reaches beyond the last picture
-			return send(ctx, e.sound.in, make([]byte, media.PacketSamples*media.SampleLen))
+			for _, w := range e.sounds() {
+				send(ctx, w.in, make([]byte, media.PacketSamples*media.SampleLen)) // which fails only with the context
+			}
+			return ctx.Err()
 		}
 		if err := e.dealSegment(ctx, n, first); err != nil {
 			return err
@@ -103,7 +113,11 @@ func (e *encoder) next(ctx context.Context) (media.Frame, bool) {
 
 // dealSegment deals the n'th, which begins with a frame that is in hand.
 func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error {
-	d := dealt{plan: e.crew.next(), moment: f.Moment}
+	o, err := e.begin(ctx, n, f)
+	if err != nil {
+		return err
+	}
+	d := dealt{plan: e.crew.next(), others: o, moment: f.Moment}
 	for i := range e.cadence.Frames {
 		if i > 0 {
 			f = e.after(ctx, f)
@@ -111,7 +125,7 @@ func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error
 		if err := send(ctx, e.sound.in, e.soundOf(f, n*int64(e.cadence.Frames)+int64(i))); err != nil {
 			return err
 		}
-		if err := d.show(ctx, i, f.Picture); err != nil {
+		if err := cmp.Or(d.show(ctx, i, f.Picture), e.dealOthers(ctx, &d.others, f, n, i)); err != nil {
 			return err
 		}
 		d.note(f, time.Duration(e.cadence.Ticks(int64(i), int64(time.Second))))
@@ -199,7 +213,8 @@ func (e *encoder) segment(ctx context.Context, n int64, d dealt) (Segment, error
 	if e.spare != nil {
 		s.Ladder = e.spare.correct(s, d.group)
 	}
-	return s, nil
+	layers[0], err = e.appendOthers(ctx, layers[0], n, d.others, t)
+	return s, err
 }
 
 // packets returns the sound that begins within the n'th segment.
@@ -213,9 +228,13 @@ func (e *encoder) packets(ctx context.Context, n int64) (media.Track, error) {
 		}
 	}
 	t, err := e.sound.take(ctx, int(before(n+1)-before(n)))
-	t.Scale, t.Start = media.SampleRate, uint64(before(n)*media.PacketSamples)
+	return timeSound(t, uint64(before(n)*media.PacketSamples)), err
+}
+
+func timeSound(t media.Track, start uint64) media.Track {
+	t.Scale, t.Start = media.SampleRate, start
 	for _, s := range t.Samples {
 		s.Duration = media.PacketSamples
 	}
-	return t, err
+	return t
 }

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/network/extras"
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/ffmpeg"
@@ -43,13 +44,20 @@ const (
 	counted = "setts=pts=PTS:dts=(N-1e11)/TB"
 )
 
+// asMatroska has each packet written at once, with its time as it stands.
+var asMatroska = fmt.Sprint("-max_interleave_delta 1 -avoid_negative_ts disabled -f matroska -live 1 -write_crc32 0 -cluster_size_limit 0 -flush_packets 1 -output_ts_offset ", zeroMs/1000)
+
 // run is the decoding of one opening. Pictures and sound each have a decoder of their own, so that neither can hold up the other.
 type run struct {
 	*feed
 	source.Opening
 	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
 	stop, hangUp context.CancelCauseFunc
-	tracks       [2]track
+	tracks       [2 + extras.MaxCommentaries]track // by their kinds
+	sounds       picker                            // only for whoever lists them
+	labels       atomic.Pointer[[]extras.Label]    // of those
+	words        atomic.Pointer[subtitles]
+	awaitedWords bool
 	opened       time.Time
 	cues         timed.Queue
 	came         demux.Arrivals
@@ -60,13 +68,14 @@ type run struct {
 	near         atomic.Int64 // the last time that was unwrapped
 	gained       atomic.Bool  // a sound track has just been listed
 	allRead      atomic.Bool
-	deafFor      time.Duration // see [run.listen]
-	jammed       atomic.Bool   // the source is waiting for room for its sound
+	jammed       atomic.Bool // the source is waiting for room for its sound
 }
 
 type track struct {
 	coded   chan piece
-	ahead   []piece // taken from that by [run.fieldHeight]
+	ahead   []piece       // taken from that by [run.fieldHeight]
+	apart   bool          // it is a commentary with a reader of its own, which ends it
+	deafFor time.Duration // see [run.listen]
 	begun   atomic.Bool
 	input   atomic.Value // the pipe to its decoder
 	kill    atomic.Pointer[context.CancelFunc]
@@ -87,11 +96,15 @@ func (r *run) together() bool { return r.Read == nil && !r.Finite }
 func (r *run) prepare() {
 	r.opened, r.part = time.Now(), r.source.Part()
 	r.near.Store(tsWrap / 2) // so the first time is left as it is, in case the other track is MP4
-	for kind, ahead := range map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()] {
-		t := &r.tracks[kind]
-		t.coded, t.decoded = make(chan piece, map[bool]int{false: mostPieces, true: mostPackets}[r.Pace == source.Pushed]), make(chan block, ahead)
+	for kind := range r.tracks {
+		t, pieces := &r.tracks[kind], mostPieces
+		if r.Pace == source.Pushed || demux.Kind(kind) > demux.Sound {
+			pieces = mostPackets
+		}
+		ahead := map[bool][]int{false: {2, 1 << 10}, true: {MostFPS / 2, 1 << 14}}[r.together()]
+		t.coded, t.decoded = make(chan piece, pieces), make(chan block, ahead[min(kind, 1)])
 		t.sieve = sieve{pass: func(b block) {
-			if demux.Kind(kind) == demux.Sound || r.place(&b) {
+			if demux.Kind(kind) != demux.Picture || r.place(&b) {
 				send(r.ctx, t.decoded, b)
 			}
 		}}
@@ -101,7 +114,7 @@ func (r *run) prepare() {
 // decode gives the pacer all that there is in the opening, and then ends that.
 func (r *run) decode(p *pacer) error {
 	var running sync.WaitGroup
-	var failures [2]error
+	var failures [len(r.tracks)]error
 	start := func(kind demux.Kind, decode func() error) {
 		running.Go(func() {
 			failures[kind] = decode()
@@ -112,35 +125,35 @@ func (r *run) decode(p *pacer) error {
 	read := make(chan error, 1)
 	switch {
 	case r.Read != nil:
-		go func() {
-			read <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Cues: &r.cues, Came: &r.came})
-			r.allRead.Store(true)
-			close(r.tracks[demux.Picture].coded)
-			close(r.tracks[demux.Sound].coded)
-		}()
-		start(demux.Sound, func() error { return r.follow(demux.Sound) })
-		start(demux.Picture, func() error { return r.follow(demux.Picture) })
+		go r.read(read)
+		for kind := range demux.Kind(len(r.tracks)) {
+			start(kind, func() error { return r.follow(kind) })
+		}
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, slices.Concat(r.Args, r.pictureOptions("V:0", 0), r.soundOptions("a:0?")), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat(r.Args, r.pictureOptions("V:0", 0), r.soundOptions("a:0?")), nil, tell(r.Opening))
 		})
 	default:
+		var listing sync.WaitGroup
+		listing.Go(func() { r.decodeSubtitles(&running) })
 		stream, colours := r.list()
 		pictures := r.pictureOptions("V:0", r.storedFieldHeight())
 		sound := r.Opening
 		if i := r.choose(r.Tracks); i >= 0 {
 			sound, stream = r.Sounds[i], "a:0"
 		}
+		listing.Wait()
+		r.decodeCommentaries(start)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
 		start(demux.Sound, func() error {
-			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
 		})
 		start(demux.Picture, func() error {
-			return r.ffmpeg(r.ctx, slices.Concat([]string{"-copyts"}, colours, r.Args, pictures), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, colours, r.Args, pictures), nil, tell(r.Opening))
 		})
 	}
-	p.play(r.ctx, r.tracks[demux.Picture].decoded, r.tracks[demux.Sound].decoded)
+	r.play(p)
 	// The end of r.ctx may have stopped the decoders, and not yet have reached r.call.
 	why := cmp.Or(context.Cause(r.call), context.Cause(r.ctx))
 	if len(read) > 0 {
@@ -176,15 +189,18 @@ func (r *run) hasInput(kind demux.Kind) bool {
 	return r.Read == nil && !r.source.Waiting() || r.allRead.Load() || len(t.coded) > 0 || ffmpeg.Unread(t.input.Load()) > 0
 }
 
-// listen takes each frame of a live feed. It has the sound's decoder replaced if that leaves its input unread through a long silence.
-func (r *run) listen(length time.Duration, silent bool) {
-	t := &r.tracks[demux.Sound]
-	if r.deafFor += length; !silent || len(t.decoded) > 0 || !r.hasInput(demux.Sound) {
-		r.deafFor = 0
-	} else if kill := t.kill.Load(); kill != nil && r.deafFor > stallLimit {
-		r.log.Error("the ffmpeg that decodes the sound has hung, and is being replaced")
-		r.deafFor = 0
-		(*kill)()
+// listen takes each frame of a live feed. It has a decoder of sound replaced if that leaves its input unread through a long silence.
+func (r *run) listen(length time.Duration, silent bool, commentaries [][]byte) {
+	for n := range 1 + len(commentaries) {
+		kind := demux.Sound + demux.Kind(n)
+		t, heard := &r.tracks[kind], n == 0 && !silent || n > 0 && commentaries[n-1] != nil
+		if t.deafFor += length; heard || len(t.decoded) > 0 || !r.hasInput(kind) {
+			t.deafFor = 0
+		} else if kill := t.kill.Load(); kill != nil && t.deafFor > stallLimit {
+			r.log.Error("an ffmpeg that decodes the sound has hung, and is being replaced")
+			t.deafFor = 0
+			(*kill)()
+		}
 	}
 }
 
@@ -238,7 +254,7 @@ func (r *run) follow(kind demux.Kind) (err error) {
 	for p := t.take(r.ctx); p.coding != nil && r.ctx.Err() == nil; {
 		coding, input := p.coding, append([]string{"-copyts", "-protocol_whitelist", "pipe"}, r.source.Decoding(p.coding.Format, r.cuts(p.coding))...)
 		output := r.pictureOptions(cmp.Or(coding.Stream, "V:0"), r.fieldHeight(kind, &p))
-		if kind == demux.Sound {
+		if kind != demux.Picture {
 			output = r.soundOptions(coding.Stream)
 			if coding.Format != "" { // so there is no other track to be found
 				input = append([]string{"-analyzeduration", "1"}, input...)
@@ -250,7 +266,7 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		if coding.Format != "" { // or no other could take its place
 			t.kill.Store(&kill)
 		}
-		err = r.ffmpeg(alive, append(input, output...), coding, func(ctx context.Context, to io.Writer) {
+		err = r.ffmpeg(alive, max(kind, demux.Sound), append(input, output...), coding, func(ctx context.Context, to io.Writer) {
 			t.input.Store(to)
 			prepared := func(data []byte) []byte { return data }
 			if kind == demux.Picture && coding.Format == "mpegts" {
@@ -271,8 +287,8 @@ func (r *run) follow(kind demux.Kind) (err error) {
 		killed := alive.Err() != nil || errors.Is(err, ffmpeg.ErrKilled)
 		if kill(); kind == demux.Picture && (stopped && err == nil || err != nil && (t.sieve.last == nil || isWhole)) {
 			return err
-		} else if kind == demux.Sound && err != nil {
-			r.soundFailure.Store(&err)
+		} else if kind != demux.Picture && err != nil {
+			r.failed(kind, err)
 			send(r.ctx, t.decoded, block{})
 		}
 		// What only ffmpeg can take apart, or has ended as it was told to, cannot be begun again in its middle.
@@ -289,16 +305,15 @@ func tell(o source.Opening) func(context.Context, io.Writer) {
 	return func(_ context.Context, to io.Writer) { to.Write(o.Input) }
 }
 
-// ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes.
-func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
+// ffmpeg runs a decoder to its end, with whatever is written as its standard input, and passes on what it makes. Its sound is that of one track.
+func (r *run) ffmpeg(ctx context.Context, sound demux.Kind, args []string, coding *demux.Coding, write func(context.Context, io.Writer)) error {
 	ctx, stop := context.WithCancel(ctx)
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stop()
 	// By default ffmpeg studies its input for five seconds, and decodes with a thread for each core, each of which holds back
-	// a frame. And it takes pictures that do not name their colours for standard definition. Each packet is to be written at once, with its time as it stands.
-	decoder, err := r.FFmpeg.Start(ctx, slices.Concat(strings.Fields("-analyzeduration 500000 -threads 3 -colorspace bt709"), args, strings.Fields(fmt.Sprint(
-		"-max_interleave_delta 1 -avoid_negative_ts disabled -f matroska -live 1 -write_crc32 0 -cluster_size_limit 0 -flush_packets 1 -output_ts_offset ", zeroMs/1000, " pipe:1")))...)
+	// a frame. And it takes pictures that do not name their colours for standard definition.
+	decoder, err := r.FFmpeg.Start(ctx, slices.Concat(strings.Fields("-analyzeduration 500000 -threads 3 -colorspace bt709"), args, strings.Fields(asMatroska+" pipe:1"))...)
 	if err != nil {
 		return err
 	}
@@ -314,7 +329,7 @@ func (r *run) ffmpeg(ctx context.Context, args []string, coding *demux.Coding, w
 		} else if coding.Format == "mpegts" || coding.Format == "" && start != 0 {
 			b.at = r.unwrap(b.at)
 		}
-		if sieve := &r.tracks[demux.Sound].sieve; track.Kind == demux.Sound {
+		if sieve := &r.tracks[sound].sieve; track.Kind == demux.Sound {
 			if rough && sieve.last != nil {
 				if gap := b.at - (packet{sieve.last.at, sieve.last.data}).end(); max(gap, -gap) < leastLeap {
 					start, b.at = start-gap, b.at-gap
@@ -370,10 +385,11 @@ func (r *run) pictureOptions(stream string, fieldHeight int) []string {
 
 // soundOptions has ffmpeg take a stream. If none has been chosen from a list, it takes the operator's, or the one given, or else the one that is marked as the default.
 func (r *run) soundOptions(stream string) []string {
-	if n, err := strconv.Atoi(r.SoundTrack); err == nil && r.listed.Load() == nil {
+	wish, _, _ := strings.Cut(r.SoundTrack, "=")
+	if n, err := strconv.Atoi(wish); err == nil && r.listed.Load() == nil {
 		stream = fmt.Sprint("a:", n-1)
-	} else if r.SoundTrack != "" && r.listed.Load() == nil {
-		stream = "a:m:language:" + r.SoundTrack
+	} else if wish != "" && r.listed.Load() == nil {
+		stream = "a:m:language:" + wish
 	}
 	options := strings.Fields(fmt.Sprintf("-c:a pcm_s16le -bsf:a %s -ar %d -ac %d %s", counted, media.SampleRate, media.Channels, map[bool]string{true: "-an"}[r.source.Mute]))
 	if stream == "" {
@@ -386,11 +402,8 @@ func (r *run) soundOptions(stream string) []string {
 // It has ffmpeg write all the tracks, with nothing in them.
 func (r *run) list() (stream string, colours []string) {
 	var sound []demux.Track
-	if probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args,
-		strings.Fields("-map 0:V:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska pipe:1"))...); err == nil {
-		defer probe.Wait()
-		go func() { tell(r.Opening)(r.ctx, probe.In); probe.In.Close() }()
-		all, _ := demux.ReadMatroska(bufio.NewReader(probe.Out), func(demux.Output, int64, []byte) {})
+	r.readOutput(nil, "-map 0:V:0? -map 0:a? -t 0 -c:v rawvideo -pix_fmt yuv420p -c:a pcm_s16le -f matroska", func(out io.Reader) {
+		all, _ := demux.ReadMatroska(out, func(demux.Output, int64, []byte) {})
 		for _, t := range all {
 			if r.tracks[t.Kind].begun.Store(true); t.Kind == demux.Sound {
 				sound = append(sound, t.Track)
@@ -398,7 +411,7 @@ func (r *run) list() (stream string, colours []string) {
 				colours = []string{"-colorspace", fmt.Sprint(t.Matrix)}
 			}
 		}
-	}
+	})
 	if i := r.choose(sound); i >= 0 {
 		stream = fmt.Sprint("a:", i)
 	}
@@ -407,41 +420,11 @@ func (r *run) list() (stream string, colours []string) {
 
 // storedFieldHeight is [run.fieldHeight] for an input that ffmpeg opens. It has that write the first picture, which it refuses unless that is HEVC.
 func (r *run) storedFieldHeight() int {
-	probe, err := r.FFmpeg.Start(r.ctx, slices.Concat([]string{"-analyzeduration", "500000"}, r.Args, strings.Fields("-map 0:V:0 -c copy -frames:v 1 -f hevc pipe:1"))...)
-	if err != nil {
-		return 0
-	}
-	defer probe.Wait()
-	go func() { tell(r.Opening)(r.ctx, probe.In); probe.In.Close() }()
-	picture, _ := io.ReadAll(probe.Out)
+	var picture []byte
+	r.readOutput(nil, "-map 0:V:0 -c copy -frames:v 1 -f hevc", func(out io.Reader) { picture, _ = io.ReadAll(out) })
 	var seeker demux.FieldSeeker
 	seeker.Add(new(demux.Coding), picture)
 	return seeker.Height
-}
-
-// choose returns the sound track that the operator has named or, failing that, the default. It logs any change in those that are left out.
-func (r *run) choose(tracks []demux.Track) int {
-	if len(tracks) == 0 || r.source.Mute {
-		return -1
-	}
-	chosen, best, names := 0, -1, make([]string, len(tracks))
-	for i, t := range tracks {
-		number := strconv.Itoa(i + 1)
-		names[i] = strings.Join(strings.Fields(number+" "+strings.TrimPrefix(t.Language, "und")+" "+t.Name), " ")
-		isNamed := r.SoundTrack != "" && slices.ContainsFunc([]string{number, t.Language, t.Name}, func(s string) bool { return strings.EqualFold(s, r.SoundTrack) })
-		if rank := map[bool]int{true: 4}[isNamed] + map[bool]int{false: 2}[t.Empty] + map[bool]int{true: 1}[t.Default]; rank > best {
-			chosen, best = i, rank
-		}
-	}
-	// Once on air, any sound is better than none.
-	if said, isMissing := fmt.Sprint(chosen, names), r.SoundTrack != "" && best < 4; isMissing && !r.hasBeenUp.Load() {
-		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track one of %q", r.SoundTrack, names))
-	} else if was := r.listed.Swap(&said); was == nil || *was != said {
-		if r.gained.Store(true); len(tracks) > 1 || isMissing {
-			r.log.Info("only one sound track is broadcast; --sound-track chooses another", "taken", names[chosen], "left_out", strings.Join(slices.Concat(names[:chosen], names[chosen+1:]), ", "))
-		}
-	}
-	return chosen
 }
 
 // captioner gives captions to the pictures of their times, since ffmpeg writes the two in no fixed order.

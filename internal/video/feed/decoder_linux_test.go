@@ -3,7 +3,9 @@ package feed
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -82,6 +84,26 @@ func TestALiveFeedsSoundReturnsThoughItsDecoderFails(t *testing.T) {
 				t.Error("it is silent for good\n", log)
 			}
 		})
+	}
+}
+
+func TestALiveFeedBySRTHasItsCommentariesThoughADecoderHangs(t *testing.T) {
+	t.Parallel()
+	c, film := config(mediatest.FreeAddress(t, "srt")), trilingualFile("a.ts")(t)
+	c.Listen, c.FFmpeg = true, wrapped(t.TempDir(), c.FFmpeg, `*i:258*) mkdir "$0.once" && kill -STOP $$`)
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) { // any failure shows as a feed that never comes
+			exec.CommandContext(t.Context(), "ffmpeg", "-re", "-stream_loop", "-1", "-i", film, "-map", "0", "-c", "copy", "-f", "mpegts", c.Input).Run()
+		}
+	}()
+	_, log := until(t, c, func(frames []media.Frame) bool {
+		last := frames[max(len(frames)-50, 0):]
+		return len(last) == 50 && !slices.ContainsFunc(last, func(f media.Frame) bool {
+			return len(f.Commentaries) != 2 || mediatest.Pitch(f.Commentaries[0]) != 1500 || mediatest.Pitch(f.Commentaries[1]) != 3000
+		})
+	})
+	if !strings.Contains(log, "is being replaced") {
+		t.Error(log)
 	}
 }
 

@@ -269,11 +269,13 @@ func TestTheDefaultSoundTrackIsTakenUnlessAnotherIsChosen(t *testing.T) {
 			for c.SoundTrack = range map[string]bool{"": true, "1": true, "2": true, "ENG": true, "cym": true} {
 				c.Hurry = true
 				frames, log := until(t, c, count(40))
-				taken, left := "2 cym", "1 eng"
+				taken, other := "2 cym", `commentaries="1 en English`
 				if c.SoundTrack == "1" || c.SoundTrack == "ENG" {
-					taken, left = left, taken
+					taken, other = "1 eng", `commentaries="2 cy Cymraeg`
+				} else if name == "a.ts" { // in which it is a description for the blind
+					other = `left_out="1 eng`
 				}
-				if loud(frames[20]) != (taken == "2 cym") || !strings.Contains(log, `taken="`+taken) || !strings.Contains(log, `left_out="`+left) {
+				if loud(frames[20]) != (taken == "2 cym") || !strings.Contains(log, `taken="`+taken) || !strings.Contains(log, other) {
 					t.Errorf("asked for %q, it had a tone: %v; the log:\n%s", c.SoundTrack, loud(frames[20]), log)
 				}
 			}

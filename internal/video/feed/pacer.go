@@ -102,25 +102,23 @@ type pacer struct {
 	stoodIn  int64  // frames of a gap, which no event has yet told of
 	clock    string // as in its moment
 
-	ctx      context.Context
-	sounds   <-chan block
-	expected bool   // more is worth waiting for
-	head     *block // the next of it, which is not yet wanted
-	rewound  bool   // the pictures' clock has gone back, and the sound's is yet to
-	early    int    // for how many frames it has been the other way round
-	sound    soundtrack
+	ctx          context.Context
+	ear          // of the main sound
+	commentaries []*ear
+	impatient    int64                                // see [excusedFor]; it counts from the first frame
+	furnish      func(f *media.Frame, from, to int64) // if set, adds what else a frame has
 }
 
 // play emits a run of pictures, which follows on from any before it.
-func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block) {
-	p.ctx, p.sounds, p.expected, p.head = ctx, sounds, false, nil
+func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block, commentaries ...<-chan block) {
+	p.ctx, p.sounds, p.expected, p.head, p.commentaries = ctx, sounds, false, nil, earsFor(commentaries)
 	for b := range pictures {
 		if b.leap < 0 || b.leap == first {
 			if p.cadence.Frames > 0 {
 				p.finish()
 				p.start += b.at - p.frameTime(p.next)
 			}
-			p.waiting, p.sound, p.rewound = nil, soundtrack{}, b.leap < 0
+			p.restart(b.leap < 0)
 		}
 		if p.waiting = append(p.waiting, b); p.cadence.Frames == 0 && len(p.waiting) == studied {
 			p.settle()
@@ -136,6 +134,14 @@ func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block) {
 	p.finish()
 	for after := int64(mostPadding); p.stored && p.cadence.Frames > 0 && ctx.Err() == nil && p.hasSound(after, leastJump); after = leastGap {
 		p.frame()
+	}
+}
+
+// restart forgets all that is in hand, since the pictures have another clock.
+func (p *pacer) restart(rewound bool) {
+	p.waiting = nil
+	for _, e := range append([]*ear{&p.ear}, p.commentaries...) {
+		e.sound, e.rewound = soundtrack{}, rewound
 	}
 }
 
@@ -157,61 +163,8 @@ func (p *pacer) closeJump() {
 // hasSound reports whether there is any between two times from now.
 func (p *pacer) hasSound(from, to int64) bool {
 	now := p.frameTime(p.next)
-	p.hear(now + from + 1)
+	p.hear(&p.ear, now+from+1, p.await)
 	return p.sound.has(now+from, now+to) || p.head != nil && p.head.at > now && p.head.at < now+to
-}
-
-// hear fetches the sound that begins before a time.
-func (p *pacer) hear(until int64) {
-	for now := p.frameTime(p.next); !p.sound.begun || p.sound.end < until; p.head = nil {
-		if p.head == nil && !p.await() {
-			return
-		}
-		b := p.head
-		if p.rewound = p.rewound && b.leap == 0; p.rewound && b.at > now+leastLeap {
-			continue // it is from before the clock went back
-		} else if b.at >= until {
-			return
-		} else if b.leap < 0 && b.at < now-doubtWait && p.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
-			p.early++
-			return
-		}
-		if p.early, p.rewound = 0, false; b.at > now-leastJump {
-			p.sound.add(b.at, b.data)
-		}
-	}
-}
-
-// await waits for sound only if some is expected, and only once in vain. A live feed does not wait for any that is far too late.
-func (p *pacer) await() bool {
-	for p.sounds != nil && (p.expected || len(p.sounds) > 0) {
-		b, inTime := p.receive()
-		if !inTime {
-			p.expected = p.excused != nil && p.excused()
-			continue
-		}
-		p.expected = b.expected || b.data != nil && (p.stored || b.at > p.frameTime(p.next)-2*leastLeap)
-		if b.data != nil {
-			p.head = &b
-			return true
-		}
-	}
-	return false
-}
-
-// receive returns the next block of sound, which is empty at its end, unless patience runs out first.
-func (p *pacer) receive() (b block, inTime bool) {
-	patient, stop := p.limits.WithTimeout(context.Background(), p.patience)
-	defer stop()
-	select {
-	case b, open := <-p.sounds:
-		if !open {
-			p.sounds = nil
-		}
-		return b, true
-	case <-patient.Done():
-		return block{}, false
-	}
 }
 
 // settle chooses the cadence, and begins the first frame at the first picture.
@@ -259,7 +212,10 @@ func (p *pacer) frame() {
 		}
 	}
 	from, to := p.frameTime(p.next), p.frameTime(p.next+1)
-	p.hear(to)
+	p.hear(&p.ear, to, p.await)
+	if p.furnish != nil {
+		p.furnish(&f, from, to)
+	}
 	silent := !p.sound.has(from, to)
 	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
 	if p.next++; p.clock != "" {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/video/media"
 )
 
@@ -22,9 +23,15 @@ func (p part) last() uint32 { return p[len(p)-1].seq }
 func (p part) length() time.Duration { return time.Duration(len(p)) * p[0].length }
 
 // blank returns what stands in for one that is lost.
-func (p part) blank() (data []byte, err error) {
+func (p part) blank(o objects.Object) (data []byte, err error) {
+	blank := media.Blank
+	if o.Kind == objects.WebVTT {
+		return media.WebVTTHead(p[0].index, p[0].length), nil
+	} else if o.Layer == objects.Silence {
+		blank = media.BlankSound
+	}
 	for _, e := range p {
-		more, err := media.Blank(e.index, e.length)
+		more, err := blank(e.index, e.length)
 		if err != nil {
 			return nil, err
 		}

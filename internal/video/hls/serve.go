@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -28,7 +29,10 @@ const (
 	never   = "no-store"
 )
 
-var variantName = regexp.MustCompile(`^[1-8]\.m3u8$`)
+// variantName is that of any playlist but the master, and variantAddress finds the ends of those in the master.
+var variantName, variantAddress = regexp.MustCompile(`^(sound-|text-)?[1-8]\.m3u8$`), regexp.MustCompile(`\.m3u8"?\n`)
+
+var segmentTypes = map[objects.Kind]string{objects.HLS: "video/mp2t", objects.WebVTT: "text/vtt; charset=utf-8"}
 
 // ErrUnsure is wrapped by a [Guards.Admit] that cannot tell yet. Another server may.
 var ErrUnsure = errors.New("try again in a moment")
@@ -90,7 +94,9 @@ func (s *Server) servePlaylist(w http.ResponseWriter, r *http.Request, name stri
 			return
 		}
 		if caching = "private, " + never; name == streamlink.MasterPlaylist {
-			list = newPlaylist(bytes.ReplaceAll(list.plain, []byte(".m3u8\n"), []byte(".m3u8?"+onward+"\n")))
+			list = newPlaylist(variantAddress.ReplaceAllFunc(list.plain, func(end []byte) []byte {
+				return bytes.Replace(end, []byte(".m3u8"), []byte(".m3u8?"+onward), 1)
+			}))
 		}
 	case doubt > firstTry:
 		caching = never
@@ -126,7 +132,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	best, read := s.find(asked)
-	blank := best.Layer == 0 && asked.Layer > 0
+	blank := isBlank(best) && !isBlank(asked)
 	if read == nil || blank && resortOf(r) < makeDo {
 		fail(w, "this relay does not have that segment", http.StatusNotFound)
 		return
@@ -151,7 +157,7 @@ func (s *Server) serveSegment(w http.ResponseWriter, r *http.Request) {
 		fail(w, "this relay is full", http.StatusServiceUnavailable)
 	default:
 		counted := counter{ResponseWriter: w, sent: &s.sent}
-		if serve(&counted, r, "video/mp2t", s.names.CacheControl(), data); s.Allow != nil {
+		if serve(&counted, r, segmentTypes[best.Kind], s.names.CacheControl(), data); s.Allow != nil {
 			s.Refund(len(data) - counted.written) // or a HEAD would use up the upload at no cost
 		}
 	}

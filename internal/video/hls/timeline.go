@@ -48,8 +48,10 @@ func moved(h stream.Heading, count uint32) stream.Heading {
 }
 
 // object returns the address of the entry's part.
-func (e entry) object(variant int) objects.Object {
-	return objects.Object{Kind: objects.HLS, Seq: e.seq - e.into, Layer: variant, Run: e.run}
+func (e entry) object(variant int) objects.Object { return e.addressOf(objects.HLS, variant) }
+
+func (e entry) addressOf(kind objects.Kind, n int) objects.Object {
+	return objects.Object{Kind: kind, Seq: e.seq - e.into, Layer: n, Run: e.run}
 }
 
 // timeline is the newest heading of each run that is known, oldest first. Any one of them tells all of its run so far.

@@ -25,8 +25,15 @@ var blankSize = Size{320, 180}
 
 // Blank returns black pictures and silence, with the times that [MuxTransport] gives the same place.
 // It is for a player that must be given something in place of a segment that is lost.
-func Blank(index uint32, length time.Duration) ([]byte, error) {
-	w, start := newTransportWriter(), transportStart(index, length)
+func Blank(index uint32, length time.Duration) ([]byte, error) { return blank(index, length, true) }
+
+// BlankSound is [Blank] with no pictures.
+func BlankSound(index uint32, length time.Duration) ([]byte, error) {
+	return blank(index, length, false)
+}
+
+func blank(index uint32, length time.Duration, pictures bool) ([]byte, error) {
+	w, start := newTransportWriter(pictures), transportStart(index, length)
 	frames := int64(math.Round(blankFPS * length.Seconds()))
 	ticks := transportStart(1, length) - tsStart
 	// The sound on either side may begin anywhere within a packet, so this keeps clear of both.
@@ -34,7 +41,7 @@ func Blank(index uint32, length time.Duration) ([]byte, error) {
 	for i := range frames {
 		sample, err := blackPicture(blankSize, int(i)).Marshal()
 		shown := start + i*ticks/frames
-		if err == nil {
+		if err == nil && pictures {
 			err = w.picture(sample, shown-rescale(decodeLead, VideoScale), shown, i == 0)
 		}
 		for ; err == nil && heard*frames < (i+1)*packets; heard++ {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"layermesh/internal/network/extras"
 	"layermesh/internal/video/timed"
 )
 
@@ -32,8 +33,12 @@ type Frame struct {
 	Sound    []byte // interleaved 16-bit little-endian samples
 	Captions []byte // CTA-708's triplets, which also carry CTA-608
 	Events   []timed.Event
-	Stored   bool // it is of a film, and so never too late to broadcast
-	Moment   Moment
+	// If there are commentaries, Labels has that of the main sound and then theirs. One that the feed lacks just now is nil.
+	Labels       []extras.Label
+	Commentaries [][]byte
+	Subtitles    []Line // for each track
+	Stored       bool   // it is of a film, and so never too late to broadcast
+	Moment       Moment
 }
 
 // Moment says which part of a live feed a picture is. A film's pictures have the zero one.

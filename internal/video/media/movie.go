@@ -14,6 +14,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"layermesh/internal/network/extras"
 )
 
 const (
@@ -33,6 +35,8 @@ type Movie struct {
 	size         uint64
 	muxer        Muxer
 	video, sound index
+	commentaries []*index
+	subtitles    []*text
 	firstShown   int64 // in ticks of video
 }
 
@@ -51,23 +55,45 @@ func (m *Movie) Length() time.Duration {
 // Size returns the bytes so far.
 func (m *Movie) Size() int64 { return int64(m.size) }
 
-// Add appends the lowest layers of a segment: the pictures of the highest, and the sound of the base. After [ErrNotVideo] it can go on.
-func (m *Movie) Add(layers [][]byte) error {
+// Add appends the lowest layers of a segment: the pictures of the highest, and the sound and the subtitles of the base. After [ErrNotVideo] it can go on.
+func (m *Movie) Add(layers [][]byte) error { return m.AddWith(layers, nil, nil) }
+
+// AddWith is Add for a segment that has a choice of sounds, with its annex. Each commentary is a track of its own, which has the main sound wherever it is missing.
+func (m *Movie) AddWith(layers [][]byte, sounds []extras.Sound, annex [][]byte) error {
 	video, sound, _, err := m.muxer.prepare(layers)
 	if err != nil {
 		return err
 	}
+	at := m.Length() - time.Duration(convert(int64(sound.Start), int64(sound.Scale), 1e9)-convert(int64(video.Start), int64(video.Scale), 1e9))
 	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
 	if m.video.codec == nil {
 		m.firstShown = max(int64(video.Samples[0].PTSOffset), 0)
 	}
-	if !reflect.DeepEqual(video.Codec, m.video.codec) || !reflect.DeepEqual(sound.Codec, m.sound.codec) {
-		header, err := m.muxer.header(video.Codec, sound.Codec)
-		if err != nil || m.video.describe(header, videoTrack, video.Codec) != nil || m.sound.describe(header, soundTrack, sound.Codec) != nil {
-			return ErrNotVideo
-		}
+	if err := cmp.Or(m.describe(&m.video, videoTrack, video.Codec, sound.Codec), m.describe(&m.sound, soundTrack, video.Codec, sound.Codec)); err != nil {
+		return err
 	}
-	return cmp.Or(m.chunk(&m.video, video.Samples), m.chunk(&m.sound, sound.Samples))
+	m.openCommentaries(sounds)
+	err = cmp.Or(m.chunk(&m.video, video.Samples), m.chunk(&m.sound, sound.Samples), m.addSubtitles(layers[0], at))
+	for _, x := range m.commentaries {
+		var own []byte
+		if n := slices.IndexFunc(sounds, func(s extras.Sound) bool { return s.Label == x.label }); n > 0 && n <= len(annex) {
+			own = annex[n-1]
+		}
+		err = cmp.Or(err, m.addCommentary(x, video, sound, own, layers[0]))
+	}
+	return err
+}
+
+// describe tells a track of its codec, which is one of two.
+func (m *Movie) describe(x *index, track int, video, sound codecs.Codec) error {
+	codec := map[int]codecs.Codec{videoTrack: video, soundTrack: sound}[track]
+	if reflect.DeepEqual(codec, x.codec) {
+		return nil
+	}
+	if header, err := m.muxer.header(video, sound); err != nil || x.describe(header, track, codec) != nil {
+		return ErrNotVideo
+	}
+	return nil
 }
 
 func (m *Movie) chunk(x *index, samples []*fmp4.Sample) (err error) {
@@ -93,12 +119,13 @@ func (m *Movie) Finish() error {
 	begins := min(m.firstShown, decodeLead)
 	video, videoEnds := m.video.track(VideoScale, m.firstShown-begins, m.firstShown)
 	sound, soundEnds := m.sound.track(m.muxer.rate, decodeLead-begins, 0)
+	others, err := m.otherTracks(decodeLead - begins)
 	head := &mp4.Mvhd{
 		FullBox: wide, Timescale: VideoScale, DurationV1: max(videoEnds, soundEnds),
-		Rate: 1 << 16, Volume: 1 << 8, Matrix: m.video.head.Matrix, NextTrackID: soundTrack + 1,
+		Rate: 1 << 16, Volume: 1 << 8, Matrix: m.video.head.Matrix, NextTrackID: soundTrack + 1 + count32(others),
 	}
 	var moov seekablebuffer.Buffer
-	if err := box(&mp4.Moov{}, box(head), video, sound)(mp4.NewWriter(&moov)); err != nil {
+	if err := cmp.Or(err, box(&mp4.Moov{}, append([]part{box(head), video, sound}, others...)...)(mp4.NewWriter(&moov))); err != nil {
 		return err
 	}
 	dataLen := m.size - uint64(len(movieType))
@@ -116,7 +143,8 @@ var wide = mp4.FullBox{Version: 1}
 
 // index is the tables of one track. Each segment is a chunk.
 type index struct {
-	codec        codecs.Codec // the latest
+	label        extras.Label
+	codec        codecs.Codec // the latest; none for subtitles
 	described    []codecs.Codec
 	descriptions []part // of those
 	description  int    // the one in use, from 1
@@ -135,9 +163,6 @@ type index struct {
 
 // describe takes what it can from the header of a fragmented file with the same codec.
 func (x *index) describe(header []byte, track int, codec codecs.Codec) error {
-	if reflect.DeepEqual(codec, x.codec) {
-		return nil
-	}
 	x.codec = codec
 	if i := slices.IndexFunc(x.described, func(c codecs.Codec) bool { return reflect.DeepEqual(c, codec) }); i >= 0 {
 		x.description = i + 1
@@ -212,7 +237,7 @@ func (x *index) track(scale uint32, wait, from int64) (_ part, ends uint64) {
 		box(&mp4.Stsd{EntryCount: count32(x.descriptions)}, x.descriptions...),
 		box(&mp4.Stts{EntryCount: count32(x.lengths), Entries: x.lengths}),
 	}
-	if x.codec.IsVideo() {
+	if x.codec != nil && x.codec.IsVideo() {
 		tables = append(tables, box(&mp4.Ctts{FullBox: wide, EntryCount: count32(x.delays), Entries: x.delays}), box(&mp4.Stss{EntryCount: count32(x.keys), SampleNumber: x.keys}))
 	}
 	tables = append(tables,
@@ -224,9 +249,10 @@ func (x *index) track(scale uint32, wait, from int64) (_ part, ends uint64) {
 		box(x.head),
 		box(&mp4.Edts{}, box(&mp4.Elst{FullBox: wide, EntryCount: count32(edits), Entries: edits})),
 		box(&mp4.Mdia{},
-			box(&mp4.Mdhd{FullBox: wide, Timescale: scale, DurationV1: uint64(x.ticks), Language: [3]byte{'u', 'n', 'd'}}),
+			box(&mp4.Mdhd{FullBox: wide, Timescale: scale, DurationV1: uint64(x.ticks), Language: x.language()}),
 			x.handler,
-			box(&mp4.Minf{}, append(x.kind, box(&mp4.Stbl{}, tables...))...))), x.head.DurationV1
+			box(&mp4.Minf{}, append(x.kind, box(&mp4.Stbl{}, tables...))...)),
+		x.name()), x.head.DurationV1
 }
 
 // A part writes a box.

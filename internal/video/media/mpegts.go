@@ -2,8 +2,10 @@ package media
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -52,27 +54,13 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 	t.Size, t.FPS = Size{sps.Width(), sps.Height()}, float64(len(video.Samples))/length.Seconds()
 	t.Codecs = fmt.Sprintf("avc1.%x,mp4a.40.%d", sets.SPS[1:4], aac.Type)
 
-	w := newTransportWriter()
+	w := newTransportWriter(true)
 	tags := slices.DeleteFunc(timed.Events(layers[0]), func(e timed.Event) bool { return e.Kind != timed.ID3 || timed.ID3Len(e.Data) == 0 })
 	if len(tags) > 0 {
 		w.listTags()
 	}
 	start := transportStart(index, length)
-	soundStart := start + rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
-	heard, at := 0, int64(0)
-	sendSound := func(until int64) {
-		for ; heard < len(sound.Samples) && err == nil; heard += packetsAtOnce {
-			when := soundStart + rescale(int64(heard)*PacketSamples, sound.Scale)
-			if when > until {
-				return
-			}
-			var packets mpeg4audio.ADTSPackets
-			for _, s := range sound.Samples[heard:min(heard+packetsAtOnce, len(sound.Samples))] {
-				packets = append(packets, &mpeg4audio.ADTSPacket{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload})
-			}
-			err = w.sound(packets, when)
-		}
-	}
+	sendSound, at := w.soundSender(video, sound, start), int64(0)
 	for i := 0; i < len(video.Samples) && err == nil; i++ {
 		s := video.Samples[i]
 		decoded := start + rescale(at, video.Scale) - rescale(decodeLead, VideoScale)
@@ -81,14 +69,44 @@ func MuxTransport(layers [][]byte, index uint32, length time.Duration) (t Transp
 		for ; len(tags) > 0 && err == nil; tags = tags[1:] {
 			err = w.tag(tags[0].Data, start+min(tags[0].At, length).Microseconds()*9/100)
 		}
-		sendSound(decoded)
+		err = cmp.Or(err, sendSound(decoded))
 		at += int64(s.Duration)
 	}
-	if sendSound(1 << 62); err != nil {
+	if cmp.Or(err, sendSound(math.MaxInt64)) != nil {
 		return t, ErrNotVideo
 	}
 	t.Data = count(w.out.Bytes(), index)
 	return t, nil
+}
+
+// MuxSound is [MuxTransport] for the sound of a base alone.
+func MuxSound(base []byte, index uint32, length time.Duration) ([]byte, error) {
+	video, sound, err := choose([][]byte{base})
+	w := newTransportWriter(false)
+	if err != nil || w.soundSender(video, sound, transportStart(index, length))(math.MaxInt64) != nil {
+		return nil, ErrNotVideo
+	}
+	return count(w.out.Bytes(), index), nil
+}
+
+// soundSender returns a function that writes the rest of a segment's sound, up to a time. Its pictures begin at start.
+func (w *transportWriter) soundSender(video, sound Track, start int64) func(until int64) error {
+	start += rescale(int64(sound.Start), sound.Scale) - rescale(int64(video.Start), video.Scale)
+	heard, aac := 0, sound.Codec.(*codecs.MPEG4Audio).Config
+	return func(until int64) (err error) {
+		for ; heard < len(sound.Samples) && err == nil; heard += packetsAtOnce {
+			when := start + rescale(int64(heard)*PacketSamples, sound.Scale)
+			if when > until {
+				break
+			}
+			var packets mpeg4audio.ADTSPackets
+			for _, s := range sound.Samples[heard:min(heard+packetsAtOnce, len(sound.Samples))] {
+				packets = append(packets, &mpeg4audio.ADTSPacket{Type: aac.Type, SampleRate: aac.SampleRate, ChannelConfig: aac.ChannelConfig, AU: s.Payload})
+			}
+			err = w.sound(packets, when)
+		}
+		return err
+	}
 }
 
 func transportStart(index uint32, length time.Duration) int64 {
@@ -101,15 +119,18 @@ func rescale(ticks int64, scale uint32) int64 { return convert(ticks, int64(scal
 type transportWriter struct {
 	out   bytes.Buffer
 	muxer *astits.Muxer
+	blind bool // it has no pictures, so the sound carries the clock
 }
 
-func newTransportWriter() *transportWriter {
-	w := &transportWriter{}
+func newTransportWriter(pictures bool) *transportWriter {
+	w := &transportWriter{blind: !pictures}
 	w.muxer = astits.NewMuxer(context.Background(), &w.out, astits.MuxerOptTablesRetransmitPeriod(1<<30))
 	// These fail only for a PID that is taken.
-	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video})
+	if w.muxer.SetPCRPID(soundPID); pictures {
+		_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: videoPID, StreamType: astits.StreamTypeH264Video})
+		w.muxer.SetPCRPID(videoPID)
+	}
 	_ = w.muxer.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: soundPID, StreamType: astits.StreamTypeAACAudio})
-	w.muxer.SetPCRPID(videoPID)
 	return w
 }
 
@@ -154,7 +175,11 @@ func (w *transportWriter) sound(packets mpeg4audio.ADTSPackets, at int64) error 
 	if err != nil {
 		return err
 	}
-	return w.write(soundPID, soundStream, &astits.PacketAdaptationField{RandomAccessIndicator: true}, data,
+	field := astits.PacketAdaptationField{RandomAccessIndicator: true}
+	if w.blind { // the tables are written again at each point of access on the clock's PID
+		field = astits.PacketAdaptationField{RandomAccessIndicator: w.out.Len() == 0, HasPCR: true, PCR: stamp(at - clockLead)}
+	}
+	return w.write(soundPID, soundStream, &field, data,
 		astits.PESOptionalHeader{PTSDTSIndicator: astits.PTSDTSIndicatorOnlyPTS, PTS: stamp(at)})
 }
 

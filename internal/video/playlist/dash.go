@@ -19,8 +19,8 @@ import (
 	"golang.org/x/net/html/charset"
 )
 
-// A route's part says which of a manifest's tracks it is. That of a sound track is followed by its number.
-const dashPictures, dashSound = "pictures", "sound-"
+// A route's part says which of a manifest's tracks it is. That of any but the pictures is followed by its number.
+const dashPictures, dashSound, dashText = "pictures", "sound-", "text-"
 
 // IsDASH reports whether some bytes begin a manifest.
 func IsDASH(head []byte) bool {
@@ -46,6 +46,7 @@ type element struct {
 	ID        string `xml:"id,attr"`
 	Content   string `xml:"contentType,attr"`
 	Mime      string `xml:"mimeType,attr"`
+	Codecs    string `xml:"codecs,attr"`
 	Language  string `xml:"lang,attr"`
 	Bandwidth int64  `xml:"bandwidth,attr"`
 	Height    string `xml:"height,attr"`
@@ -130,14 +131,31 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 	}
 	for i, set := range period.sets("audio") {
 		r := Rendition{Name: set.Label, Language: set.Language, Default: set.Role.Value == "main", number: i}
-		r.routes = []route{{address: asked, part: fmt.Sprint(dashSound, i)}}
+		r.routes, r.describes = []route{{address: asked, part: fmt.Sprint(dashSound, i)}}, set.Role.Value == "description"
 		t, _ := newTrack(base, manifest, period, set, set.best()) // its follower will say what is wrong
 		if v.File != nil {
 			r.File = t.base
 		}
 		v.Sound = append(v.Sound, r)
 	}
+	v.Subtitles = manifest.subtitles(asked, base)
 	return offer{variants: []Variant{v}, remarks: manifest.remarks()}, err
+}
+
+// textSets returns a period's that are of subtitles, in any format.
+func (e element) textSets() []element { return append(e.sets("text"), e.sets("application")...) }
+
+// subtitles returns those of a manifest's first period.
+func (e element) subtitles(asked, base *url.URL) (all []Rendition) {
+	for i, set := range e.Period[0].textSets() {
+		r := Rendition{Name: set.Label, Language: set.Language, number: i, isText: true, format: set.Codecs + set.Mime + set.best().Codecs + set.best().Mime}
+		r.routes = []route{{address: asked, part: fmt.Sprint(dashText, i)}}
+		if t, err := newTrack(base, e, e.Period[0], set, set.best()); err == errOneFile {
+			r.File = t.base
+		}
+		all = append(all, r)
+	}
+	return all
 }
 
 // file returns the address of a set of the first period if that is one file, or nil if it has segments.
@@ -153,8 +171,8 @@ func (e element) file(base *url.URL, set element) (*url.URL, error) {
 }
 
 func (e element) remarks() (r remarks) {
-	if slices.ContainsFunc(e.Period, func(p element) bool { return len(p.sets("text"))+len(p.sets("application")) > 0 }) {
-		r.unused = append(r.unused, "the manifest's subtitles are not carried")
+	if slices.ContainsFunc(e.Period, func(p element) bool { return len(p.textSets()) > 0 }) {
+		r.ifUnread = append(r.ifUnread, "the manifest's subtitles are not carried")
 	}
 	if slices.ContainsFunc(e.Period, func(p element) bool { return len(p.EventStream) > 0 }) {
 		r.unused = append(r.unused, "the manifest's events are not carried")
@@ -232,6 +250,13 @@ func (l *list) addPeriod(entries []entry, start time.Duration, began time.Time) 
 
 // track returns the set of a period that a part names. Of pictures, that is the best that is neither in HDR nor for fast forward.
 func (e element) track(part string) (set element, found bool) {
+	if number, isText := strings.CutPrefix(part, dashText); isText {
+		n, _ := strconv.Atoi(number)
+		if sets := e.textSets(); n < len(sets) {
+			return sets[n], true
+		}
+		return set, false
+	}
 	number, isSound := strings.CutPrefix(part, dashSound)
 	if sets := e.sets("audio"); isSound && len(sets) > 0 {
 		n, _ := strconv.Atoi(number)

@@ -41,10 +41,11 @@ var ErrEncrypted error = Refusal{errors.New("it is encrypted, and would be broad
 
 // Options say how a ladder is to be read.
 type Options struct {
-	DASH    bool          // it may be a manifest
-	Live    bool          // a list that has ended before it is first read is not a film
-	From    time.Duration // a film is begun a segment before this
-	Decrypt bool          // or else one in AES-128 is refused
+	DASH      bool          // it may be a manifest
+	Live      bool          // a list that has ended before it is first read is not a film
+	From      time.Duration // a film is begun a segment before this
+	Decrypt   bool          // or else one in AES-128 is refused
+	Subtitles bool          // they will be read, so the report does not say that they are left out
 	// Report, if set, is told once of each thing that is in the ladder and is not carried, and of each change of server. Any follower may call it.
 	Report func(message string)
 }
@@ -143,6 +144,7 @@ func (l *Ladder) Best() Variant { return ranked(l.offered().variants)[0] }
 type remarks struct {
 	encrypted bool
 	unused    []string // a sentence for each thing that is not carried
+	ifUnread  []string // and for the subtitles
 }
 
 // admit is passed by every playlist before anything that it names is fetched.
@@ -152,6 +154,9 @@ func (l *Ladder) admit(r remarks) error {
 	}
 	if r.encrypted {
 		l.report("the ladder is encrypted, and is being decrypted; with --decrypt, it is broadcast in the clear")
+	}
+	if !l.options.Subtitles {
+		r.unused = slices.Concat(r.unused, r.ifUnread)
 	}
 	for _, message := range r.unused {
 		l.report(message)
@@ -196,6 +201,12 @@ func (l *Ladder) began(s start) {
 	if l.start == nil {
 		l.start = &s
 	}
+}
+
+// Fetch returns a small file that the ladder names.
+func (l *Ladder) Fetch(ctx context.Context, file *url.URL) ([]byte, error) {
+	data, _, err := l.client.fetch(ctx, piece{address: file.String()}, terms{silence: fetchLimit})
+	return data, err
 }
 
 // Check returns nil if a track's list can be read from somewhere, or else the first reason why not.

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"cmp"
+	"fmt"
 	"net/url"
 	"regexp"
 	"slices"
@@ -13,19 +14,21 @@ const mostListed = 1024
 
 // offer is what a ladder has. It always has a variant.
 type offer struct {
-	variants []Variant
-	sounds   [][]Rendition
-	isMaster bool // so reading it again may give other addresses
+	variants  []Variant
+	sounds    [][]Rendition
+	subtitles []Rendition
+	isMaster  bool // so reading it again may give other addresses
 	remarks
 }
 
 // masterParser has what a master playlist's tags have said so far.
 type masterParser struct {
 	*document
-	variants []Variant
-	sounds   []Rendition
-	next     *Variant // which awaits its address
-	pathway  string   // the one to begin with
+	variants  []Variant
+	sounds    []Rendition
+	subtitles []Rendition
+	next      *Variant // which awaits its address
+	pathway   string   // the one to begin with
 }
 
 // parseOffer reads a playlist of either kind. A list of segments is its own only variant.
@@ -71,7 +74,7 @@ var hdrCodec = regexp.MustCompile(`^(.*,)?\s*(dvh1|dvhe|dav1)\.[^;]*;|/(db1p|db4
 func variantOf(a attributes) Variant {
 	v := Variant{
 		Bandwidth: int(decimal(a["BANDWIDTH"])), Average: int(decimal(a["AVERAGE-BANDWIDTH"])), Codecs: a["CODECS"], Resolution: a["RESOLUTION"],
-		id: a["STABLE-VARIANT-ID"], pathway: a["PATHWAY-ID"], group: a["AUDIO"], fps: decimal(a["FRAME-RATE"]), score: decimal(a["SCORE"]),
+		id: a["STABLE-VARIANT-ID"], pathway: a["PATHWAY-ID"], group: a["AUDIO"], textGroup: a["SUBTITLES"], fps: decimal(a["FRAME-RATE"]), score: decimal(a["SCORE"]),
 	}
 	v.HDR = a["VIDEO-RANGE"] != "SDR"
 	if a["VIDEO-RANGE"] == "" {
@@ -97,16 +100,30 @@ func (p *masterParser) routeTo(name string) []route {
 func (p *masterParser) rendition(a attributes) {
 	switch {
 	case a["TYPE"] == "SUBTITLES":
-		p.leave("the ladder's subtitles %.60q are not carried", a["NAME"])
+		p.subtitle(a)
 	case a["TYPE"] == "VIDEO" && a["URI"] != "" && a["DEFAULT"] != "YES":
 		p.leave("the ladder's other view %.60q is not carried", a["NAME"])
 	case a["TYPE"] == "AUDIO" && len(p.sounds) < mostListed:
 		r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], group: a["GROUP-ID"], id: a["STABLE-RENDITION-ID"], channels: a["CHANNELS"], merit: meritOf(a)}
+		r.describes = strings.Contains(a["CHARACTERISTICS"], "describes-video")
 		if a["URI"] != "" {
 			r.routes = p.routeTo(a["URI"])
 		}
 		p.sounds = append(p.sounds, r)
 	}
+}
+
+// subtitle takes a rendition of those. One whose address cannot be used is left out, and is no fault of the ladder's.
+func (p *masterParser) subtitle(a attributes) {
+	before := p.err
+	p.err = nil
+	r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], group: a["GROUP-ID"], routes: p.routeTo(a["URI"]), number: len(p.subtitles), isText: true}
+	if message := fmt.Sprintf("the ladder's subtitles %.60q are not carried", r.Name); p.err != nil || a["URI"] == "" || len(p.subtitles) >= mostReported/2 {
+		p.leave("%s", message)
+	} else {
+		p.subtitles, p.ifUnread = append(p.subtitles, r), append(p.ifUnread, message)
+	}
+	p.err = before
 }
 
 // meritOf says how fit a sound track is to be played when nobody has chosen one.
@@ -125,8 +142,9 @@ func meritOf(a attributes) int {
 func (p *masterParser) offer() offer {
 	later := func(v Variant) bool { return v.pathway != p.pathway }
 	slices.SortStableFunc(p.variants, func(a, b Variant) int { return compareBools(later(a), later(b)) })
-	o := offer{isMaster: true, remarks: p.remarks, sounds: p.groups()}
+	o := offer{isMaster: true, remarks: p.remarks, sounds: p.groups(), subtitles: p.subtitles}
 	for i, v := range p.variants {
+		p.variants[i].Subtitles = v.subtitlesIn(p.subtitles)
 		if g := slices.IndexFunc(o.sounds, func(group []Rendition) bool { return group[0].group == v.group }); g >= 0 {
 			p.variants[i].Sound = o.sounds[g]
 		}
@@ -141,6 +159,16 @@ func (p *masterParser) offer() offer {
 		o.variants[i].rank, o.variants[i].peers = len(v.peersIn(o.variants[:i])), len(v.peersIn(o.variants))
 	}
 	return o
+}
+
+func (v Variant) subtitlesIn(all []Rendition) (own []Rendition) {
+	for _, r := range all {
+		if r.group == v.textGroup {
+			own = append(own, r)
+			own[len(own)-1].format = v.Codecs
+		}
+	}
+	return own
 }
 
 func byBandwidth(a, b Variant) int { return cmp.Compare(a.Bandwidth, b.Bandwidth) }

@@ -26,28 +26,36 @@ type Variant struct {
 	Resolution string // as "1280x720", if given
 	HDR        bool
 	Sound      []Rendition
+	Subtitles  []Rendition
 	File       *url.URL // if it and its sound are each one file, with no list
 
-	routes             []route
-	id, pathway, group string
-	fps, score         float64
-	spatial            bool // it is for a headset
-	rank, peers        int  // among those that differ only in their rates
+	routes                        []route
+	id, pathway, group, textGroup string
+	fps, score                    float64
+	spatial                       bool // it is for a headset
+	rank, peers                   int  // among those that differ only in their rates
 }
 
-// Rendition is a sound track that a variant may be played with.
+// Rendition is a sound track, or one of subtitles, that a variant may be played with.
 type Rendition struct {
 	Name, Language string
 	Default        bool
-	File           *url.URL // if its variant has one
+	File           *url.URL // if it is one file
 
-	routes                      []route
-	id, group, channels, codecs string
-	number, merit               int // in its group
+	routes                              []route
+	id, group, channels, codecs, format string
+	number, merit                       int // in its group
+	describes, isText                   bool
 }
 
 // IsApart reports whether it has a list of its own, and is not in the variant's segments.
 func (r Rendition) IsApart() bool { return len(r.routes) > 0 }
+
+// IsSpecial reports whether it describes the picture for the blind.
+func (r Rendition) IsSpecial() bool { return r.describes }
+
+// Format returns what the ladder says of the codec or the type of some subtitles, if anything.
+func (r Rendition) Format() string { return r.format }
 
 // Is reports whether two are read from one list.
 func (r Rendition) Is(other Rendition) bool {
@@ -117,8 +125,8 @@ func (v Variant) Track() Track {
 // Track returns that of a rendition which is apart.
 func (r Rendition) Track() Track {
 	return Track{routes: func(o offer) (routes []route) {
-		for _, other := range slices.Concat(o.sounds...) {
-			if r.isSameSound(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
+		for _, other := range append(slices.Concat(o.sounds...), o.subtitles...) {
+			if r.isText == other.isText && r.isSameSound(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
 				routes = other.routes
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -72,7 +73,9 @@ func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
 	st, began := in.Status(), node.Now()
 	if len(h.Layers) > 0 {
 		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)
-		h.Extras = extras.Extras{Lines: media.Lines(h.Layers)}.Encode()
+		if err := describe(&h); err != nil {
+			return ledger.Receipt{}, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
+		}
 	}
 	got, err := in.Ledger.Submit(h)
 	switch took := node.Now() - began; {
@@ -86,4 +89,12 @@ func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
 		})
 	}
 	return got, err
+}
+
+// describe fills in what the manifest is to say of a segment, and moves its commentaries out of the base, which every viewer fetches.
+func describe(h *ledger.Handover) error {
+	base, sounds, tracks, err := media.SplitSounds(h.Layers[0])
+	h.Extras = extras.Extras{Lines: media.Lines(h.Layers), Sounds: sounds}.Encode()
+	h.Layers, h.Annexed = slices.Concat([][]byte{base}, h.Layers[1:], tracks), len(tracks)
+	return err
 }

@@ -159,15 +159,19 @@ func reachable(st ledger.Status, furthest time.Duration) archive.Span {
 
 // Find gives nothing that has not been checked, since caches keep it for hours.
 func (p *rewinder) Find(ctx context.Context, o objects.Object) ([]byte, error) {
-	if part, sound := p.folder.Part(o.Seq, o.Layer); sound {
-		return part, nil
+	if o.Kind != objects.Sound {
+		if part, sound := p.folder.Part(o.Seq, o.Layer); sound {
+			return part, nil
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, findWithin)
 	defer cancel()
 	switch seg, err := p.read(ctx, o.Seq); {
 	case errors.Is(err, archive.ErrAway):
 		return nil, archive.ErrAway
-	case err != nil || o.Layer > len(seg.Sizes):
+	case o.Kind == objects.Sound && o.Layer <= len(seg.Annex):
+		return seg.Annex[o.Layer-1], nil
+	case err != nil || o.Kind == objects.Sound || o.Layer > len(seg.Sizes):
 		return nil, os.ErrNotExist
 	case o.Layer == 0:
 		return seg.Raw, nil

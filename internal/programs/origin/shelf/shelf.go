@@ -107,7 +107,9 @@ func (s *Shelf) Mount(rt *fresh.Router, older objectserver.Past, unfit func() er
 		if path := pullFolder + r.PathValue("secret"); strings.HasPrefix(r.URL.Path, path+s.PastFolder()) {
 			http.StripPrefix(path, past).ServeHTTP(w, r)
 		} else {
-			httpd.Prefer(r, stream.MaxSegmentBytes)
+			if !strings.HasSuffix(r.URL.Path, string(objects.Sound)) { // a commentary must not hold up a base
+				httpd.Prefer(r, stream.MaxSegmentBytes)
+			}
 			http.StripPrefix(path, s.Server).ServeHTTP(w, r)
 		}
 	})

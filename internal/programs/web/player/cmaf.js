@@ -4,6 +4,7 @@
 export const TYPES = { video: 'video/mp4; codecs="avc1.64002a"', sound: 'audio/mp4; codecs="mp4a.40.2"' };
 
 const HEAD = 8; // a box's length and type
+const MOST_SUBTITLES = 8;
 
 /** @typedef {{ start: number, end: number }} Box */
 
@@ -130,15 +131,15 @@ function merge(kept, added, continues) {
 }
 
 /**
- * choose returns the pictures of the top layer, and the base's pictures and sound, or nothing if the layers are not video.
+ * choose returns the pictures of the top layer, and the base's pictures and sound or else the commentary, and its subtitles, or nothing if the layers are not video.
  * @param {Layers} layers
  * @returns {Tracks | undefined}
  */
-export function choose({ base, top, added, continues = false }) {
+export function choose({ base, top, added, sound: commentary, continues = false }) {
   try {
-    const [own] = tracks(top), [lowest, sound] = tracks(base), [more] = added ? tracks(added) : [];
+    const [own] = tracks(top), [lowest, main] = tracks(base), [sound] = commentary ? tracks(commentary) : [main], [more] = added ? tracks(added) : [];
     const video = more ? merge(own, more, continues) : own;
-    if (video?.samples.length && lowest?.samples.length && sound?.samples.length) return { video, lowest, sound };
+    if (video?.samples.length && lowest?.samples.length && sound?.samples.length) return { video, lowest, sound, subtitles: subtitles(base) };
   } catch {} // a box is missing, or is too short
 }
 
@@ -165,5 +166,17 @@ export function messages(base, age = 0) {
     const [scheme, value] = new TextDecoder().decode(base.subarray(start + 4, at)).split("\0");
     const [scale, delta, length, id] = [0, 4, 8, 12].map((field) => view.getUint32(at + field));
     return scale ? [{ scheme, value, id, age, offset: delta / scale, duration: length === UNKNOWN ? null : length / scale, data: base.slice(at + FIELDS, end) }] : [];
+  });
+}
+
+/**
+ * subtitles returns a base's tracks of those.
+ * @param {Bytes} base
+ */
+function subtitles(base) {
+  return [...boxes(new DataView(base.buffer, base.byteOffset, base.length), 0, base.length)].filter(({ type }) => type === "lmtx").slice(0, MOST_SUBTITLES).map(({ start, end }) => {
+    const [language, label = "", ...fields] = new TextDecoder().decode(base.subarray(start, end)).split("\0"), cues = [];
+    for (let i = 0; i + 3 < fields.length; i += 3) cues.push({ from: Number(fields[i]) / 1000, to: Number(fields[i + 1]) / 1000, text: fields[i + 2] });
+    return { language, label, cues: cues.filter(({ from, to }) => from >= 0 && to > from && to < Infinity) };
   });
 }

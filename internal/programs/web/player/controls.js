@@ -3,10 +3,9 @@
 // The buttons are the player's own. A browser's keep the keys to themselves once they are clicked, have a
 // timeline of only what is in the video, and fill the screen with the video alone, where no message can be shown.
 
-import { readable } from "./captions.js";
 import { recall, remember } from "./storage.js";
 import { STEP } from "./timeline.js";
-import { draw, write } from "./view.js";
+import { draw, offer, onChoice, write } from "./view.js";
 
 // The buttons go once the pointer has rested for so many ms.
 const LINGER = 3000;
@@ -18,7 +17,7 @@ const VOLUME_STEP = 0.1;
 const VOLUME = "layermesh.volume", MUTED = "layermesh.muted";
 
 export class Controls {
-  #player; #ui;
+  #player; #ui; #captions;
   /** For each button, what it opens. */
   #sheets;
   #heard = false;
@@ -38,6 +37,7 @@ export class Controls {
   constructor(player, ui, captions, television, start) {
     this.#player = player;
     this.#ui = ui;
+    this.#captions = captions;
     const { video, stage } = ui;
     this.#sheets = new Map([[ui.details, ui.panel], [ui.television, ui.tv]]);
     ui.details.onclick = () => this.#toggle(ui.details);
@@ -54,10 +54,11 @@ export class Controls {
     ui.volume.oninput = () => this.#setSound(ui.volume.valueAsNumber, false, true);
     ui.volume.onchange = ui.volume.onpointerup = () => (this.#sliding = false);
     ui.captions.onclick = () => captions.next();
+    onChoice(ui, ui.subtitles, (n) => captions.show(n - 1));
     ui.pop.onclick = () => (video.matches(":picture-in-picture") ? document.exitPictureInPicture() : video.requestPictureInPicture()).catch(() => {});
     ui.fill.onclick = fill;
     // One who uses a pointer does not know that a button has the focus, and takes Space for pause.
-    ui.buttons.onclick = ({ detail: clicks, target }) => (clicks && target !== ui.quality ? stage.focus() : undefined);
+    ui.buttons.onclick = ({ detail: clicks, target }) => (clicks && !(target instanceof HTMLSelectElement) ? stage.focus() : undefined);
     // A tap only brings the buttons back.
     video.onclick = (e) => !video.controls && e.pointerType === "mouse" && pause();
     video.ondblclick = () => video.controls || fill();
@@ -195,14 +196,17 @@ export class Controls {
   }
 
   #showButtons() {
-    const ui = this.#ui, { video } = ui, { paused } = this.#player, tracks = readable(video);
+    const ui = this.#ui, { video } = ui, { paused } = this.#player, tracks = this.#captions.readable;
     ui.frame.classList.toggle("paused", paused);
     draw(ui.pause, paused ? "Play" : "Pause");
     draw(ui.mute, video.muted ? "Unmute" : "Mute");
     draw(ui.fill, ui.stage.matches(":fullscreen") ? "Leave full screen" : "Full screen");
     ui.volume.valueAsNumber = video.muted ? 0 : video.volume;
-    ui.captions.ariaPressed = `${tracks.some((track) => track.mode === "showing")}`;
-    ui.captions.hidden = !tracks.length;
+    // Captions have only channels' numbers for names, so they need no menu.
+    const showing = tracks.findIndex((track) => track.mode === "showing"), named = tracks.some((track) => track.kind === "subtitles");
+    offer(ui.subtitles, named ? [{ label: "Off", language: "en" }, ...tracks] : [], showing + 1);
+    ui.subtitles.parentElement?.classList.toggle("on", showing >= 0);
+    [ui.captions.ariaPressed, ui.captions.hidden] = [`${showing >= 0}`, named || !tracks.length];
     ui.pop.hidden = !document.pictureInPictureEnabled || !ui.cover.hidden;
     ui.fill.hidden = !document.fullscreenEnabled && !video.webkitEnterFullscreen;
     ui.unmute.hidden = !ui.cover.hidden || !video.muted || this.#heard;

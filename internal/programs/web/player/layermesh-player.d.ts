@@ -111,11 +111,30 @@ export interface LayermeshEventMap {
   "layermesh:timed": CustomEvent<TimedData>;
   /** When `maxKbps` or `qualities` changes, whoever changed it. */
   "layermesh:quality": CustomEvent<{ maxKbps: number; qualities: Quality[] }>;
+  /** When the main sound begins to stand in for the chosen commentary, and when it stops. */
+  "layermesh:sound": CustomEvent<{ lacking: boolean }>;
   /** When `uploadLimit` changes, whoever changed it. */
   "layermesh:sharing": CustomEvent<{ limit: number | null }>;
 }
 
-/** These are the `<video>`'s own. */
+/** One of the broadcast's sound tracks. Exactly one is enabled: enabling another is remembered, as the viewer's own choice is. */
+export interface AudioTrack {
+  readonly id: string;
+  readonly kind: "main" | "alternative";
+  readonly label: string;
+  /** A BCP 47 tag, or "und". */
+  readonly language: string;
+  enabled: boolean;
+}
+
+/** As HTML's, with the events `change`, `addtrack` and `removetrack`. */
+export interface AudioTrackList extends EventTarget, Iterable<AudioTrack> {
+  readonly length: number;
+  readonly [index: number]: AudioTrack;
+  getTrackById(id: string): AudioTrack | null;
+}
+
+/** These are the `<video>`'s own. `textTracks` has the broadcast's subtitles and captions. */
 export interface LayermeshPlayer extends Pick<HTMLVideoElement,
   | "buffered" | "currentTime" | "duration" | "muted" | "played" | "readyState" | "seekable" | "seeking" | "textTracks"
   | "videoHeight" | "videoWidth" | "volume" | "getVideoPlaybackQuality" | "requestPictureInPicture"> {}
@@ -139,6 +158,8 @@ export class LayermeshPlayer extends HTMLElement {
   maxKbps: number;
   /** The broadcast's, lowest first, once it has played some. */
   readonly qualities: Quality[];
+  /** The main sound and then the commentaries. It is empty unless the broadcast has any, and a relay or a CDN to serve them. */
+  readonly audioTracks: AudioTrackList;
 
   readonly state: State;
   /** The word or two on the bar, such as "Live", "Paused" or "Off air". */

@@ -23,7 +23,7 @@ const WARY = 120;
  * @param {AbortSignal} [signal]
  * @returns {Promise<T>}
  */
-function ask(start, signal) {
+export function ask(start, signal) {
   return new Promise((resolve) => {
     const over = new AbortController(), giveUp = start((result) => (over.abort(), resolve(result)));
     signal?.addEventListener("abort", () => giveUp(), { signal: over.signal });

@@ -4,7 +4,7 @@
 
 import { network } from "./consent.js";
 import { recall, remember } from "./storage.js";
-import { h, size, write } from "./view.js";
+import { h, onChoice, size, write } from "./view.js";
 
 // What is chosen where data costs money is kept apart, so that a choice on Wi-Fi cannot run up a bill.
 const KEY = "layermesh.quality", SPARING_KEY = "layermesh.quality.mobile";
@@ -42,13 +42,7 @@ export class Qualities {
     this.#ui = ui;
     this.#changed = changed;
     this.maxKbps = this.#standing();
-    // One who uses a pointer does not know that the list has the focus, and expects the keys to be the player's.
-    let pointed = false;
-    for (const type of ["pointerdown", "blur"]) ui.quality.addEventListener(type, () => (pointed = type !== "blur"));
-    ui.quality.onchange = () => {
-      this.choose(Number(ui.quality.value));
-      if (pointed) ui.stage.focus();
-    };
+    onChoice(ui, ui.quality, (kbps) => this.choose(kbps));
   }
 
   /** How many of those the cap allows. */

@@ -18,9 +18,9 @@ export class Recent {
    * @param {DueSegment} segment
    * @param {number} length of each, in seconds
    */
-  add({ seq, layers, base, top, added, rendition, continues, vacant }, length) {
+  add({ seq, layers, base, top, added, rendition, continues, vacant, sound, voice }, length) {
     if (this.from(seq)) return;
-    const kept = { seq, layers, base, top, added, rendition, continues, vacant };
+    const kept = { seq, layers, base, top, added, rendition, continues, vacant, sound, voice };
     this.#segments.push(kept);
     this.#bytes += bytesOf(kept);
     while (this.#bytes > MOST_BYTES || (this.#segments.length - 1) * length > KEPT) {

@@ -14,12 +14,15 @@ const DRY = 0.3;
 const TICK = 0.2, RETRY = 0.7, PATIENCE = 3;
 // The end of a hole is sought one segment at a time, and by one more for each LONG_HOLE tries.
 const LONG_HOLE = 8;
+// A decoder may have taken the sound up to so many seconds ahead. A commentary is waited for until so much is left, or for at least half as long.
+const SOUND_LEAD = 0.8;
 
 /**
  * @typedef {object} Listener
  * @property {(segment: Replayed) => void} shown A segment has come on the screen.
  * @property {() => void} changed It has stalled, or no longer has.
  * @property {(lost: number) => void} ended It has caught up with the live picture, leaving out the last so many seconds.
+ * @property {import("./commentary.js").Commentary} commentary
  * @property {(position: number) => void} failed The decoder has, and this is where to go on.
  */
 
@@ -28,7 +31,7 @@ export class Replay {
   #video; #past; #captions; #listener;
   #source = new Source();
   #stopped = new AbortController();
-  /** @type {(Replayed & { shown?: boolean })[]} Those in the video. */
+  /** @type {(Replayed & { shown?: boolean, shift: number, asked: string })[]} Those in the video, and the sound that was wanted for each. */
   #placed = [];
   #end = BEGINNING; // of the sound so far
   #from;
@@ -95,11 +98,28 @@ export class Replay {
       if (!signal.aborted && this.#inHand > DRY && !this.#source.holds(this.#video.currentTime, this.#end)) this.#listener.failed(this.position);
     });
     while (!signal.aborted) {
+      await this.#redub(signal);
       const found = this.#inHand > AHEAD ? "enough" : await this.#following(signal);
       if (signal.aborted) return;
       this.#ahead = found === "ahead";
       if (typeof found === "object") await this.#append(found, signal);
       else await sleep(1000 * (found ? TICK : RETRY));
+    }
+  }
+
+  /**
+   * redub changes the sound of what is yet to be shown, if the viewer has chosen another.
+   * @param {AbortSignal} signal
+   */
+  async #redub(signal) {
+    const { commentary } = this.#listener;
+    for (const s of this.#placed) {
+      if (s.asked === commentary.wanted || s.start < this.#video.currentTime + SOUND_LEAD || this.#inHand < 2 * SOUND_LEAD) continue;
+      s.asked = commentary.wanted;
+      const dubbed = await commentary.dub({ ...s, top: s.base }, SOUND_LEAD), tracks = choose(dubbed);
+      if (signal.aborted) return;
+      if (tracks) await this.#source.lanes?.[1].append(tracks.sound, s.shift);
+      s.voice = dubbed.voice;
     }
   }
 
@@ -145,19 +165,22 @@ export class Replay {
    * @param {AbortSignal} signal
    */
   async #append(segment, signal) {
+    const { commentary } = this.#listener, asked = commentary.wanted;
+    segment = await commentary.dub(segment, Math.max(this.#inHand - SOUND_LEAD, this.#begun ? SOUND_LEAD / 2 : SOUND_LEAD));
+    if (signal.aborted) return;
     const whole = this.#source.takes(segment) && choose(segment);
     if (!whole) segment = baseOf(segment);
-    const video = this.#video, { seq, layers, base } = segment, tracks = whole || choose(segment);
+    const video = this.#video, { seq, layers, base, voice } = segment, tracks = whole || choose(segment);
     if (!tracks) return;
     this.#upper ||= layers > 1;
     // The sound carries on from where it was, even after a hole, and the pictures keep their place beside it.
     const { samples } = tracks.sound, start = this.#end, shift = start - samples[0].start;
-    this.#captions.add(tracks.video, shift).catch((error) => console.warn("no captions:", error));
+    this.#captions.add(tracks.video, shift, tracks.subtitles).catch((error) => console.warn("no captions:", error));
     await this.#source.append(segment, tracks, shift);
     if (signal.aborted) return;
     this.#end = samples[samples.length - 1].end + shift;
     if (seq < Math.floor(this.#from)) return; // it is only for the decoder
-    this.#placed.push({ seq, layers, base, start, lost: this.#lost });
+    this.#placed.push({ seq, layers, base, voice, asked, start, shift, lost: this.#lost });
     this.#lost = 0;
     if (!this.#begun) video.currentTime = Math.max(start + Math.max(this.#from - seq, 0) * this.#past.length, video.buffered.start(0));
     this.#begun = true;

@@ -15,6 +15,7 @@ const LEAST_BEYOND = 5, MOST_BEYOND = 10;
  * @typedef {object} Owner What it needs of the element.
  * @property {() => Peer | null} peer
  * @property {() => number} mostKbps
+ * @property {import("./commentary.js").Commentary} commentary
  * @property {() => void} changed
  * @property {(segment: Replayed) => void} shown
  * @property {(seconds: number) => void} [lost] A replay has left out so much, which no server has.
@@ -141,12 +142,12 @@ export class Rewind {
 
   /** @param {number} position */
   #replayFrom(position) {
-    const { video, captions, autoplay } = this.#screen, { changed, shown, lost } = this.#owner;
+    const { video, captions, autoplay } = this.#screen, { changed, shown, lost, commentary } = this.#owner;
     this.#replay?.stop();
     this.#screen.lend(true);
     this.#paused = null;
     this.#replay = new Replay(video, this.past, captions, position, {
-      changed,
+      changed, commentary,
       shown: (segment) => (shown(segment), segment.lost && lost?.(segment.lost)),
       ended: (seconds) => (this.goLive(), seconds && lost?.(seconds)),
       failed: (next) => this.#replayFrom(next),

@@ -24,6 +24,34 @@ export function write(node, text) {
   if (node.textContent !== `${text}`) node.textContent = `${text}`;
 }
 
+/**
+ * offer fills a menu of tracks, which is hidden if there are none. Their names are only ever text.
+ * @param {HTMLSelectElement} menu
+ * @param {{ label: string, language: string }[]} tracks
+ * @param {number} chosen
+ */
+export function offer(menu, tracks, chosen) {
+  const same = tracks.length === menu.length && tracks.every(({ label }, i) => menu[i].textContent === label); // it may be open
+  if (!same) menu.replaceChildren(...tracks.map(({ label, language }, value) => h("option", { value, lang: language, dir: "auto" }, label)));
+  menu.selectedIndex = chosen;
+  menu.parentElement?.toggleAttribute("hidden", !tracks.length);
+}
+
+/**
+ * One who uses a pointer does not know that a menu has the focus, and expects the keys to be the player's.
+ * @param {UI} ui
+ * @param {HTMLSelectElement} menu
+ * @param {(value: number) => void} choose
+ */
+export function onChoice({ stage }, menu, choose) {
+  let pointed = false;
+  for (const type of ["pointerdown", "blur"]) menu.addEventListener(type, () => (pointed = type !== "blur"));
+  menu.onchange = () => {
+    choose(Number(menu.value));
+    if (pointed) stage.focus();
+  };
+}
+
 /** @param {number} bytes */
 export const size = (bytes) => (bytes < 1e9 ? `${(bytes / 1e6).toFixed(bytes < 1e7 ? 1 : 0)} MB` : `${(bytes / 1e9).toFixed(1)} GB`);
 
@@ -40,6 +68,7 @@ const ICONS = {
   Mute: `${SPEAKER}M17 8a6 6 0 0 1 0 8`,
   Unmute: `${SPEAKER}M17 9l5 6m0-6l-5 6`,
   Captions: "M3 5h18v14H3zM10 10H7v4h3M17 10h-3v4h3",
+  Commentary: "M4 5h16v11h-9l-4 4v-4H4z",
   "Picture in picture": "M9 19H3V5h18v5M13 14h8v5h-8z",
   "Full screen": "M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5",
   "Leave full screen": "M4 9h5V4M15 4v5h5M20 15h-5v5M9 20v-5H4",
@@ -68,6 +97,9 @@ const opener = (id, sheet, text) => h("button", { id, "aria-expanded": false, "a
 /** @type {(id: string, name: string, ...children: Node[]) => HTMLElement} */
 const sheet = (id, name, ...children) => h("div", { id, class: "sheet", role: "group", "aria-label": name, tabindex: 0, hidden }, ...children);
 
+/** @type {(id: string, name: string, icon: keyof typeof ICONS) => HTMLElement} */
+const menu = (id, name, icon) => h("div", { class: "menu", hidden }, draw(h("span", { "aria-hidden": true }), icon), h("select", { id, title: name, "aria-label": name }));
+
 const stage = () => h("div", { id: "stage", tabindex: -1 },
   h("video", { id: "video", part: "video", playsinline: "", "aria-label": "Live video" }),
   h("button", { id: "unmute", class: "main", hidden }, "Turn on sound"),
@@ -81,8 +113,10 @@ const stage = () => h("div", { id: "stage", tabindex: -1 },
     h("button", { id: "mute" }),
     h("input", { id: "volume", type: "range", max: 1, step: 0.05, "aria-label": "Volume" }),
     h("span"),
+    menu("sound", "Commentary", "Commentary"),
+    menu("subtitles", "Subtitles", "Captions"),
     draw(h("button", { id: "captions" }), "Captions"),
-    h("div", { id: "picker", hidden }, h("span", { id: "picked", "aria-hidden": true }), h("select", { id: "quality", title: "Quality", "aria-label": "Quality" })),
+    h("div", { id: "picker", class: "menu", hidden }, h("span", { id: "picked", "aria-hidden": true }), h("select", { id: "quality", title: "Quality", "aria-label": "Quality" })),
     draw(h("button", { id: "pop" }), "Picture in picture"),
     h("button", { id: "fill" })),
   h("p", { id: "warning", role: "alert" }));

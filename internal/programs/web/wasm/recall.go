@@ -24,6 +24,13 @@ func recallers(r *viewer.Recaller) map[string]any {
 			segment["held"] = found.Held
 			return segment, err
 		}),
+		"sound": errand(func(stop <-chan struct{}, args []js.Value) (any, error) {
+			annex, err := r.Sound(stop, uint32(args[0].Int()), args[1].String())
+			if len(annex) == 0 {
+				return nil, err
+			}
+			return toJS(annex[len(annex)-1]), nil
+		}),
 	}
 }
 

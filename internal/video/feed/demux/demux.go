@@ -11,13 +11,14 @@ import (
 
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/subtitle"
 	"layermesh/internal/video/timed"
 )
 
 // Kind is that of a track.
 type Kind int
 
-// A feed is broadcast with one track of each kind.
+// A feed is broadcast with one track of each kind. Those of any commentaries follow.
 const (
 	Picture Kind = iota
 	Sound
@@ -33,12 +34,14 @@ type Coding struct {
 	Type   byte          // in a transport stream
 }
 
-// Track describes one of a feed's sound tracks.
+// Track describes one of a feed's tracks of sound, or of subtitles.
 type Track struct {
 	Name, Language string
 	Default        bool
-	Empty          bool // it is listed, but nothing comes on it
-	Type           byte // in a transport stream
+	Empty          bool   // it is listed, but nothing comes on it
+	Special        bool   // it is a description for the blind, a crowd with no voice, or the like
+	Type           byte   // in a transport stream
+	Fault          string // why it cannot be carried, unless as the main sound
 }
 
 // Sink takes what a feed holds.
@@ -47,6 +50,17 @@ type Sink struct {
 	Choose func([]Track) int // which to put, or -1
 	Cues   *timed.Queue      // if set, is given each before its picture is put
 	Came   *Arrivals         // likewise, each picture's time
+
+	// The rest are optional. Comment returns where to put another of the tracks that Choose was last given, or nil if that is not wanted.
+	// One that is read apart from the pictures may be kept waiting, and must end by putting no coding.
+	Comment  func(track int, apart bool) func(*Coding, []byte)
+	Subtitle func([]Track) []*subtitle.Queue // for each, or nil
+	Note     func(string)                    // is told, perhaps again and again, of what cannot be carried
+}
+
+// Untagged returns so many sound tracks, of a source that can put only one, and says nothing of them.
+func Untagged(count int) []Track {
+	return slices.Repeat([]Track{{Fault: "only one is read from this kind of source; send MPEG-TS"}}, count)
 }
 
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.
@@ -77,6 +91,7 @@ func Read(from io.Reader, to Sink) error {
 type Segments struct {
 	pair   *pair
 	has    [2]bool // the tracks that it reads for that
+	beside []*pair // with each commentary that has a list of its own
 	ts     transport
 	coding *Coding
 }
@@ -89,6 +104,9 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 		if has {
 			defer s.pair.begin(Kind(kind), segment)()
 		}
+	}
+	for _, p := range s.beside {
+		defer p.begin(Picture, segment)()
 	}
 	defer s.shiftCues(to.Cues)
 	isBare := bytes.HasPrefix(data, []byte("ID3"))
@@ -146,6 +164,7 @@ func (s *Segments) measure(header, data []byte, came *Arrivals) {
 	for _, at := range pictures {
 		if s.has[Picture] {
 			s.pair.picture(at)
+			s.showBeside(at)
 			came.Note(at)
 		}
 	}
@@ -168,6 +187,9 @@ func (s *Segments) measure(header, data []byte, came *Arrivals) {
 func (s *Segments) End() {
 	if s.ts.end(); s.has[Picture] {
 		s.pair.end()
+	}
+	for _, p := range s.beside {
+		p.end()
 	}
 }
 

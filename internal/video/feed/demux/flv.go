@@ -144,7 +144,7 @@ func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet 
 		f.To.Came.Note(ticks)
 		f.clocks.picture(ticks, f.To)
 		f.To.Put(Picture, t.coding, wrapped)
-	} else if packet == codedPacket && kind == Sound && number == f.To.Choose(make([]Track, len(f.tracks[Sound]))) {
+	} else if packet == codedPacket && kind == Sound && number == f.To.Choose(Untagged(len(f.tracks[Sound]))) {
 		f.clocks.sound(ticks, func() {})
 		f.clocks.put(t.coding, wrapped, f.To)
 	}

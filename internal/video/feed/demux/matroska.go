@@ -19,7 +19,8 @@ const (
 	idName, idLanguage, idFlagDefault                      = 0x536e, 0x22b59c, 0x88
 	idAudio, idSamplingFrequency, idCluster, idTimestamp   = 0xe1, 0xb5, 0x1f43b675, 0xe7
 	idVideo, idColour, idMatrixCoefficients                = 0xe0, 0x55b0, 0x55b1
-	idBlockGroup, idBlock, idSimpleBlock                   = 0xa0, 0xa1, 0xa3
+	idBlockGroup, idBlock, idSimpleBlock, idBlockDuration  = 0xa0, 0xa1, 0xa3, 0x9b
+	subtitleType                                           = 0x11
 
 	// blockHead is a block's track, its time within the cluster, and its flags.
 	blockHead = 4
@@ -56,15 +57,19 @@ type Output struct {
 	Raw    bool    // it has raw pictures
 	Rate   float64 // of those, if ffmpeg has a guess
 	Matrix uint64  // of their colours, as H.273 numbers it
+	Index  int     // among the tracks
+	Text   bool    // it has subtitles
+	Length int64   // of the one in hand, in milliseconds
 }
 
 // ReadMatroska has each block that ffmpeg writes added, with its time in milliseconds, and returns the tracks.
 func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte)) (tracks []Output, err error) {
+	var cue func(length int64) // which is added once that is known
 	for cluster, t := int64(0), new(Output); ; {
 		id, _, noID := readNumber(r)
 		_, size, err := readNumber(r)
 		if id == idTrackEntry {
-			tracks = append(tracks, Output{Track: Track{Default: true}})
+			tracks = append(tracks, Output{Track: Track{Default: true}, Index: len(tracks)})
 			t = &tracks[len(tracks)-1]
 		}
 		if err = cmp.Or(noID, err); err != nil {
@@ -79,27 +84,51 @@ func ReadMatroska(r io.Reader, add func(track Output, ms int64, data []byte)) (t
 			return tracks, Ended(err)
 		}
 		switch id {
-		case idTrackType:
-			t.Kind = Kind(min(unsigned(body)-1, 1))
-		case idCodecID:
-			t.Raw = string(body) == "V_UNCOMPRESSED"
-		case idDefaultDuration:
-			t.Rate = 1e9 / float64(max(unsigned(body), 1))
-		case idMatrixCoefficients:
-			t.Matrix = unsigned(body)
-		case idName:
-			t.Name = string(body)
-		case idLanguage:
-			t.Language = string(body)
-		case idFlagDefault:
-			t.Default = unsigned(body) != 0
 		case idTimestamp:
 			cluster = int64(min(unsigned(body), 1<<42)) // over a century
 		case idBlock, idSimpleBlock:
 			if size >= blockHead && body[0] > 0x80 && int(body[0]-0x80) <= len(tracks) {
-				add(tracks[body[0]-0x81], cluster+int64(int16(unsigned(body[1:3]))), body[blockHead:])
+				cue = tracks[body[0]-0x81].block(cluster+int64(int16(unsigned(body[1:3]))), body[blockHead:], add)
 			}
+		case idBlockDuration:
+			if cue != nil {
+				cue(int64(min(unsigned(body), 1<<42)))
+			}
+		default:
+			t.describe(id, body)
 		}
+	}
+}
+
+// block adds one, unless it is a subtitle. For that, it returns the function that does so, given its length.
+func (t Output) block(ms int64, data []byte, add func(Output, int64, []byte)) func(length int64) {
+	if !t.Text {
+		add(t, ms, data)
+		return nil
+	}
+	return func(length int64) {
+		t.Length = length
+		add(t, ms, data)
+	}
+}
+
+// describe takes an element of the track's entry.
+func (t *Output) describe(id uint64, body []byte) {
+	switch id {
+	case idTrackType:
+		t.Kind, t.Text = Kind(min(unsigned(body)-1, 1)), unsigned(body) == subtitleType
+	case idCodecID:
+		t.Raw = string(body) == "V_UNCOMPRESSED"
+	case idDefaultDuration:
+		t.Rate = 1e9 / float64(max(unsigned(body), 1))
+	case idMatrixCoefficients:
+		t.Matrix = unsigned(body)
+	case idName:
+		t.Name = string(body)
+	case idLanguage:
+		t.Language = string(body)
+	case idFlagDefault:
+		t.Default = unsigned(body) != 0
 	}
 }
 

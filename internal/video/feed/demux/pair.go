@@ -66,12 +66,30 @@ func Together() *Segments { return &Segments{pair: new(pair), has: [2]bool{true,
 
 // Apart returns readers for a playlist of each. They are for a goroutine each, and both must be ended.
 func Apart(ctx context.Context) (pictures, sound *Segments) {
+	sound = soundApart(ctx)
+	pictures = &Segments{pair: sound.pair, has: [2]bool{Picture: true}}
+	pictures.ts.shown = sound.pair.picture
+	return pictures, sound
+}
+
+func soundApart(ctx context.Context) *Segments {
 	p := new(pair)
 	p.more = sync.NewCond(&p.mu)
 	context.AfterFunc(ctx, p.end)
-	pictures, sound = &Segments{pair: p, has: [2]bool{Picture: true}}, &Segments{pair: p, has: [2]bool{Sound: true}}
-	pictures.ts.shown, sound.ts.heard = p.picture, p.sound
-	return pictures, sound
+	return &Segments{pair: p, has: [2]bool{Sound: true}, ts: transport{heard: p.sound}}
+}
+
+// Beside returns a reader for one more playlist of sound, which goes with these pictures as that of [Apart] does. It is for before the first segment.
+func (s *Segments) Beside(ctx context.Context) *Segments {
+	sound := soundApart(ctx)
+	s.beside, s.ts.alsoShown = append(s.beside, sound.pair), s.showBeside
+	return sound
+}
+
+func (s *Segments) showBeside(at int64) {
+	for _, p := range s.beside {
+		p.picture(at)
+	}
 }
 
 func (p *pair) change(do func()) {

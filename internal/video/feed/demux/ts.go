@@ -55,14 +55,16 @@ type transport struct {
 	seen       []uint16                // those whose tables have come, before any was taken,
 	radio      []uint16                // and had no pictures
 	sound      []*tsTrack
+	asides     []*tsTrack // those of them that are commentaries
 	taken      [2]*tsTrack
 	gathered   [2][]byte
 	pictures   int
 	cues       timed.Scanner
 	clocks     clocks
 	// If the other track is in another stream, these are those of a [pair].
-	shown func(at int64)
-	heard func(at int64, flush func()) (shift int64)
+	shown     func(at int64)
+	heard     func(at int64, flush func()) (shift int64)
+	alsoShown func(at int64) // for the pairs of any commentaries
 }
 
 type tsTrack struct {
@@ -72,6 +74,7 @@ type tsTrack struct {
 	coding *Coding
 	pes    ts.PES
 	heard  int // how many pictures had come when it last had any sound
+	aside  aside
 }
 
 // read may be called for one segment after another.
@@ -115,13 +118,7 @@ func (t *transport) add(packet []byte) {
 	}
 	if s := t.taken[Picture]; s != nil && s.id == p.PID {
 		if at, _ := s.pes.Add(p); at != nil {
-			if t.pictures++; t.to.Cues != nil {
-				t.to.Cues.Read(at.Decoded, at.Shown, 0)
-			}
-			t.to.Came.Note(at.Decoded)
-			if t.clocks.picture(at.Decoded, t.to); t.shown != nil {
-				t.shown(at.Decoded)
-			}
+			t.timePicture(at.Decoded, at.Shown)
 		}
 		t.gathered[Picture] = append(t.gathered[Picture], packet...)
 	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
@@ -129,10 +126,33 @@ func (t *transport) add(packet []byte) {
 	}
 }
 
+// timePicture takes the times of the next.
+func (t *transport) timePicture(decoded, shown int64) {
+	if t.pictures++; t.to.Cues != nil {
+		t.to.Cues.Read(decoded, shown, 0)
+	}
+	t.to.Came.Note(decoded)
+	if t.clocks.picture(decoded, t.to); t.shown != nil {
+		t.shown(decoded)
+	}
+	if t.alsoShown != nil {
+		t.alsoShown(decoded)
+	}
+	for _, s := range t.asides {
+		s.aside.clocks.picture(decoded, s.aside.to)
+	}
+}
+
 func (t *transport) addSound(s *tsTrack, p ts.Packet, packet []byte) {
 	at, data := s.pes.Add(p)
 	if len(data) > 0 {
 		s.heard = t.pictures
+	}
+	if slices.Contains(t.asides, s) {
+		if at != nil {
+			s.aside.clocks.sound(at.Shown, s.flushAside)
+		}
+		s.aside.gathered = append(s.aside.gathered, packet...)
 	}
 	if s != t.taken[Sound] {
 		return
@@ -181,9 +201,17 @@ func (t *transport) flush() {
 		t.clocks.put(t.taken[Sound].coding, data, t.to)
 	}
 	t.gathered = [2][]byte{}
+	for _, s := range t.asides {
+		s.flushAside()
+	}
 }
 
-func (t *transport) end() { t.clocks.release(t.to) }
+func (t *transport) end() {
+	t.clocks.release(t.to)
+	for _, s := range t.asides {
+		s.aside.clocks.release(s.aside.to)
+	}
+}
 
 func (t *transport) readTable(id uint16, packets []byte) {
 	if id != astits.PIDPAT {
@@ -241,7 +269,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		}
 		for _, d := range es.ElementaryStreamDescriptors {
 			if l := d.ISO639LanguageAndAudioType; l != nil { // any type but the first is a description for the blind, or the like
-				s.Language, s.Default = string(l.Language), l.Type == 0
+				s.Language, s.Default, s.Special = string(l.Language), l.Type == 0, l.Type != 0
 			} else if slices.Contains(soundTags, d.Tag) {
 				isSound, s.codec = true, fmt.Sprint(s.codec, " ", d.Tag)
 			} else if r := d.Registration; r != nil && slices.Contains(soundNames, string(bigEndian(r.FormatIdentifier))) {
@@ -251,7 +279,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id), Type: s.Type}
 		for _, old := range append(t.taken[:1:1], t.sound...) {
 			if old != nil && old.id == s.id && old.codec == s.codec {
-				old.Language, old.Default, s = s.Language, s.Default, old
+				old.Language, old.Default, old.Special, s = s.Language, s.Default, s.Special, old
 			}
 		}
 		if isSound {
@@ -280,4 +308,6 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		t.flush()
 		t.taken = taken
 	}
+	t.setAside()
+	t.noteSubtitles(programme)
 }

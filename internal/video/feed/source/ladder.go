@@ -22,7 +22,7 @@ func isLadder(head []byte) bool { return playlist.IsHLS(head) || playlist.IsDASH
 
 func (s *Source) newLadder(address *url.URL) *playlist.Ladder {
 	report := func(message string) { s.Log.Warn(message) }
-	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Live: s.Live, From: s.Part().From, Decrypt: s.Decrypt, Report: report})
+	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Subtitles: true, Live: s.Live, From: s.Part().From, Decrypt: s.Decrypt, Report: report})
 }
 
 // vet refuses a file that ffmpeg is to open by itself, if that is a ladder which ffmpeg would decrypt unasked.
@@ -81,6 +81,7 @@ func final(err error) error {
 
 // resume waits for the next segment of the best variant.
 func (s *Source) resume(ctx context.Context) (Opening, error) {
+	s.others.Wait()
 	for kind, f := range s.place.followers {
 		if f != nil {
 			s.place.opened[kind] = new(*f)
@@ -98,25 +99,27 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 	best := s.ladder.Best()
 	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Read: func(to demux.Sink) error {
 		if i := to.Choose(tracksOf(best)); i >= 0 && best.Sound[i].IsApart() {
-			return s.readApart(ctx, first, best.Sound[i], to)
+			return s.readApart(ctx, first, best, best.Sound[i], to)
 		}
-		if len(best.Sound) > 0 {
-			to.Choose = firstTrack
+		together := demux.Together()
+		if s.followOthers(ctx, best, together, to); len(best.Sound) > 0 {
+			to.Choose, to.Comment = firstTrack, nil
 		}
-		return follow(ctx, s.place.followers[demux.Picture], first, demux.Together(), to)
+		return follow(ctx, s.place.followers[demux.Picture], first, together, to)
 	}}, nil
 }
 
 // readApart has the pictures wait a little for the first of their sound. After that, each list is read by itself.
-func (s *Source) readApart(ctx context.Context, first playlist.Segment, sound playlist.Rendition, to demux.Sink) error {
+func (s *Source) readApart(ctx context.Context, first playlist.Segment, v playlist.Variant, sound playlist.Rendition, to demux.Sink) error {
 	pictures, f := s.place.followers[demux.Picture], s.follower(demux.Sound, sound.Track())
+	seen, heard := demux.Apart(ctx)
+	s.followOthers(ctx, v, seen, to)
 	limited, stop := context.WithTimeout(ctx, silenceLimit)
 	defer stop()
 	firstSound, err := f.Beside(limited, pictures)
 	if playlist.IsRefusal(err) {
 		return Refusal{err}
 	}
-	seen, heard := demux.Apart(ctx)
 	var apart sync.WaitGroup
 	defer apart.Wait()
 	apart.Go(func() {
@@ -129,7 +132,10 @@ func (s *Source) readApart(ctx context.Context, first playlist.Segment, sound pl
 
 func tracksOf(v playlist.Variant) (tracks []demux.Track) {
 	for _, r := range v.Sound {
-		tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default})
+		tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default, Special: r.IsSpecial()})
+		if !r.IsApart() {
+			tracks[len(tracks)-1].Fault = "it has no list of its own"
+		}
 	}
 	return tracks
 }
@@ -150,7 +156,7 @@ func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, e
 		sound, failure := open(r.File)
 		o.Sounds, err = append(o.Sounds, sound), cmp.Or(err, failure)
 	}
-	o.Tracks = tracksOf(v)
+	o.Tracks, o.Words = tracksOf(v), func(to demux.Sink) { s.followSubtitles(ctx, v, nil, to) }
 	return o, err
 }
 
@@ -182,7 +188,7 @@ func only(wanted demux.Kind, to demux.Sink) demux.Sink {
 		to.Cues.Merge(own)
 		to.Cues = own
 	}
-	return demux.Sink{Choose: firstTrack, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+	return demux.Sink{Choose: firstTrack, Note: to.Note, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
 		if kind == wanted {
 			to.Put(kind, coding, data)
 		}

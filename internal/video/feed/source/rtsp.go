@@ -54,7 +54,7 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 			tracks[kind] = append(tracks[kind], m)
 		}
 	}
-	for kind, chosen := range []int{demux.Picture: min(0, len(tracks[demux.Picture])-1), demux.Sound: to.Choose(make([]demux.Track, len(tracks[demux.Sound])))} {
+	for kind, chosen := range []int{demux.Picture: min(0, len(tracks[demux.Picture])-1), demux.Sound: to.Choose(demux.Untagged(len(tracks[demux.Sound])))} {
 		if chosen < 0 {
 			continue
 		}

@@ -38,8 +38,8 @@ const (
 // silenceLimit is how long the other end may take to answer, or a caller to begin.
 const silenceLimit = 6 * time.Second
 
-// mostLists are followed at once, each on a connection that is kept: a ladder's renditions, and its sound.
-const mostLists = 10
+// mostLists are followed at once, each on a connection that is kept: a ladder's renditions, its sound and its subtitles.
+const mostLists = 16
 
 // Config is what the operator has said. The encoder's flags say why each switch is off.
 type Config struct {
@@ -76,6 +76,7 @@ type Opening struct {
 	// If ffmpeg opens each sound track apart, these are the tracks, and their openings.
 	Tracks []demux.Track
 	Sounds []Opening
+	Words  func(demux.Sink) // if set, starts on the subtitles, which are not in that input
 }
 
 // Refusal is a failure that another try would not mend.
@@ -101,8 +102,9 @@ type Source struct {
 	noisy   rate.Sometimes   // callers that are turned away
 	ladder  *playlist.Ladder // once one has been read
 	place   place
-	digests sync.Map     // of editions, as far as they are known
-	waiting atomic.Int32 // for a server
+	others  sync.WaitGroup // the readers of the last opening's commentaries and subtitles
+	digests sync.Map       // of editions, as far as they are known
+	waiting atomic.Int32   // for a server
 }
 
 // New checks the settings, and opens nothing.
@@ -131,7 +133,7 @@ func New(c Config) (*Source, error) {
 func (s *Source) Played() { s.place.played = s.place.edition }
 
 // Again has the next opening begin where the last did.
-func (s *Source) Again() { s.place.followers = s.place.opened }
+func (s *Source) Again() { s.place.followers, s.place.commentaries = s.place.opened, nil }
 
 // Rewind has the next opening begin at the start.
 func (s *Source) Rewind() { s.place = place{} }

@@ -26,6 +26,7 @@ type place struct {
 	edition, played edition               // of a film: the one that was last opened, and the last that went on air
 	followers       [2]*playlist.Follower // of a playlist: for its pictures, and any sound that is apart
 	opened          [2]*playlist.Follower // copies of those, from before the last opening
+	commentaries    map[string]*playlist.Follower
 }
 
 // Address returns the input as a URL if it is on the web, or else as it was named.

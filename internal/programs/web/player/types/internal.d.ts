@@ -12,7 +12,7 @@ type Bytes = Uint8Array<ArrayBuffer>;
 /** The element's nodes, by their ids. */
 type UI = Record<string, HTMLElement> & {
   video: HTMLVideoElement; remote: HTMLVideoElement; sharing: HTMLSelectElement; address: HTMLInputElement; volume: HTMLInputElement;
-  quality: HTMLSelectElement;
+  quality: HTMLSelectElement; sound: HTMLSelectElement; subtitles: HTMLSelectElement;
 };
 
 /** What the viewer is told. A heading means that there is no picture to show. A warning goes over whatever is shown. */
@@ -40,6 +40,7 @@ interface GoPeer {
   recall: {
     reach(done: (reach: Reach | null | false | undefined) => void): () => void;
     segment(done: (segment: Recalled | null | false | undefined) => void, seq: number, mostLayers: number, mostKbps: number, lastSeq: number, lastRendition: number): () => void;
+    sound(done: (sound: Bytes | null | false | undefined) => void, seq: number, name: string): () => void;
   };
   diary: { describe(device: string, network: string): void; note(how: Seen, layers: number, length: number, ago: number): void };
   hls(): string;
@@ -51,6 +52,7 @@ interface GoPeer {
   affords(limit: number): boolean;
   setUpload(limit: number): void;
   setMostKbps(kbps: number): void;
+  setSound(name: string): void;
   setLead(seconds: number): void;
   adopt(token: string): void;
   leave(): void;
@@ -61,24 +63,26 @@ interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explana
 
 /**
  * What is to be shown of a segment. The top is the layer of a rendition, whose number counts from 0, and any added layer has more of its frames.
- * If it continues, it can be decoded only straight after the same rendition of the segment before.
+ * If it continues, it can be decoded only straight after the same rendition of the segment before. Any sound is a commentary, whose name is the voice.
  */
-interface Layers { seq: number; layers: number; base: Bytes; top: Bytes; added?: Bytes; rendition?: number; continues?: boolean }
+interface Layers { seq: number; layers: number; base: Bytes; top: Bytes; added?: Bytes; rendition?: number; continues?: boolean; sound?: Bytes; voice?: string }
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. So many numbers up to it are vacant, with no video. */
 interface Handed extends Layers { ladder: number; delay: number; left: number; doubt?: number; vacant?: number }
 /** So many of its layers came, or were left only because they could not have been shown. */
 interface Recalled extends Handed { held: number }
-interface DueSegment extends Handed { due: number; qualities?: Quality[] }
+interface DueSegment extends Handed { due: number; qualities?: Quality[]; sounds?: { label: string; language: string }[] }
 interface Outcome extends DueSegment { reason: Fault; start: number }
 /** A segment of a replay, where it starts in the video, and the seconds that were left out before it. */
-interface Replayed extends Pick<Handed, "seq" | "layers" | "base" | "vacant"> { start: number; lost: number }
+interface Replayed extends Pick<Handed, "seq" | "layers" | "base" | "vacant" | "voice"> { start: number; lost: number }
 
 /** Where a segment is in the video, how long its longest picture lasts, and when it is due. */
 interface Placed { start: number; length: number; frame: number; due: number; doubt?: number; delay?: number }
 
 interface Sample { offset: number; size: number; start: number; end: number; ticks: number; delay: number; length: number }
 interface Track { id: number; header: Bytes; fragment: Bytes; view: DataView; samples: Sample[] }
-interface Tracks { video: Track; lowest: Track; sound: Track }
+interface Tracks { video: Track; lowest: Track; sound: Track; subtitles: Subtitles[] }
+/** A segment's part of one track. Its cues are plain text, and their times are in seconds from the first picture. */
+interface Subtitles { label: string; language: string; cues: { from: number; to: number; text: string }[] }
 
 /** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
 type PipeListener = (kind: number, ...details: unknown[]) => unknown;

@@ -1,0 +1,57 @@
+package demux
+
+import (
+	"slices"
+
+	"github.com/asticode/go-astits"
+)
+
+// aside is a sound track of a transport stream that is carried as a commentary. Its clock may jump by itself, as the main sound's may.
+type aside struct {
+	to       Sink
+	clocks   clocks
+	gathered []byte
+}
+
+// SoundTo returns a sink that takes only the first sound track.
+func SoundTo(put func(*Coding, []byte)) Sink {
+	return Sink{Choose: func(tracks []Track) int { return min(0, len(tracks)-1) }, Put: func(kind Kind, coding *Coding, data []byte) {
+		if kind == Sound {
+			put(coding, data)
+		}
+	}}
+}
+
+// setAside asks which of the sound tracks are commentaries.
+func (t *transport) setAside() {
+	before := t.asides
+	t.asides = nil
+	for i, s := range t.sound {
+		if t.to.Comment == nil {
+			return
+		} else if put := t.to.Comment(i, false); put != nil {
+			if !slices.Contains(before, s) {
+				s.aside = aside{}
+			}
+			s.aside.to, t.asides = SoundTo(put), append(t.asides, s)
+		}
+	}
+}
+
+func (s *tsTrack) flushAside() {
+	if a := &s.aside; len(a.gathered) > 0 {
+		a.clocks.put(s.coding, a.gathered, a.to)
+		a.gathered = nil
+	}
+}
+
+// noteSubtitles tells of any in a programme. They are pictures, or pages, and so none is carried.
+func (t *transport) noteSubtitles(programme *astits.PMTData) {
+	for _, es := range programme.ElementaryStreams {
+		for tag, name := range map[uint8]string{astits.DescriptorTagSubtitling: "DVB subtitles", astits.DescriptorTagTeletext: "teletext"} {
+			if t.to.Note != nil && slices.ContainsFunc(es.ElementaryStreamDescriptors, func(d *astits.Descriptor) bool { return d.Tag == tag }) {
+				t.to.Note("the feed has " + name + ", which cannot be carried; send captions in the pictures, or WebVTT in HLS or DASH")
+			}
+		}
+	}
+}
