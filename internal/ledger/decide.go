@@ -249,6 +249,9 @@ func (l *Ledger) mayReuse(s *state, seq uint32, index int64, last Receipt) bool 
 // it is has fallen silent, or at once if that has fallen behind and this has not, since that costs viewers some of the delay.
 func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time, p pace) mesh.Time {
 	s := &l.member.book.now
+	if f.Sliced { // a file is the same from either, so the other is given only a moment
+		return p.ready + leastGrace
+	}
 	behind := s.Last.Due + behindBy(f)
 	if s.Turn.Feed == "" || (s.Turn.Handed+f.Delay > behind || s.Turn.Lags > 1) && natural <= behind+f.Segment && p.ready >= p.rested {
 		return 0

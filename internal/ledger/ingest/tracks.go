@@ -24,6 +24,8 @@ type Offer struct {
 	Tracks []Track `json:"tracks"`
 	// Differs, if not empty, says how the stream has been found to differ between viewers. Nothing is then shared for a while.
 	Differs string `json:"differs,omitempty"`
+	// Public is given by an origin whose link anyone may ask for. Sent back, it shows that to one which has lost its disk.
+	Public string `json:"public,omitempty"`
 	// InBreak says that no files are coming because of an advert break.
 	InBreak bool `json:"in_break,omitempty"`
 	// Note says what else is not shared.

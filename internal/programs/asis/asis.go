@@ -52,6 +52,7 @@ type carrier struct {
 	tasks         sync.WaitGroup
 	nudge         chan struct{}
 	said          map[string]string // what the log last said on each subject
+	public        string            // as in [ingest.Offer]
 
 	proved   atomic.Bool // every track has had a trial, and the origin withholds nothing
 	differed atomic.Pointer[difference]
@@ -181,7 +182,7 @@ func (c *carrier) survey(ctx context.Context) error {
 
 func (c *carrier) newTrack(name string) *track {
 	return &track{
-		name: name, first: reader{viewer: c.first, name: name}, second: reader{viewer: c.second, name: name},
+		name: name, pair: pair{first: reader{viewer: c.first, name: name}, second: reader{viewer: c.second, name: name}},
 		stream: c, log: c.cfg.Log.With("track", name), seen: map[string]time.Time{},
 	}
 }
@@ -233,6 +234,7 @@ func (c *carrier) draft() (o ingest.Offer, tried bool) {
 // offer tells the origin of the tracks, and feeds the swarms that it names. It returns only a refusal that is for good.
 func (c *carrier) offer(ctx context.Context, origin *ingest.Client) error {
 	o, tried := c.draft()
+	o.Public = c.public
 	taken, err := origin.Offer(ctx, o)
 	if ctx.Err() != nil {
 		return nil
@@ -247,6 +249,7 @@ func (c *carrier) offer(ctx context.Context, origin *ingest.Client) error {
 		return nil
 	}
 	c.say("nothing is shared until the stream has been the same for everyone for ten minutes", taken.Differs, "the stream is the same for everyone, and is shared")
+	c.public = taken.Public
 	c.proved.Store((tried || c.proved.Load()) && taken.Differs == "")
 	for name, t := range c.tracks {
 		if i := slices.IndexFunc(taken.Tracks, func(its ingest.Track) bool { return its.Name == name }); i >= 0 {

@@ -36,7 +36,7 @@ func (t *track) counterpart(ctx context.Context, f playlist.File, parts int, unt
 		if i := slices.IndexFunc(files.All, same); i >= 0 {
 			return files.All[i], nil
 		} else if time.Now().After(until) || !sleep(ctx, pollEvery) {
-			t.second.stalled(1)
+			t.second.stale = true // its session may have lapsed
 			return f, cmp.Or(err, errPersonal)
 		}
 	}

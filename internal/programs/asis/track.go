@@ -43,12 +43,12 @@ var (
 
 // track follows one rendition.
 type track struct {
-	name          string
-	first, second reader
-	stream        *carrier
-	log           *slog.Logger
-	stop          context.CancelFunc
-	inBreak       atomic.Bool
+	name string
+	pair
+	stream  *carrier
+	log     *slog.Logger
+	stop    context.CancelFunc
+	inBreak atomic.Bool
 
 	// These are its follower's own.
 	measure measure
@@ -75,7 +75,7 @@ type track struct {
 // run follows the track until the context ends.
 func (t *track) run(ctx context.Context) {
 	for wait := time.Duration(0); sleep(ctx, wait); {
-		files, err := t.first.files(ctx)
+		files, err := t.list(ctx)
 		if err == nil && t.grew.IsZero() {
 			err = t.try(ctx, files)
 		} else if err == nil {
@@ -246,7 +246,7 @@ func (t *track) follow(ctx context.Context, files playlist.Files) (err error) {
 		return err
 	} else if quiet := stalledAfter * t.measure.length(0); time.Since(t.grew) > time.Duration(t.stalls+1)*quiet {
 		t.stalls++
-		t.first.stalled(t.stalls)
+		t.divert()
 		return errors.New("its list has stopped growing; see the packager")
 	}
 	return nil

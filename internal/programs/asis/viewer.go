@@ -10,8 +10,13 @@ import (
 	"layermesh/internal/video/playlist"
 )
 
-// reopenEvery spares a server that opens a session for each reading of its master playlist.
-const reopenEvery = 2 * time.Second
+const (
+	// reopenEvery spares a server that opens a session for each reading of its master playlist.
+	reopenEvery = 2 * time.Second
+	// After divertAfter failures in a row, a backup is read. The first address, where newcomers go, is tried again after returnAfter.
+	divertAfter = 3
+	returnAfter = 5 * time.Minute
+)
 
 var errGone = errors.New("the stream no longer has this rendition")
 
@@ -51,24 +56,23 @@ type reader struct {
 	*viewer
 	name    string
 	listing playlist.Listing
-	faults  int // in a row
+	stale   bool // that is to be found again
+	backup  int  // how many of the rendition's addresses it has passed over
 }
 
 func (r *reader) files(ctx context.Context) (playlist.Files, error) {
-	if r.listing.Name == "" || r.faults%2 == 0 && r.faults > 0 {
-		if err := r.divert(ctx); err != nil && r.listing.Name == "" {
+	if r.stale || r.listing.Name == "" {
+		if err := r.find(ctx); err != nil && r.listing.Name == "" {
 			return playlist.Files{}, err
 		}
 	}
 	files, err := r.Files(ctx, r.listing)
-	if r.faults++; err == nil {
-		r.faults = 0
-	}
+	r.stale = r.stale || err != nil
 	return files, err
 }
 
-// divert takes the address that the master playlist gives now, and at each further failure the next of its backups.
-func (r *reader) divert(ctx context.Context) error {
+// find takes the address that the master playlist gives now.
+func (r *reader) find(ctx context.Context) error {
 	all, err := r.open(ctx, reopenEvery)
 	i := slices.IndexFunc(all, func(l playlist.Listing) bool { return l.Name == r.name })
 	if err != nil {
@@ -76,15 +80,36 @@ func (r *reader) divert(ctx context.Context) error {
 	} else if i < 0 {
 		return errGone
 	}
-	r.listing = all[i]
-	for range r.faults / 2 % mostBackups {
-		r.listing = r.listing.Backup()
-	}
+	r.listing, r.stale = all[i].Backup(r.backup), false
 	return nil
 }
 
-// mostBackups is a multiple of any usual number of them.
-const mostBackups = 12
+// pair is a rendition's two readers. They change to a backup together, since its packager need not make the same bytes.
+type pair struct {
+	first, second reader
+	faults        int       // of the first, in a row
+	diverted      time.Time // when they last changed
+}
 
-// stalled says that the list has stopped growing, so that the next reading is of another address.
-func (r *reader) stalled(times int) { r.faults = 2 * times }
+// list reads the first's.
+func (p *pair) list(ctx context.Context) (playlist.Files, error) {
+	if p.first.backup > 0 && time.Since(p.diverted) > returnAfter {
+		p.use(0)
+	}
+	files, err := p.first.files(ctx)
+	if p.faults++; err == nil {
+		p.faults = 0
+	} else if p.faults%divertAfter == 0 {
+		p.divert()
+	}
+	return files, err
+}
+
+func (p *pair) divert() { p.use(p.first.backup + 1) }
+
+func (p *pair) use(backup int) {
+	p.diverted = time.Now()
+	for _, r := range []*reader{&p.first, &p.second} {
+		r.backup, r.stale = backup, true
+	}
+}

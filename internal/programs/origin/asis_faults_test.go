@@ -2,6 +2,8 @@ package origin
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,6 +88,9 @@ func TestSwarmsAreReplacedAfterADiskIsLost(t *testing.T) {
 			if s.wantAll(t, p, 360); r.condition().Status != dashboard.OnAir || len(must(os.ReadDir(filepath.Join(r.cfg.Data, settings.TracksDir)))) != 2 {
 				t.Errorf("it is %+v, or has kept the old swarms' folders", r.condition())
 			}
+			if code, text := get(http.DefaultClient, r.public.URL+tracks.BarePath); code != http.StatusOK {
+				t.Errorf("the bare address gives %d %s", code, text)
+			}
 		})
 	}
 }
@@ -102,6 +107,12 @@ func TestAStandbyTakesOverTheFilesAndSignsNoneTwice(t *testing.T) {
 			time.Sleep(7 * time.Second)
 			stop()
 			stop = standby
+			for range 40 {
+				time.Sleep(100 * time.Millisecond)
+				if st := r.lodgers.all()[0].channel.Load().seat.Status(); st.Time-st.Fed > st.Format.Segment*5/4 {
+					t.Fatalf("no file has been signed for %v", st.Time-st.Fed)
+				}
+			}
 		}
 		if missed := s.missed(t, p, 360, from, p.next()+4); missed != nil || listOf(r.Link()).Edition != l.Edition {
 			t.Errorf("%v did not come, and the list became %+v", missed, listOf(r.Link()))
@@ -129,7 +140,7 @@ func (g *team) awaitSwarmsOf(i, swarms int) {
 	})
 }
 
-func TestAGroupsSwarmsFollowItsMembers(t *testing.T) {
+func TestAGroupsSwarmsBeginWithAMemberDown(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		g, p := &team{T: t}, newPackager(t, packaging{})
 		g.begin(ordinary(t), 3, nil)
@@ -142,13 +153,22 @@ func TestAGroupsSwarmsFollowItsMembers(t *testing.T) {
 		s.wantAll(t, p, 360)
 		g.start(down)
 		g.awaitSwarmsOf(down, 2)
-		for range 3 {
-			down = g.leader()
-			g.crash(down)
-			s.wantAll(t, p, 360)
-			g.start(down)
-			g.awaitSwarmsOf(down, 2)
+		g.crash(g.leader())
+		if s.wantAll(t, p, 360); !slices.Equal(swarmsOf(listOf(link)), swarmsOf(l)) {
+			t.Errorf("the swarms became %v", swarmsOf(listOf(link)))
 		}
+	})
+}
+
+func TestAGroupsSwarmsOutlastItsMembers(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		g, p := &team{T: t}, newPackager(t, packaging{})
+		g.begin(ordinary(t), 3, nil)
+		g.carry(p)
+		link := g.members[0].Link()
+		l := awaitList(t, link, hasTracks(2))
+		s := joinSwarm(t, l.Tracks[0])
+		g.awaitSwarmsOf(1, 2)
 		g.crash(0)
 		added := g.recruit()
 		must(g.client(1).Change(t.Context(), control.Change{Role: control.RoleMember, Retire: g.cfgs[0].Member, Add: g.cfgs[added].Member}))
@@ -200,5 +220,22 @@ func TestAChannelsSwarmsTakeNoneOfAnothersUpload(t *testing.T) {
 			t.Errorf("the stream is sure of %v, and has a delay of %v", part, track.Delay)
 		}
 		joinSwarm(t, track).wantAll(t, p, 1080)
+	})
+}
+
+func TestBothSessionsChangeToABackupTogether(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r, p := carrying(t, packaging{backup: true, name: func(height, n, session int) string {
+			if n == 13 { // the second session misses a file, and must not take that for a reason to change alone
+				return fmt.Sprintf("v%d/seg%d-%d.m4s", height, n, session)
+			}
+			return fmt.Sprintf("v%d/seg%d.m4s", height, n)
+		}})
+		s := joinSwarm(t, awaitList(t, r.Link(), hasTracks(2)).Tracks[0])
+		if missed := s.missed(t, p, 360, 14, 18); missed != nil {
+			t.Errorf("%v did not come", missed)
+		}
+		p.change(func(p *packaging) { p.down = true })
+		s.wantAll(t, p, 360)
 	})
 }

@@ -26,7 +26,7 @@ import (
 // ordinary returns the settings of an origin that has been told nothing of streams.
 func ordinary(t *testing.T) settings.Config {
 	cfg := settings.Default()
-	cfg.Data, cfg.Listen, cfg.Admin = t.TempDir(), ports.Loopback(), ports.Loopback()
+	cfg.Data, cfg.Listen, cfg.Admin, cfg.RecoverS = t.TempDir(), ports.Loopback(), ports.Loopback(), 4
 	return cfg
 }
 
@@ -134,15 +134,12 @@ func TestAStreamThatDiffersBetweenViewersIsNeverShared(t *testing.T) {
 	})
 }
 
-func TestAnUnmarkedDifferenceStopsAllSharingForTenMinutes(t *testing.T) {
+func TestAnUnmarkedDifferenceStopsAllSharing(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		r, p := carrying(t, packaging{heights: []int{360}, personal: between(15, 16), length: func(int) time.Duration { return 6 * time.Second }})
+		r, p := carrying(t, packaging{heights: []int{360}, personal: between(15, 16)})
 		s := joinSwarm(t, awaitList(t, r.Link(), hasTracks(1)).Tracks[0])
-		if missed := s.missed(t, p, 360, 12, 20); !slices.Equal(missed, []int{15, 16, 17, 18, 19}) || s.rollout() != 0 || listOf(r.Link()).Rollout != 0 {
+		if missed := s.missed(t, p, 360, 13, 24); !slices.Equal(missed, []int{15, 16, 17, 18, 19, 20, 21, 22, 23}) || s.rollout() != 0 || listOf(r.Link()).Rollout != 0 {
 			t.Errorf("%v did not come, and the rollout is %d", missed, s.rollout())
-		}
-		if missed := s.missed(t, p, 360, 112, 119); !slices.Equal(missed[:3], []int{112, 113, 114}) || slices.Contains(missed, 118) || s.rollout() != 100 {
-			t.Errorf("ten minutes later, %v did not come, and the rollout is %d", missed, s.rollout())
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
+	"layermesh/internal/core/tracker"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/group"
 	"layermesh/internal/ledger/ingest"
@@ -154,13 +155,16 @@ func (c *Channel) assemble(o Options) {
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
 		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
 		Connections: seeding.ConnectionsIn(c.folder),
-		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.tally.Hear, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
+		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.testify, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
 	}, c.seat)
 	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})
 	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}
 	c.judge = &condition.Judge{
 		Seat: c.seat, Format: c.broadcast.Format, Doubt: c.fresh.Doubt,
 		LacksVideo: c.library.Lacks, LacksSummaries: c.tally.Lacking, SinceOverdue: c.intake.SinceOverdue, Withheld: c.roster.Withheld,
+	}
+	if cfg.IsTrack() { // which keeps neither
+		c.judge.LacksVideo, c.judge.LacksSummaries = func() error { return nil }, func() bool { return false }
 	}
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
@@ -173,6 +177,12 @@ func (c *Channel) assemble(o Options) {
 		}
 	})
 	c.forViewers, c.forOperator = c.publicRoutes(), c.adminRoutes()
+}
+
+func (c *Channel) testify(t tracker.Testimony) {
+	if !c.cfg.IsTrack() {
+		c.tally.Hear(t)
+	}
 }
 
 // signed hands what the ledger has signed to the parts that are not in the mesh.
@@ -194,8 +204,10 @@ func (c *Channel) signed(news keeper.Signed) {
 
 // start sets the parts going.
 func (c *Channel) start() error {
-	c.tasks.Go(func() { c.library.Run(c.ctx) })
-	c.tasks.Go(func() { c.tally.Run(c.ctx) })
+	if !c.cfg.IsTrack() {
+		c.tasks.Go(func() { c.library.Run(c.ctx) })
+		c.tasks.Go(func() { c.tally.Run(c.ctx) })
+	}
 	c.onClose(c.seeding.Leave)
 	c.house.port.OnCharge(c.seeding.Spent)
 	c.onClose(func() { c.house.port.OnCharge(nil) })

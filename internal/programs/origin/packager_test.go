@@ -56,6 +56,8 @@ type packaging struct {
 	dash     string // "timeline" or "template"
 	token    string // that every request must have
 	noRanges bool
+	backup   bool // another packager makes each rendition too
+	down     bool // and the first has stopped
 }
 
 const fileLen = 30_000
@@ -134,6 +136,10 @@ func (p *packager) answer(w http.ResponseWriter, r *http.Request) []byte {
 	if name == "master" {
 		return p.master()
 	}
+	name, second := strings.CutPrefix(name, "backup/")
+	if p.down && !second {
+		return nil
+	}
 	made := p.made()
 	for _, height := range append([]int{0}, p.heights...) { // the first is the sound
 		var all []byte
@@ -147,6 +153,7 @@ func (p *packager) answer(w http.ResponseWriter, r *http.Request) []byte {
 		if name == fmt.Sprint(height, ".m3u8") {
 			return p.list(height, session)
 		} else if all != nil {
+			all[0] += map[bool]byte{true: 1}[second != p.down] // it has other bytes than the one in use
 			return all
 		}
 	}
@@ -160,6 +167,9 @@ func (p *packager) master() []byte {
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en\",URI=\"0.m3u8?t=%s\"\n", p.token)
 	for _, height := range p.heights {
 		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d000,RESOLUTION=1x%[1]d,AUDIO=\"a\"\n%[1]d.m3u8?t=%s\n", height, p.token)
+		if p.backup {
+			text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d000,RESOLUTION=1x%[1]d,AUDIO=\"a\"\nbackup/%[1]d.m3u8?t=%s\n", height, p.token)
+		}
 	}
 	return text
 }

@@ -57,7 +57,7 @@ func (c *Channel) adminRoutes() *fresh.Router {
 	rt.Handle(ingest.Path, encoder, fresh.Prompt, feed)
 	rt.Handle("PUT "+ingest.Path, encoder, fresh.Referred, feed)
 	if !c.cfg.IsTrack() && !c.cfg.Synthetic {
-		rt.Handle("POST "+ingest.TracksPath, encoder, fresh.Prompt, ingest.Offers(c.swarms.Take))
+		rt.Handle("POST "+ingest.TracksPath, encoder, fresh.Prompt, ingest.Offers(c.takeOffer))
 	}
 	rt.Handle("GET /healthz", fresh.Anyone, fresh.Candid, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeHealth(w, c.health()) }))
 	rt.Handle(control.GroupPath, operator, fresh.Candid, servers)

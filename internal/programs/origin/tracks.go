@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/folder"
@@ -107,6 +108,19 @@ func (s *swarm) Stop() {
 	s.house.share.Leave()
 	s.house.port.Leave()
 	s.house.stack.Close()
+}
+
+// takeOffer passes on an encoder's. It stands in for that encoder's receipts too, none of which are this channel's own.
+func (c *Channel) takeOffer(o ingest.Offer) (ingest.Offer, error) {
+	tag := c.roster.Bare().TagText()
+	if o.Public == tag {
+		c.secrecy.WasPublic()
+	}
+	taken, err := c.swarms.Take(o)
+	if !c.secrecy.IsKept() {
+		taken.Public = tag
+	}
+	return taken, err
 }
 
 // condition returns how the channel is faring, with any swarms that it has.

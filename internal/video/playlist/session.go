@@ -51,9 +51,9 @@ type Listing struct {
 	routes []route // with any backups
 }
 
-// Backup returns it with its next address first.
-func (l Listing) Backup() Listing {
-	l.routes = append(slices.Clone(l.routes[1:]), l.routes[0])
+// Backup returns it with so many of its addresses passed over. After the last comes the first.
+func (l Listing) Backup(n int) Listing {
+	l.routes = l.routes[n%len(l.routes):]
 	return l
 }
 

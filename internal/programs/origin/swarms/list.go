@@ -79,14 +79,17 @@ func (r *running) link() (streamlink.Link, bool) {
 	return streamlink.Link{}, false
 }
 
-// Bulletin returns what a swarm's viewers are to be told, unsigned, if that is later than a version. They are so many.
+// Bulletin returns what a swarm's viewers are to be told, unsigned, if that is later than a version. The function counts them.
 func (k *Keeper) Bulletin(swarm string, after uint64, audience func() int) (stream.Bulletin, bool) {
 	v := k.view.Load()
 	if v.Edition <= after || v.running[swarm] == nil { // the view is from before it was started
 		return stream.Bulletin{}, false
 	}
 	head := v.head()
-	head.Again = min(max(time.Duration(len(v.Tracks)*audience())*time.Second/askRate, leastAgain), mostAgain)
+	head.Again = leastAgain
+	if listed, _ := k.cfg.Roster.Current(); listed.CDN == "" { // so all of them will ask the origin what has changed
+		head.Again = min(max(time.Duration(len(v.Tracks)*audience())*time.Second/askRate, leastAgain), mostAgain)
+	}
 	if !v.runs(swarm) {
 		head.Rollout = 0
 	}
