@@ -144,6 +144,18 @@ func TestTheOperatorChoosesAndNamesTheTracks(t *testing.T) {
 	}
 }
 
+func TestAStreamWhoseOtherTracksCannotBeCarriedSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string][]string{"a.mkv": {"-c:s", "srt"}, "a.mp4": {"-movflags", "frag_keyframe+empty_moov"}} {
+		film, _ := os.ReadFile(trilingualFile(name, options...)(t))
+		said := ""
+		demux.Read(bytes.NewReader(film), demux.Sink{Put: func(demux.Kind, *demux.Coding, []byte) {}, Note: func(note string) { said = note }})
+		if !strings.Contains(said, "cannot be carried") {
+			t.Errorf("of %s it said %q", name, said)
+		}
+	}
+}
+
 func TestOnlyTracksThatSeemMeantForViewersAreTakenUnasked(t *testing.T) {
 	p := picker{most: 1 + extras.MaxCommentaries, tracks: []demux.Track{
 		{Language: "eng"}, {Language: "en"}, {Language: "und"}, {Language: "deu", Special: true}, {Language: "ger"}, {Language: "\xff\x00"},

@@ -12,16 +12,6 @@ import (
 	"layermesh/internal/video/media/mediatest"
 )
 
-// watchFlashes keeps when each white picture of a video is shown, by the page's clock and by the video's.
-const watchFlashes = `window.flashes = []; window.watchFlashes = (video) => {
-	const pixel = new OffscreenCanvas(1, 1).getContext("2d", { willReadFrequently: true });
-	video.requestVideoFrameCallback(function look(_, { expectedDisplayTime, mediaTime }) {
-		pixel.drawImage(video, 0, 0, 1, 1);
-		if (pixel.getImageData(0, 0, 1, 1).data[0] > 128) flashes.push({ ms: expectedDisplayTime, at: mediaTime });
-		video.requestVideoFrameCallback(look);
-	});
-};`
-
 func TestSeasonTimedDataReachesThePageAndHLSAtItsPicture(t *testing.T) {
 	relay := newAddress()
 	o := startOrigin(t, nil, 0, "RELAYS=http://"+relay)

@@ -1,6 +1,7 @@
 package demux
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/asticode/go-astits"
@@ -53,5 +54,17 @@ func (t *transport) noteSubtitles(programme *astits.PMTData) {
 				t.to.Note("the feed has " + name + ", which cannot be carried; send captions in the pictures, or WebVTT in HLS or DASH")
 			}
 		}
+	}
+}
+
+// noteOthers tells of any tracks beyond one of each kind, in the head of a stream of MP4 or Matroska that only ffmpeg takes apart.
+func (s Sink) noteOthers(head []byte) {
+	count := bytes.Count(head, []byte("tkhd"))
+	if bytes.HasPrefix(head, bigEndian(idEBML)) {
+		tracks, _ := ReadMatroska(bytes.NewReader(head), func(Output, int64, []byte) {}) // it is cut short
+		count = len(tracks)
+	}
+	if count > 2 && s.Note != nil {
+		s.Note("the feed has more tracks than its pictures and one of sound, which cannot be carried from a stream of this kind; send MPEG-TS, or name a file")
 	}
 }

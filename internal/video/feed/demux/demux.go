@@ -78,6 +78,8 @@ func Read(from io.Reader, to Sink) error {
 	} else if bytes.Contains(head, []byte("ftyp")) && bytes.Contains(head, []byte("mdat")) && !bytes.Contains(head, []byte("moov")) {
 		return errors.New("it is an MP4 whose index is at its end, and this source can be read only from its start; save it, and name the file")
 	}
+	head, _ := r.Peek(r.Buffered())
+	to.noteOthers(head)
 	for whole, buffer := new(Coding), make([]byte, mostPiece); ; {
 		n, err := r.Read(buffer)
 		if err != nil {
