@@ -68,8 +68,8 @@ func TestAFewBadSecondsAreNotHiddenByManyGoodOnes(t *testing.T) {
 
 func TestStolenTimeIsNotTakenForWork(t *testing.T) {
 	before := procfs.CPUStat{User: 100, Idle: 900, Steal: 7}
-	after := procfs.CPUStat{User: 103, System: 1, SoftIRQ: 1, Idle: 903, Steal: 9}
-	if got := loadBetween(before, after); got != (Load{Busy: 0.5, Stolen: 0.2}) {
+	after := procfs.CPUStat{User: 103, System: 1, SoftIRQ: 1, Idle: 902, Iowait: 1, Steal: 9}
+	if got := loadBetween(before, after); got != (Load{Busy: 0.5, Kernel: 0.2, Disk: 0.1, Stolen: 0.2}) {
 		t.Errorf("got %+v", got)
 	}
 	if got := loadBetween(before, before); got != (Load{}) {
