@@ -43,10 +43,10 @@ func TestAChildIsSentSinglePacketsAtItsPaceAndHoldsNobodyUp(t *testing.T) {
 }
 
 func TestLoneAdvertsTakeLittleOfEitherEndsPace(t *testing.T) {
-	adverts := func(own, childs float64) int {
+	adverts := func(own, childs, upload float64) int {
 		s := newFixture(t, 1e6, ann)
 		s.SetPace(own)
-		s.Say(ann, &wire.Request{Aim: 1, Upload: 1e5, Pace: childs})
+		s.Say(ann, &wire.Request{Aim: 1, Upload: upload, Pace: childs})
 		s.Wipe()
 		for range 32 {
 			s.seq++
@@ -57,7 +57,10 @@ func TestLoneAdvertsTakeLittleOfEitherEndsPace(t *testing.T) {
 		return len(script.Heard[*wire.Advert](s.Scene, ann))
 	}
 	const pace = 15_000
-	if free, own, childs := adverts(0, 0), adverts(pace, 0), adverts(0, pace); 2*own > free+6 || 2*childs > free {
+	if free, own, childs := adverts(0, 0, 1e5), adverts(pace, 0, 1e5), adverts(0, pace, 1e5); 2*own > free+6 || 2*childs > free {
 		t.Errorf("%d adverts were sent with no pace, %d with the parent's, and %d with the child's", free, own, childs)
+	}
+	if free, thin := adverts(0, 0, 1e5), adverts(0, 0, 5000); 2*thin > free {
+		t.Errorf("%d adverts were sent to a child with a brisk uplink, and %d to one with a trickle", free, thin)
 	}
 }

@@ -28,6 +28,8 @@ const (
 	// chokeSpell is about as long as a full queue takes to drain, so that one that is still
 	// full is noticed again in time.
 	chokeSpell = 4 * time.Second
+	// longService is more blocks than a decoy would send to be believed.
+	longService = 16
 )
 
 // Uplink is told that even the smallest messages are queueing, and reports whether it believes that.
@@ -89,10 +91,12 @@ func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 	}
 }
 
-// TimedOut weighs a request for a block that is overdue. It is a witness too if its parent
-// has served the viewer and lived to get it, and nothing sent since has been answered either.
-func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time) {
-	if asked > d.through && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
+// TimedOut weighs a request that is overdue. It is a witness too if its parent has served the viewer and lived to get it, and nothing
+// sent since has been answered. An uplink that acknowledgements have filled lets some requests through, but none without a wait.
+// So for a block, and a parent that has served long, it is enough that nothing has been answered promptly.
+func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time, block bool) {
+	alone := asked > d.through || asked > d.clear && block && q.Delivered() >= longService
+	if alone && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
 		d.heldUp(now, q.Addr())
 	}
 }

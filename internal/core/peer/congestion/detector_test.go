@@ -67,3 +67,26 @@ func TestOneWitnessIsEnoughToBeCarefulForAMoment(t *testing.T) {
 		t.Error("it is not suspected for just a moment")
 	}
 }
+
+func TestRequestsThatTimeOutShowAChokedUplinkUnlessALaterOneWasAnsweredPromptly(t *testing.T) {
+	for _, c := range []struct {
+		took   time.Duration
+		served int
+		choked bool
+	}{{100 * time.Millisecond, 20, false}, {700 * time.Millisecond, 20, true}, {700 * time.Millisecond, 1, false}} {
+		d, table, asked := congestion.New(uplink(true)), parents.New(), script.Start
+		now := asked + 1500*time.Millisecond
+		d.Answered(now, now-c.took)
+		for _, addr := range []mesh.Addr{script.Ann, script.Bob} {
+			q := table.At(table.Add(asked, addr, 0))
+			for range c.served {
+				q.Deliver()
+			}
+			q.Hear(now)
+			d.TimedOut(now, q, asked, true)
+		}
+		if d.Choked(now) != c.choked {
+			t.Errorf("%+v: it is not so", c)
+		}
+	}
+}

@@ -56,3 +56,12 @@ func TestAHandshakeIsAllowedLongerBehindASlowWayDown(t *testing.T) {
 		}
 	}
 }
+
+func TestAThinUplinkKeepsOnlyTheParentsThatItCanAcknowledge(t *testing.T) {
+	v := newViewer(t, 5000, 16)
+	v.fares.Supply = 1e6
+	v.run(8 * time.Second)
+	if n := v.Parents.Len(); n < 5 || n > 6 {
+		t.Errorf("it has %d parents, with %.0f bytes a second", n, v.Uplink.Rate())
+	}
+}
