@@ -17,11 +17,11 @@ import (
 
 const (
 	// Lanes take about laneShare of the upload. The rest is for headers, manifests, the tracker, and what children need.
-	laneShare = 0.52
+	laneShare = 0.62
 	// Each segment has copiesGain of the say in how many roots that allows. The number changes only when it is out by copiesSlack of itself.
 	copiesGain  = 0.1
 	copiesSlack = 0.25
-	// A root gives way only to one that has incumbency times its claim.
+	// A root gives way only to one that has incumbency times its claim. One that reaches over that many hardly ever does: its whole tree would be orphaned.
 	incumbency = 8
 	// No claim of speed counts beyond rootSpeed times the base.
 	rootSpeed = 6
@@ -129,11 +129,12 @@ func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, 
 	stay := min(float64(now-c.Since+time.Second)/float64(minStay), 1)
 	lot := math.Sqrt(rand.New(rand.NewPCG(uint64(c.Addr), s.roots.draws[stripe])).ExpFloat64())
 	claim := upload / float64(1+c.Roots.Len()) * stay * trust(c) * c.Weight / lot
+	tree := float64(c.Reach(stripe) * c.Reach(stripe))
 	if now < s.roots.settled { // after a restart, those with the trees below them are the best roots
-		claim *= 1 + float64(c.Reach(stripe)*c.Reach(stripe))
+		claim *= 1 + tree
 	}
 	if rooted {
-		claim *= incumbency
+		claim *= incumbency + tree/incumbency
 	}
 	return claim
 }

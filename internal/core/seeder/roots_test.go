@@ -92,3 +92,19 @@ func TestANewOriginRootsEachStripeWhereItsTreeAlreadyIs(t *testing.T) {
 		}
 	}
 }
+
+func TestARootWithATreeDoesNotGiveWayToFasterChildren(t *testing.T) {
+	s := newRooted(t, 12)
+	s.run(20 * time.Second)
+	first := s.roots(0)
+	for child := range s.children {
+		s.children[child] = 1e6
+	}
+	for _, root := range first {
+		s.reach[root], s.children[root] = wire.ByStripe{200}, 2000
+	}
+	s.run(20 * time.Second)
+	if later := s.roots(0); !slices.Equal(first, later) {
+		t.Errorf("its roots were %v, and then %v", first, later)
+	}
+}

@@ -15,8 +15,9 @@ const (
 	BacklogAge = 0.45
 	// A block goes ahead by half of a lead if it is to reach halfLead viewers beyond the child, and by nearly all of it if many more.
 	// Among the base that lead is baseLead segments: a hop that waits near the top of a tree is paid for by all below.
+	// With twice as much, those who feed nobody bear all of a busy moment's delay, and skip.
 	halfLead = 3
-	baseLead = 8
+	baseLead = 4
 	// Against the other layers a lane has lanePriority, and a lead of priorityLead. They may pass it for passFor segments.
 	lanePriority = 130
 	priorityLead = 40
@@ -50,11 +51,8 @@ func (s *Server) takeCancels(c *Child, wants []wire.Want) []wire.Want {
 	return slices.DeleteFunc(wants, func(w wire.Want) bool { return w.Cancel })
 }
 
-// leaveOut drops a block that the child has had from elsewhere. What a lane saves by that can go on another's repair.
+// leaveOut drops a block that the child has had from elsewhere.
 func (s *Server) leaveOut(c *Child, ref wire.Ref) {
-	if slot := s.Slot(ref.Seq); slot != nil && c.lanes.carries(slot, ref.Piece) {
-		s.grants.repairs += float64(slot.Len(ref.Piece))
-	}
 	c.lanes.cancel(ref)
 	if i := s.queued(c, ref); i >= 0 {
 		s.remove(i)
@@ -79,7 +77,7 @@ func (r *request) turn() float64 {
 }
 
 // lanesFirst returns the request to serve, given the most valuable. While any lane has a block waiting, the base goes by turns,
-// and repairs take theirs only as far as there is upload to spare. The other layers' first copies may pass it for a moment.
+// and repairs take theirs like the rest. The other layers' first copies may pass it for a moment.
 func (s *Server) lanesFirst(now mesh.Time, best int) int {
 	if s.grants.reviewed == 0 || !s.queue[best].base() && s.baseBacklog(now) < passFor {
 		return best
@@ -88,7 +86,7 @@ func (s *Server) lanesFirst(now mesh.Time, best int) int {
 		return best
 	}
 	return s.earliest(now, func(r *request) bool {
-		return r.lane || !r.standby && (r.sent > 0 || s.grants.repairs > 0) && s.Greed(r.child) <= fairGreed
+		return r.lane || !r.standby && s.Greed(r.child) <= fairGreed
 	})
 }
 
@@ -126,12 +124,5 @@ func (s *Server) begin(now mesh.Time, r *request) {
 	r.slot.Asked[0]++
 	if c.Offered != nil {
 		(*Offerer)(s).sendManifest(now, c, r.slot)
-	}
-}
-
-// chargeRepair accounts for some of the base that has passed the lanes.
-func (s *Server) chargeRepair(now mesh.Time, r *request, bytes int) {
-	if s.grants.lanes > 0 && !r.lane && r.base() && s.baseBacklog(now) > 0 {
-		s.grants.repairs -= float64(bytes)
 	}
 }

@@ -1,6 +1,6 @@
 package serving
 
-// A parent grants no more lanes than its upload carries, and takes none back for another child's sake.
+// A parent grants no more lanes than its upload carries. It takes one back for another child's sake only if that has a tree to feed.
 
 import (
 	"math"
@@ -17,9 +17,9 @@ const (
 	uploadMemory = 3 * time.Second
 	// A parent that has granted more than that, and whose base has waited shedAfter segments, takes back two lanes in each segment.
 	shedAfter = 1
-	// Up to repairBlocks of the base may pass its lanes at once. They are paid for out of what is not granted, and repairShare of the rest.
-	repairBlocks = 2
-	repairShare  = 0.01
+	// A child that reaches TreeReach viewers may have the lane of one that reaches under half as many. The parents
+	// that have a stripe early are always full, and a tree that had to hang from a late one would be late throughout.
+	TreeReach = 3
 	// A child that feeds nobody waits behind aheadShare of a stripe's other lanes.
 	aheadShare = 0.6
 )
@@ -32,7 +32,6 @@ type grants struct {
 	lanes    int32
 	fed      [stream.MaxStripes]int32 // children
 	reach    [stream.MaxStripes]int32 // those, and all who have it by way of them
-	repairs  float64                  // bytes of the base that may pass the lanes
 	backlog  float64                  // how long those usually have a block waiting, in segments
 	reviewed mesh.Time
 	shedAt   mesh.Time
@@ -83,27 +82,28 @@ func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 
 	granted, _ := s.Granted()
 	stripe, backlog := s.newest.StripeRate(), s.baseBacklog(now)
-	g.repairs += (max(g.upload-granted, 0) + repairShare*g.upload) * span.Seconds()
-	g.repairs = min(g.repairs, repairBlocks*stripe*f.Segment.Seconds())
 	g.backlog += min(float64(span)/float64(2*f.Segment), 1) * (backlog - g.backlog)
 	if granted > g.upload+stripe/2 && backlog > shedAfter && now-g.shedAt > f.Segment/2 {
 		g.shedAt = now
-		s.shed(now)
+		s.shed(now, math.MaxInt, nil)
 	}
 }
 
-// shed takes back the lane that matters least, which reaches the fewest.
-func (s *Server) shed(now mesh.Time) {
+// shed takes back the lane that matters least, which reaches the fewest, unless that is over some number. One child's may be spared.
+func (s *Server) shed(now mesh.Time, most int, spared *Child) (freed bool) {
 	var child *Child
-	stripe, least := 0, math.MaxInt
+	stripe, least := 0, most
 	for _, c := range s.children {
 		for k := range c.lanes.held.All() {
-			if value := int(c.lanes.reach[k]); value <= least {
+			if value := int(c.lanes.reach[k]); value <= least && c != spared {
 				child, stripe, least = c, k, value
 			}
 		}
 	}
-	s.revoke(now, child, stream.Stripe(stripe))
+	if child != nil {
+		s.revoke(now, child, stream.Stripe(stripe))
+	}
+	return child != nil
 }
 
 // offers returns the stripes that a child may have, if there is room. The origin chooses its own children's.
@@ -117,14 +117,24 @@ func (s *Server) offers(c *Child) stream.Stripes {
 	return s.grants.offered
 }
 
-// room returns how many more lanes a child could have. None may have more than it could ask for without greed.
+// room returns how many more lanes a child could have.
 func (s *Server) room(c *Child) int {
 	if c.Offered != nil {
 		return (c.Roots &^ c.lanes.held).Len()
 	}
+	return max(min(int(s.grants.upload/s.newest.StripeRate())-int(s.grants.lanes), s.fairRoom(c)), 0)
+}
+
+// fairRoom returns how many more it could have if there were upload. None may have more than it could ask for without greed.
+func (s *Server) fairRoom(c *Child) int {
 	all := s.grants.upload / s.newest.StripeRate()
-	fair := math.Ceil(fairGreed * all / float64(max(s.Taking(), 1)))
-	return max(min(int(all)-int(s.grants.lanes), int(fair)-c.lanes.held.Len()), 0)
+	return int(math.Ceil(fairGreed*all/float64(max(s.Taking(), 1)))) - c.lanes.held.Len()
+}
+
+// makeWay frees a lane for a child that has a tree to feed with a stripe, if it can. A newcomer cannot have one.
+func (s *Server) makeWay(now mesh.Time, c *Child, stripe int) bool {
+	deserves := c.Offered == nil && now-c.Since > settling && c.Reach(stripe) >= TreeReach && s.fairRoom(c) > 0
+	return deserves && s.shed(now, (c.Reach(stripe)-1)/2, c)
 }
 
 // grant gives a child as many as it can of the lanes that it wants. It may always change one for another.
@@ -140,7 +150,7 @@ func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	room := max(s.room(c), given.Len())
 	var added stream.Stripes
 	for k := range (wanted & s.offers(c)).All() {
-		if added.Len() < room {
+		if added.Len() < room || added == 0 && s.makeWay(now, c, k) {
 			added |= stream.Stripe(k)
 		}
 	}

@@ -68,6 +68,34 @@ func TestNoMoreLanesAreGrantedThanTheUploadCarriesAndNoneIsTakenForAnother(t *te
 	}
 }
 
+func TestAFullParentMakesWayOnlyForAFarLargerTree(t *testing.T) {
+	for _, c := range []struct {
+		anns, bobs uint8
+		moves      bool
+	}{{0, 2, false}, {0, 3, true}, {10, 20, false}, {10, 21, true}} {
+		s := withRoomFor(t, 1, ann, bob)
+		s.Now += 5 * time.Second
+		s.want(ann, 1, c.anns)
+		if held := s.want(bob, 1, c.bobs); (held == 1) != c.moves || s.Feeds(ann, 0) == c.moves {
+			t.Errorf("%+v: bob holds %b, and the stripe has %d lanes", c, held, s.Fed(0))
+		}
+	}
+}
+
+func TestARepairOfTheBaseTakesItsTurnAmongTheLanes(t *testing.T) {
+	s := withRoomFor(t, 3, ann, bob)
+	s.want(ann, 0b111, 0)
+	s.Wipe()
+	old := s.seq
+	s.seq++
+	s.stock(s.seq)
+	s.askHonestly(bob, &wire.Request{Aim: 1, Wants: []wire.Want{{Ref: wire.Ref{Seq: old, Piece: 1}}}})
+	s.Run(300 * time.Millisecond)
+	if got := s.Blocks(bob); len(got) != 1 {
+		t.Errorf("bob was sent %v", got)
+	}
+}
+
 func TestAFullParentStillChangesOneStripeForAnother(t *testing.T) {
 	s := withRoomFor(t, 2, ann)
 	s.want(ann, 0b011, 0)

@@ -18,7 +18,9 @@ const (
 	// A parent has nothing else to do if it has room for a lane, and under idleQueue to send.
 	idleQueue = 150 * time.Millisecond
 	// Until queuedLimit of the delay, a block of the base that is in its carrier's queue is asked only of such a parent.
-	queuedLimit = 0.8
+	queuedLimit = 0.9
+	// A parent with no room for a lane is taken to keep a request waiting fullWait longer than it says: more of its lanes' blocks will come meanwhile.
+	fullWait = 400 * time.Millisecond
 	// No request follows a lane's block, and its parent measures its uplink by fresh receipts. So one goes with the
 	// first block after laneKeepalive, and sooner if it tells of a queue of laneQueue.
 	laneKeepalive = 1400 * time.Millisecond
@@ -72,6 +74,15 @@ func (f *Fetcher) helpers(now mesh.Time, p pending, slot *serving.Slot, piece in
 		}
 	}
 	return set &^ parents.Only(f.Lanes.Carrier(slot, piece))
+}
+
+// wait returns how long a request would queue at a parent.
+func (f *Fetcher) wait(now mesh.Time, i int) time.Duration {
+	wait := max(f.subscriptions[i].ready-now, 0)
+	if f.Lanes.Takes() && !f.Lanes.HasRoom(i) && !f.Parents.At(i).IsOrigin() {
+		wait += fullWait
+	}
+	return wait
 }
 
 // takeOff has a block's lane leave it out, since it is being had from another parent.

@@ -134,6 +134,27 @@ func TestAViewerThatFeedsAStripeDoesNotTakeItFromOneThatHasItLater(t *testing.T)
 	}
 }
 
+func TestAViewerThatLosesALaneAsksAFullParentOnlyIfItHasATree(t *testing.T) {
+	for reach, want := range map[uint8]stream.Stripes{0: 0, 9: 1} {
+		v, block := withLane(t)
+		v.Upload = rate
+		v.route()
+		child := v.Server.Adopt(v.Now, eve, *v.show.Subscribe(0))
+		m := wire.Request{Aim: 1, HasLanes: true, Lanes: wire.Lanes{Stripes: 1, From: v.seg.Seq + 1, Reach: wire.ByStripe{reach}}}
+		if err := v.Server.Request(v.Now, child, mesh.Frame{Head: m.Append(nil)}); err != nil {
+			t.Fatal(err)
+		}
+		v.offers(bob, 0, 0.2) // a hop later than ann
+		v.offer(bob, block)
+		v.offers(ann, 0, 0)
+		v.Lanes.Forget(v.Parents.Index(ann))
+		v.route()
+		if b := v.grants[bob].Stripes; b != want {
+			t.Errorf("with a child that reaches %d, it has %b of bob", reach, b)
+		}
+	}
+}
+
 func TestABlockThatALaneWillBringIsAskedOfNobody(t *testing.T) {
 	v, block := withLane(t)
 	v.offer(bob, block)

@@ -72,6 +72,8 @@ type link struct {
 	ever    stream.Stripes // that it has been asked for
 	misses  float64        // the part of its lanes' blocks that others have lately had to bring
 	retired mesh.Time      // until when its lanes are to move elsewhere
+
+	rebuffed mesh.Time // until when it is not asked to make way
 }
 
 // Router is one viewer's. Parents are named by their indexes in the table.
@@ -194,7 +196,7 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 			l.asked, l.moved = None, now
 			l.age = r.promise(i, k) + max(l.age-l.reckoned, 0)
 		case l.asked == i:
-			l.asked = None
+			l.asked, link.rebuffed = None, now+rebuff
 		case l.parent == i && !g.Stripes.Has(k):
 			r.handOver(k, r.window.Newest().Seq+1, None)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -17,7 +18,7 @@ const (
 	// answerWait is how long a parent has to answer.
 	answerWait = 1500 * time.Millisecond
 	// A better way is looked for about every improveEvery. A lane stays for settling, and moves only for leastGain.
-	improveEvery = time.Second
+	improveEvery = 500 * time.Millisecond
 	settling     = 2 * time.Second
 	leastGain    = 0.08
 	// A stripe's age counts for more by the power reachWeight of the viewers that it reaches, and steepness times more beyond kneeAge.
@@ -36,7 +37,11 @@ const (
 	realShare = 0.3
 	// A viewer that feeds others takes a stripe only from a parent that has it before its floor, so never from one of those.
 	// The floor follows a later age by floorStep at each review, which is slower than news of that age spreads down the tree.
+	// One that has lost its lane may go a hop beyond, to a parent that has a block which it lacks.
 	floorStep = 15 * time.Millisecond
+	hop       = 0.15
+	// A parent that would not make way for a tree is not asked to again for rebuff.
+	rebuff = time.Second
 	// A home is a stripe to which a viewer would give up to homeLanes of its lanes. Each that it has yet to grant
 	// counts as reaching homeReach, or a newcomer would stay at the bottom of every tree, where nobody wants what it has.
 	homeLanes = 5
@@ -165,7 +170,7 @@ func (r *Router) suits(now mesh.Time, i, k int) bool {
 	case !q.Proven():
 		return !fed && link.told.Stripes == 0 && !link.changed // it is tried with one lane, on which nobody else depends
 	case fed && l.parent == None:
-		return r.ahead(i, k) && r.offered(i, k) <= l.floor
+		return r.ahead(i, k) && r.offered(i, k) <= l.floor+hop
 	}
 	// Whoever has it later than the viewer may be having it from the viewer.
 	return r.offered(i, k) <= oldestAge && (!fed || r.offered(i, k) <= l.floor)
@@ -204,13 +209,27 @@ func (r *Router) open(i int) stream.Stripes {
 	return link.offered
 }
 
+// forced returns the stripes for which a parent may be asked to make way, since trees hang from the viewer.
+func (r *Router) forced(now mesh.Time, i int) (trees stream.Stripes) {
+	link := &r.links[i]
+	if link.changed || link.grant.Turn != link.told.Turn || now < link.rebuffed || r.parents.At(i).IsOrigin() {
+		return 0
+	}
+	for k := range link.offered.All() {
+		if r.server.Reach(k) >= serving.TreeReach {
+			trees |= stream.Stripe(k)
+		}
+	}
+	return trees
+}
+
 // seek asks for the lanes that are lacking: first those that others depend on, and then the cheapest.
 func (r *Router) seek(now mesh.Time, lacking stream.Stripes) {
-	for {
+	for lacking != 0 {
 		parent, stripe, least := None, 0, math.Inf(1)
 		for i := range r.parents.All() {
 			link := &r.links[i]
-			for k := range (r.open(i) & lacking).All() {
+			for k := range ((r.open(i) | r.forced(now, i)) & lacking).All() {
 				if !r.suits(now, i, k) || link.changed && link.from < r.firstAwaited(k) {
 					continue
 				}
