@@ -126,15 +126,16 @@ func (b *book) past(now mesh.Time) iter.Seq[entry] {
 	}
 }
 
-// settle notes whether a turn that is past was kept. Its source may have been forgotten, if it was.
-func (b *book) settle(s *source, at mesh.Time) {
-	missed := 0.0
-	if s != nil && len(s.turns) > 0 && s.turns[0] <= at {
-		s.turns, missed = s.turns[1:], 1
+// settle notes and reports whether a turn that is past was missed. Its source may have been forgotten, if it was not.
+func (b *book) settle(s *source, at mesh.Time) (missed bool) {
+	b.missed -= b.missed / showMemory
+	if missed = s != nil && len(s.turns) > 0 && s.turns[0] <= at; missed {
+		s.turns = s.turns[1:]
 		s.late = min(s.late, len(s.turns))
+		b.missed += 1.0 / showMemory
 	}
-	b.missed += (missed - b.missed) / showMemory
 	if b.len() == 0 {
 		b.missed = 0 // the next crowd is not this one
 	}
+	return missed
 }

@@ -82,13 +82,18 @@ type Door struct {
 type source struct {
 	calls   int
 	unasked int       // refusals among those, for which it may ask
-	returns int       // 1 if it has kept a turn among those, and may call again
+	returns int       // 1 if it has kept or missed a turn among those, and may call again
 	putOff  int       // of those, the calls that had a turn
 	late    int       // turns that it holds in place of others
 	repeats int       // answers that it may yet be given again
 	refused mesh.Time // when the first of a run of those that it has not asked for was
 	sooner  mesh.Time // until when it is told its first turn and not its last, since that was brought forward
 	turns   []mesh.Time
+}
+
+// mayReturn reports whether it may come in on the strength of a turn that is past, after so many more calls.
+func (s *source) mayReturn(more int) bool {
+	return s.returns > 0 && len(s.turns) == 0 && s.calls+more <= household
 }
 
 // Counts is what a door has done.
@@ -126,7 +131,7 @@ func (d *Door) letIn(now mesh.Time, s *source, patience time.Duration) bool {
 // With a turn goes one more call soon after, in case the visit is cut short.
 func (d *Door) honours(now mesh.Time, s *source) bool {
 	if !d.book.keep(now, s) {
-		again := s.returns > 0 && len(s.turns) == 0 && s.calls <= household
+		again := s.mayReturn(0)
 		s.returns = 0
 		return again
 	}
@@ -243,7 +248,9 @@ func (d *Door) forget(now mesh.Time) {
 	}
 	for e := range d.book.past(now) {
 		s := d.sources[e.source]
-		d.book.settle(s, e.at)
+		if missed := d.book.settle(s, e.at); missed && now-e.at < callMemory && len(d.calls) < mostKept {
+			d.note(now, e.source).returns = 1 // its computer may only have stalled
+		}
 		d.release(e.source, s)
 	}
 }

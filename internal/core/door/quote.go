@@ -50,6 +50,8 @@ func (d *Door) Quote(now mesh.Time, from mesh.Source) time.Duration {
 func (d *Door) invites(now mesh.Time, s *source) bool {
 	patience := d.patienceFor(now, s)
 	switch {
+	case s.mayReturn(1):
+		return true
 	case now < d.book.late.next:
 		return false
 	case patience > gap:

@@ -122,3 +122,29 @@ func TestAnOldQuoteJumpsLittleOfTheQueue(t *testing.T) {
 		t.Errorf("its turn is at %v, in a queue of %v", turn, d.Wait(0))
 	}
 }
+
+func TestAViewerThatStallsAtItsTurnDoesNotQueueAgain(t *testing.T) {
+	for name, kept := range map[string]bool{"in its handshake": true, "before it": false} {
+		d := New(0, Config{Upload: upload, Patience: UsualPatience})
+		for i := range 5000 {
+			d.Reserve(0, mesh.Source(i), d.Wait(0))
+		}
+		const viewer, stranger = 9998, 9999
+		turn := d.Wait(0) - s
+		d.Reserve(0, viewer, turn)
+		for i := range 5000 {
+			d.Reserve(0, mesh.Source(10_000+i), d.Wait(0))
+		}
+		if kept && !d.Come(turn, viewer) {
+			t.Fatal("it was refused at its turn")
+		}
+		back := turn + 8*s
+		d.busy = back + 2*s
+		if wait := d.Quote(back, viewer); wait > 0 || !d.Come(back, viewer) {
+			t.Errorf("one that stalled %s was quoted %v", name, wait)
+		}
+		if d.Quote(back, viewer) == 0 || d.Quote(back, stranger) == 0 {
+			t.Errorf("after one that stalled %s, another passed the queue", name)
+		}
+	}
+}
