@@ -57,6 +57,7 @@ type directory struct {
 	fellows                      []visitor // the last to lose their parents, one from each source, newest last
 	elders                       elders
 	providers                    bySource // of those that are in one, by that
+	pleas                        pleas
 }
 
 // enter lists a visitor, or renews its entry.

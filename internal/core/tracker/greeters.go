@@ -26,7 +26,27 @@ const (
 	greeterDraws = 8
 	// The stranded are sent to those known to be real even if they are not free, until that is overdraft away.
 	overdraft = 5 * time.Second
+	// A source that has been stranded over fewPleas times in pleaMemory has only half of that. So those who ask without end cannot book them all.
+	fewPleas   = 6
+	pleaMemory = 30 * time.Second
 )
+
+// pleas counts how often each source has been stranded.
+type pleas struct {
+	by      map[mesh.Source]int
+	cleared mesh.Time
+}
+
+// overdraft counts one more, and returns the source's.
+func (p *pleas) overdraft(now mesh.Time, source mesh.Source) time.Duration {
+	if p.by == nil || now-p.cleared > pleaMemory {
+		p.by, p.cleared = map[mesh.Source]int{}, now
+	}
+	if p.by[source]++; p.by[source] > fewPleas {
+		return overdraft / 2
+	}
+	return overdraft
+}
 
 // shift is when a visitor can greet a newcomer.
 type shift struct{ from, until mesh.Time }
@@ -66,24 +86,29 @@ func (d *directory) drawGreeter(now mesh.Time, to visitor) (best visitor) {
 	return best
 }
 
-// book notes that a visitor has been named as a greeter.
-func (d *directory) book(now mesh.Time, addr mesh.Addr) {
+// book notes that a visitor has been named as a greeter, unless it is booked until some time already.
+func (d *directory) book(now, latest mesh.Time, addr mesh.Addr) {
 	v := d.visitors.find(addr)
+	if v.shift.from >= latest {
+		return
+	}
 	takes := time.Duration(greetBytes / max(greetShare*v.upload, greetBytes/overdraft.Seconds()) * float64(time.Second))
 	v.shift.from = max(v.shift.from, now) + max(takes, quickestGreeting)
 }
 
 // greeters fills a list, up to a length, with greeters for a viewer. One that is stranded is first given those likeliest to be real.
 func (d *directory) greeters(now mesh.Time, list []mesh.Addr, most int, to visitor) []mesh.Addr {
+	latest := now + overdraft
 	add := func(v visitor) {
 		if len(list) < most && v.suits(to) && !slices.Contains(list, v.addr) {
 			list = append(list, v.addr)
-			d.book(now, v.addr)
+			d.book(now, latest, v.addr)
 		}
 	}
 	if to.stranded {
+		latest = now + d.pleas.overdraft(now, to.source)
 		for _, v := range d.likeliest(now, to) {
-			if v.free(now) < now+overdraft {
+			if v.free(now) < latest {
 				add(v)
 			}
 		}

@@ -98,3 +98,19 @@ func TestAViewerThatHasParentsIsGivenOnlyThoseWhoStay(t *testing.T) {
 		t.Errorf("she was given %v", m.Contacts)
 	}
 }
+
+func TestThoseWhoAreStrandedWithoutEndLeaveARealViewerForANewcomer(t *testing.T) {
+	d := newRush(t)
+	d.Withdrawn = true // or it might be referred to the origin
+	d.sourceOf = func(a mesh.Addr) mesh.Source { return mesh.Source(min(a, firstNewcomer+a%20)) }
+	for round := range mesh.Addr(10) {
+		d.hello(ann, wire.Hello{Upload: 1e6, Seeded: true, State: mesh.Playing})
+		for i := range mesh.Addr(300) {
+			d.Run(time.Second / 100)
+			d.hello(firstNewcomer+100+i%100, wire.Hello{First: true, Stranded: true})
+		}
+		if got := d.hello(script.Crowd+round, wire.Hello{First: true, Stranded: true, Upload: 60_000}).Contacts; round > 1 && !slices.Contains(got, ann) {
+			t.Errorf("after %v a newcomer was given %v, and not %d", d.Now, got, ann)
+		}
+	}
+}
