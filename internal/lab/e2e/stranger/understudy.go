@@ -15,13 +15,13 @@ import (
 	"layermesh/internal/core/wire"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/rtc"
-	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 )
 
 // understudy is that peer's network and player.
 type understudy struct {
-	link    streamlink.Link
+	*run
+	clock   *clock.Clock
 	loop    *node.Loop
 	playing func()
 
@@ -32,18 +32,26 @@ type understudy struct {
 }
 
 // newUnderstudy returns once it has a picture.
-func newUnderstudy(link streamlink.Link) *understudy {
-	ready := make(chan struct{})
-	u := &understudy{link: link, loop: node.NewLoop(), playing: sync.OnceFunc(func() { close(ready) }), roles: map[mesh.Addr]*role{}}
+func newUnderstudy(r *run) *understudy {
+	link, ready := r.link, make(chan struct{})
+	u := &understudy{run: r, clock: new(clock.Clock), loop: node.NewLoop(), playing: sync.OnceFunc(func() { close(ready) }), roles: map[mesh.Addr]*role{}}
 	stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	u.loop.Do(func(now mesh.Time) {
-		u.own = transport.NewSite(u.loop, link).Endpoint(stack, transport.Anonymous())
-		cfg := peer.Config{Stream: link.Stream, Trackers: len(link.Trackers), Self: u.own.Addr(), Slept: node.Slept, Clock: new(clock.Clock), Verifier: link.Stream}
+		u.own = u.endpoint(now, stack, transport.Anonymous())
+		cfg := peer.Config{Stream: link.Stream, Trackers: len(link.Trackers), Self: u.own.Addr(), Slept: node.Slept, Clock: u.clock, Verifier: link.Stream}
 		u.peer = peer.New(now, cfg, u, u, node.Rand())
 		u.own.Serve(u.peer)
 	})
 	<-ready
 	return u
+}
+
+// endpoint returns one that has a ticket, if it needs one.
+func (u *understudy) endpoint(now mesh.Time, stack transport.Stack, id transport.Identity) *transport.Endpoint {
+	e := transport.NewSite(u.loop, u.link).Endpoint(stack, id)
+	e.Clock = u.clock
+	e.Present(now, u.ticketFor(e.Key()))
+	return e
 }
 
 func (u *understudy) Play(_ mesh.Time, p peer.Play) {
@@ -69,11 +77,11 @@ func (u *understudy) Hangup(to mesh.Addr)             { u.endpointFor(to).Hangup
 func (u *understudy) answer(key ed25519.PrivateKey, ip string, tracker mesh.Addr, line transport.Pipe, offer []byte) {
 	var r *role
 	caller, fresh := mesh.Addr(be.Uint64(offer[1:])), false
-	u.loop.Do(func(mesh.Time) {
+	u.loop.Do(func(now mesh.Time) {
 		r = u.roles[caller]
 		if fresh = r == nil && caller != u.own.Addr() && u.own.SourceOf(caller) == 0; fresh {
 			r = &role{Stack: must(rtc.Listen(rtc.Config{Listen: ip + ":0"})), line: line}
-			r.endpoint = transport.NewSite(u.loop, u.link).Endpoint(r, transport.Resumed(key.Seed()))
+			r.endpoint = u.endpoint(now, r, transport.Resumed(key.Seed()))
 			r.endpoint.Serve(cast{u.peer})
 			r.endpoint.Send(tracker, mesh.Frame{Head: []byte{byte(wire.KindHello)}}) // which opens its line
 			u.roles[caller] = r
