@@ -44,6 +44,11 @@ const (
 	borneSpread   = 0.4
 	lateShortfall = 0.5
 
+	// In a rush the cover reads low, and unevenly, since much of the audience has yet to measure its upload. So a newcomer
+	// that lacks under heavyLack has a place from rushCover, up to a lateness of rushLate. The queue would cost it 20 s, and spare the rest little.
+	rushCover = 0.8
+	rushLate  = 0.75
+
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
 	longestTrial = 1.25
@@ -100,6 +105,7 @@ type Reading struct {
 	Served   bool    // its parents have shown that they are in the mesh
 	Granted  bool    // it has lanes for all of the base, or could have
 	Backlog  bool    // it is fetching what an outage held back
+	Rushed   bool    // it came in a rush
 	Lonely   bool    // it has too few parents to go by
 	Choked   bool    // even its requests are queueing in its own uplink
 	Lateness float64 // the age of the blocks that its parents are asked for, by those with a place
@@ -180,7 +186,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if yields {
 		shortfall = max(shortfall, lateShortfall*(g.lateness-timely))
 	}
-	g.full = (yields || expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried)
+	g.full = (yields || expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried, lack)
 	if g.cover >= needed {
 		g.openAt = now
 	}
@@ -216,9 +222,14 @@ func (g *Gate) yields(r Reading, lack float64) bool {
 	return newcomer && lack > heavyLack && r.Cover < doubtedCover && g.lateness > timely+borneSpread*(1-g.lot)
 }
 
-// provided reports whether the viewer has its base whatever the cover is: by grants, or by having been served well while it waited.
-func (g *Gate) provided(r Reading, tried float64) bool {
-	return r.Granted || tried >= 1 && g.inHand >= ampleHand
+// trusted reports whether a newcomer is taken to fit: see rushCover.
+func (g *Gate) trusted(r Reading, lack float64) bool {
+	return r.Rushed && !g.seated && lack < heavyLack && g.cover > rushCover && g.lateness < rushLate
+}
+
+// provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.
+func (g *Gate) provided(r Reading, tried, lack float64) bool {
+	return r.Granted || g.trusted(r, lack) || tried >= 1 && g.inHand >= ampleHand
 }
 
 // pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.

@@ -231,3 +231,17 @@ func TestANewcomerThatBringsHalfTakesNoPlaceOnAFallingCover(t *testing.T) {
 		return v.Full()
 	})
 }
+
+func TestInARushOneThatLacksLittleIsNotQueuedByTheCoverAlone(t *testing.T) {
+	for _, c := range []struct {
+		rushed           bool
+		brings, lateness float64
+		placed           bool
+	}{{true, 0.8, 0.5, true}, {false, 0.8, 0.5, false}, {true, light, 0.5, false}, {true, 0.8, 0.9, false}} {
+		always(t, c.brings, func(v *viewer) bool {
+			v.Rushed, v.Lateness = c.rushed, c.lateness
+			v.read(8*time.Second, full)
+			return (v.State() == Placed) == c.placed
+		})
+	}
+}

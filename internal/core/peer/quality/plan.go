@@ -28,6 +28,9 @@ const (
 	// There it goes back to plentyAge, and is at the top two segments after its first picture.
 	plenty    = 2
 	plentyAge = 0.85
+	// A newcomer takes from the mesh for some seconds before it can give as much, which a tight one cannot afford in a rush.
+	// There it begins with the segments made from headStart after it came. Until then it only passes seeds on.
+	headStart = 2 * time.Second
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
@@ -39,6 +42,7 @@ type Viewer struct {
 	Ample              bool // the votes leave no doubt of room, whatever its own links show
 	Queued, EverQueued bool
 	New                bool // it has only just arrived
+	Rushed             bool // it came in a rush, to a mesh with little room, and has nothing else to feed it
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
 	Introduced         mesh.Time
@@ -159,7 +163,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	}
 	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
-	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage, m.Due <= p.backlog.dropped:
+	case v.Queued, ageOnArrival > v.catchUp(m.Format), lostInOutage, m.Due <= p.backlog.dropped:
 		return 0
 	case v.settling() && p.clock.Age(now, m) < settleAge, v.amidPlenty(m.Format) && p.clock.Age(now, m) < plentyAge:
 	case ageOnArrival > 0:
@@ -176,8 +180,11 @@ func (v Viewer) amidPlenty(f stream.Format) bool {
 func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCover) == 1 }
 
 // catchUp returns the age up to which a newcomer goes back for the segments that were
-// under way. The tighter the mesh, the lower it is.
-func (v Viewer) catchUp() float64 {
+// under way. The tighter the mesh, the lower it is, and in a rush it may be under 0.
+func (v Viewer) catchUp(f stream.Format) float64 {
+	if v.Rushed && !v.Started && !v.EverQueued && !f.Hurried() {
+		return -float64(headStart) / float64(f.Delay)
+	}
 	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
 	}

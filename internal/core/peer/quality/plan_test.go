@@ -222,3 +222,17 @@ func TestAfterALongOutageASegmentIsLeftIfItHasLessTimeThanTheMeshNeeds(t *testin
 		}
 	}
 }
+
+func TestANewcomerInARushLeavesATightMeshItsFirstSegments(t *testing.T) {
+	for _, rushed := range []bool{true, false} {
+		v := arrive(now, quality.Viewer{Room: admission.TightCover, Rushed: rushed})
+		aim := func(made time.Duration) int {
+			var m stream.Manifest
+			m.Format, m.Due = format, now+made+format.Delay
+			return v.AimFor(now, v.Viewer, &m)
+		}
+		if under, soon, later := aim(-time.Second), aim(time.Second), aim(2100*time.Millisecond); (under+soon == 0) != rushed || later == 0 {
+			t.Errorf("in a rush (%v), it aims for %d, %d and %d layers", rushed, under, soon, later)
+		}
+	}
+}
