@@ -2,7 +2,7 @@
 //
 //	/objects/TAG/1234.manifest      the signed manifest of segment 1234
 //	/objects/TAG/2/1234.layer       its second layer, whole
-//	/objects/TAG/17/1234.block      its piece 17 alone
+//	/objects/TAG/1234.video         all of its layers, joined
 //	/objects/TAG/1/1234.sound       its first commentary
 //	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
@@ -11,6 +11,8 @@
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
+//
+// Whoever needs only some of an object asks for a range of it, which a cache answers from its one copy.
 //
 // At a broadcast with tickets, each address but the news has a code before its ending, as in 1234.CODE.manifest,
 // which only those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
@@ -61,7 +63,7 @@ type Kind string
 const (
 	Manifest Kind = ".manifest"
 	Layer    Kind = ".layer"
-	Block    Kind = ".block"
+	Video    Kind = ".video"
 	News     Kind = ".news"
 	Sound    Kind = ".sound"
 	HLS      Kind = ".ts"
@@ -81,8 +83,8 @@ const (
 type Object struct {
 	Kind Kind
 	Seq  uint32
-	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
-	// A block has its piece number here, and a commentary or a track of subtitles its number from 1.
+	// Layer counts from 1, the base. It is 0 for a manifest or the whole video, and for the blank that stands in for a segment of HLS.
+	// A commentary or a track of subtitles has its number here, from 1.
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -132,11 +134,9 @@ func PeriodOf(m *stream.Manifest) uint32 { return PeriodAt(m.Due - m.Format.Dela
 func (n Names) Parse(address string) (o Object, ok bool) {
 	least, most := 0, 0 // of its Layer
 	switch o.Kind = Kind(path.Ext(address)); o.Kind {
-	case Manifest, News:
+	case Manifest, Video, News:
 	case Layer:
 		least, most = 1, stream.MaxLayers
-	case Block:
-		least, most = 1, stream.MaxPieces-1
 	case Sound:
 		least, most = 1, extras.MaxCommentaries
 	case HLS:
@@ -194,7 +194,7 @@ func (n Names) Pass(seq uint32) Pass {
 func (p Pass) Name(o Object) string {
 	name := fmt.Sprint(o.Seq)
 	switch o.Kind {
-	case Layer, Block, Sound:
+	case Layer, Sound:
 		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
 	case HLS, WebVTT:
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))
