@@ -26,7 +26,9 @@ func (p *Peer) AnswerRange(now mesh.Time, r files.Range, outcome files.Outcome, 
 
 func (p *Peer) serveFiles(now mesh.Time) {
 	if p.cfg.Files != nil {
-		p.shelf.Round(now, p.parents.Alive(now) > 0 && p.aim() > 0)
+		p.shelf.Round(now, files.Viewer{
+			Fed: p.parents.Alive(now) > 0 && p.aim() > 0, Shares: len(p.server.Children()) > 1, Upstream: p.parents.Has(mesh.Origin), Tide: p.tide.Level(),
+		})
 	}
 }
 
@@ -35,7 +37,7 @@ func (p *Peer) drawn() cdn.Stats {
 	s := p.Sources.parent.Stats()
 	if p.cfg.Files != nil {
 		s.Drawn = p.shelf.Stats().Drawn
-		s.FromCDN = int64(s.Drawn.Base)
+		s.FromCDN, s.Twice = int64(s.Drawn.Base), p.shelf.Stats().Duplicate
 	}
 	return s
 }

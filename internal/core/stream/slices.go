@@ -1,6 +1,6 @@
 package stream
 
-// A sliced stream carries a CDN's files as they are. Each is cut into equal slices, which take the place of layers.
+// A sliced stream carries a CDN's files as they are. Each is cut into slices, which take the place of layers.
 // The lowest layers are then the front of the file: the mesh carries as many as it can, and one range fetches the rest.
 
 import "slices"
@@ -13,18 +13,19 @@ func SlicedLadder(kbps int) []int {
 	return slices.Repeat([]int{max(ceilDiv(kbps, Slices), 2)}, Slices) // see [Format.Omits]
 }
 
-// Slice cuts a file into the layers of a segment, which alias it. The last are empty if it has only a few bytes.
-// [Format.Fits] refuses one of over [MaxSegmentBytes].
-func Slice(file []byte) [][]byte {
-	layers, each := make([][]byte, Slices), ceilDiv(len(file), Slices)
-	for j := range layers {
-		n := min(each, len(file))
+// Slice cuts a file into the layers of a segment, which alias it. Each has its nominal size until the file runs out, and the last
+// has all the rest. So however files vary, the lower layers put a steady load on the mesh. [Format.Fits] refuses one of over [MaxSegmentBytes].
+func (f Format) Slice(file []byte) [][]byte {
+	layers := make([][]byte, Slices)
+	for j := range Slices - 1 {
+		n := min(int((f.Rate(j+1)-f.Rate(j))*f.Segment.Seconds()), len(file))
 		layers[j], file = file[:n:n], file[n:]
 	}
+	layers[Slices-1] = file
 	return layers
 }
 
-// Joined returns all of a whole segment's blocks as one. It undoes [Slice].
+// Joined returns all of a whole segment's blocks as one. It undoes [Format.Slice].
 func (s Segment) Joined() []byte { return slices.Concat(s.Pieces[1:s.Manifest.Pieces()]...) }
 
 // File returns the name of a sliced segment's file, which is all of its extras. It is "" in any other, and in a place without video.

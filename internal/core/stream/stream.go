@@ -50,7 +50,7 @@ type Format struct {
 	// Clock names the clock that the origin signs by. An origin that comes back on another
 	// gives another name, and whatever anyone knew of the time is then in doubt.
 	Clock uint32
-	// Sliced says that each segment is one of a CDN's files, and its layers are that file's slices. See [Slice].
+	// Sliced says that each segment is one of a CDN's files, and its layers are that file's slices. See [Format.Slice].
 	Sliced bool `json:",omitzero"`
 }
 

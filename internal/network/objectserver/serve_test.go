@@ -191,3 +191,35 @@ func FuzzWhatComesOverHTTPS(f *testing.F) {
 		}
 	})
 }
+
+func TestARelaySendsARangeAndAnOriginSendsACDNTheWholeObject(t *testing.T) {
+	signed, layers := sign(t, 40)
+	var charged int
+	origin, relay := newSite(objectserver.Config{}), newSite(objectserver.Config{Allow: func(_ *http.Request, _, bytes int) bool {
+		charged = bytes
+		return true
+	}})
+	for _, c := range []struct {
+		site        site
+		name, asked string
+		code        int
+		want        []byte
+	}{
+		{relay, "1/40.layer", "bytes=10-19", http.StatusPartialContent, layers[0][10:20]},
+		{relay, "2/40.layer", "bytes=74990-74999", http.StatusPartialContent, layers[1][74990:]},
+		{relay, "2/40.layer", "bytes=74990-75000", http.StatusOK, layers[1]},
+		{relay, "2/40.layer", "bytes=9-3", http.StatusOK, layers[1]},
+		{relay, "2/40.layer", "bytes=-5-3", http.StatusOK, layers[1]},
+		{relay, "2/40.layer", "bytes=0-3,5-9", http.StatusOK, layers[1]},
+		{origin, "2/40.layer", "bytes=10-19", http.StatusPartialContent, layers[1][10:20]},
+		{origin, "1/40.layer", "bytes=10-19", http.StatusOK, layers[0]},
+		{origin, "40.video", "bytes=10-19", http.StatusOK, signed.Joined()},
+	} {
+		c.site.Add(signed)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, c.site.Folder()+c.name, nil)
+		r.Header.Set("Range", c.asked)
+		if c.site.ServeHTTP(w, r); w.Code != c.code || !bytes.Equal(w.Body.Bytes(), c.want) || c.site.Server == relay.Server && charged != len(c.want) {
+			t.Errorf("%s, %s: %d with %d bytes, of which %d were charged", c.name, c.asked, w.Code, w.Body.Len(), charged)
+		}
+	}
+}

@@ -71,7 +71,9 @@ func (p *Parent) takeBlocks(r request, body []byte) verdict {
 	}
 	if len(body) != r.size {
 		return wrong
-	} else if slot == nil || r.pieces&^slot.Have == 0 {
+	} else if slot == nil {
+		return useless
+	} else if p.stats.Twice += slot.Bytes(r.pieces & slot.Have); r.pieces&^slot.Have == 0 {
 		return useless
 	}
 	for piece := range r.pieces.All() {

@@ -392,3 +392,36 @@ func TestALoneCacheThatIsSlowWithinTheDelayCostsNoBase(t *testing.T) {
 		}
 	}
 }
+
+func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
+	for kbps, layers := range map[float64]string{550: "2", 1e6: "3"} {
+		t.Run(layers, func(t *testing.T) {
+			o := newOffice(t).join(paid)
+			o.allow(servers.Allowance{Upper: kbps * mesh.Kbps})
+			o.run(20 * s)
+			before, asked := o.Stats(), map[cdn.Kind]int{}
+			for _, r := range o.asked(60 * s) {
+				asked[r.Kind]++
+			}
+			o.steady(10, layers)
+			after := o.Stats()
+			if asked[cdn.Manifest] > 60 || asked[cdn.Video]+asked[cdn.Layer] > 60 || after.FromCDN-before.FromCDN != after.PlayedBytes-before.PlayedBytes {
+				t.Errorf("in a minute it asked for %v, and its figures went from %+v to %+v", asked, before, after)
+			}
+			if base := float64(after.Drawn.Base - before.Drawn.Base); base < 70*format.Rate(1) || base > 75*format.Rate(1) {
+				t.Errorf("it counts %v bytes of the base", base)
+			}
+		})
+	}
+}
+
+func TestACDNThatIgnoresRangesStillGivesAPictureAndIsCountedInFull(t *testing.T) {
+	o := newOffice(t).join(paid)
+	o.ignoresRanges = true
+	o.allow(servers.Allowance{Upper: 550 * mesh.Kbps})
+	o.run(20 * s)
+	before := o.Stats().Drawn.Upper
+	if played := o.run(60 * s); strings.Trim(played, "12") != "" || !strings.Contains(played, "2") || float64(o.Stats().Drawn.Upper-before) > 65*550*mesh.Kbps {
+		t.Errorf("it played %q, for %d bytes", played, o.Stats().Drawn.Upper-before)
+	}
+}

@@ -1,4 +1,4 @@
-// Package files hands a CDN's files to somebody else's player, in a sliced stream (see [stream.Slice]).
+// Package files hands a CDN's files to somebody else's player, in a sliced stream (see [stream.Format.Slice]).
 //
 // The mesh brings the front of each file, as far as the tide allows. Once the player has asked for the file,
 // a range of its own URL brings the rest. Whatever goes wrong, the player is told to load the file by itself.

@@ -14,9 +14,9 @@ import (
 const (
 	// A range is bought when margin times what its bytes should take is left, beyond a round trip and slack.
 	margin = 1.3
-	slack  = 100 * time.Millisecond
+	slack  = 150 * time.Millisecond
 	// Parents are asked for no more for drain before that, so that what they have yet to send is not bought too.
-	drain = 120 * time.Millisecond
+	drain = 100 * time.Millisecond
 	// Nothing is waited for once no manifest has come for silence segments.
 	silence = 1.5
 	// The player may hear of a file before the mesh does, by up to manifestWait.
@@ -28,17 +28,24 @@ const (
 // NextWake returns when [Shelf.Round] has something to do, unless the mesh brings more first.
 func (s *Shelf) NextWake() mesh.Time { return s.wake }
 
+// Viewer is where the viewer stands in the mesh.
+type Viewer struct {
+	Fed      bool    // it has parents and a place
+	Shares   bool    // it has children to pass blocks on to
+	Upstream bool    // it is a child of the origin, whose blocks have no other way into the mesh
+	Tide     float64 // what the mesh can give each viewer, in bytes a second
+}
+
 // Round buys what is due, and hands over what is whole. It should be called several times a second, and after any other call.
-// Fed says that the viewer has parents and a place.
-func (s *Shelf) Round(now mesh.Time, fed bool) {
+func (s *Shelf) Round(now mesh.Time, v Viewer) {
 	s.wake = mesh.Never
 	for _, w := range slices.Clone(s.wants) {
 		if w.file == nil && !s.useless {
 			w.meet(s.find(w.name))
 		}
 		if w.file != nil {
-			s.complete(now, w, fed)
-		} else if !fed || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
+			s.complete(now, w, v)
+		} else if !v.Fed || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
 			s.finish(w, Result{Verdict: NotCarried})
 		}
 	}
@@ -70,35 +77,32 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 }
 
 // complete takes a want whose manifest has come one step on.
-func (s *Shelf) complete(now mesh.Time, w *want, fed bool) {
+func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	inFlight := s.gather(w.file)
-	missing := (w.blocks()&^w.have | w.end()) &^ w.bought
-	if !s.proven {
-		missing = w.blocks() &^ w.bought
+	waits := v.Fed && inFlight && s.proven && s.Clock.Known()
+	if waits && w.bought == 0 && w.review() {
+		s.buy(now, w, s.early(w, v))
 	}
-	if missing == 0 {
-		if len(w.open) == 0 {
-			s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
-		}
-		return
-	}
+	missing := w.missing(s.proven)
 	front, back := w.split(missing)
-	if fed && inFlight && s.proven && s.Clock.Known() && s.expects(now, w, missing) {
+	shut := w.blocks()
+	if waits && s.expects(now, w, missing) {
 		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)
-		if s.come(now, at-drain) {
-			s.Window.SetElsewhere(w.Seq, w.blocks())
-		} else {
-			s.Window.SetElsewhere(w.Seq, w.bought|w.end())
+		if !s.come(now, at-drain) {
+			shut = w.bought | w.end()
 		}
 		if !s.come(now, at) {
-			return
+			front, back = 0, 0
 		}
 	}
 	if inFlight {
-		s.Window.SetElsewhere(w.Seq, w.blocks())
+		s.Window.SetElsewhere(w.Seq, shut)
 	}
 	s.buy(now, w, front)
 	s.buy(now, w, back)
+	if missing == 0 && len(w.open) == 0 {
+		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
+	}
 }
 
 // expects reports whether the mesh is still being asked for any of some blocks, or may yet be.

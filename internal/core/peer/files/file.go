@@ -39,7 +39,7 @@ func (f *file) end() (blocks stream.Set) {
 
 // span returns the range from the first of some blocks to the last.
 func (f *file) span(blocks stream.Set) Range {
-	first, beyond := bits.TrailingZeros64(uint64(blocks)), bits.Len64(uint64(blocks))
+	first, beyond := blocks.First(), bits.Len64(uint64(blocks))
 	return Range{f.File(), f.Offset(first), f.Offset(beyond), beyond == f.Manifest.Pieces()}
 }
 
@@ -70,6 +70,7 @@ type want struct {
 	bought          stream.Set // the blocks that have been asked of the CDN
 	open            []request
 	fromCDN         int
+	reviewed        bool // for blocks to buy early
 }
 
 type request struct {
@@ -81,6 +82,20 @@ type request struct {
 func (w *want) move(deadline mesh.Time) { w.deadline = deadline }
 
 func (w *want) meet(f *file) { w.file = f }
+
+// review reports whether this is the first call.
+func (w *want) review() (first bool) {
+	first, w.reviewed = !w.reviewed, true
+	return first
+}
+
+// missing returns the blocks that are neither bought nor to be had from the mesh. Until that is trusted, none are.
+func (w *want) missing(trusted bool) stream.Set {
+	if !trusted {
+		return w.blocks() &^ w.bought
+	}
+	return (w.blocks()&^w.have | w.end()) &^ w.bought
+}
 
 // ask opens a request for a run of blocks.
 func (w *want) ask(now mesh.Time, blocks stream.Set) Range {

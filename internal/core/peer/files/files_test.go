@@ -38,7 +38,7 @@ type home struct {
 	open   map[files.Range]mesh.Time
 	asked  []files.Range
 	done   map[string]files.Result
-	alone  bool
+	viewer files.Viewer
 }
 
 func newHome(t *testing.T) *home {
@@ -49,6 +49,7 @@ func newHome(t *testing.T) *home {
 		}
 		return files.Partial, h.cdn[r.Name][r.From:r.To]
 	}
+	h.viewer.Fed = true
 	c := new(clock.Clock)
 	c.SetSegment(format.Segment)
 	c.SetDelay(format.Delay)
@@ -75,7 +76,7 @@ func (h *home) sign(bytes int) stream.Segment {
 	rand.NewChaCha8([32]byte{byte(h.seq)}).Read(file)
 	h.cdn[name] = slices.Clone(file)
 	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(name)}
-	seg, err := heading.Sign(script.Final().PrivateKey(), "final", stream.Slice(file))
+	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file))
 	if err != nil {
 		h.Fatal(err)
 	}
@@ -113,7 +114,7 @@ func (h *home) getName(name string, within time.Duration) (files.Result, time.Du
 				h.Answer(h.now, r, outcome, body)
 			}
 		}
-		h.Round(h.now, !h.alone)
+		h.Round(h.now, h.viewer)
 		if r, ok := h.done[name]; ok {
 			if r.Blocks != nil && !bytes.Equal(slices.Concat(r.Blocks...), h.cdn[name]) {
 				h.Errorf("%s is not what the CDN has", name)
@@ -228,7 +229,7 @@ func TestNothingIsBoughtUnlessThePlayerAsks(t *testing.T) {
 	seg := h.sign(size)
 	h.Want(h.now, seg.File(), h.now+5*s)
 	h.Unwant(seg.File())
-	if h.Round(h.now+5*s, true); len(h.asked) > 0 || len(h.done) > 1 {
+	if h.Round(h.now+5*s, h.viewer); len(h.asked) > 0 || len(h.done) > 1 {
 		t.Errorf("it asked for %v", h.asked)
 	}
 }
@@ -256,14 +257,14 @@ func TestNothingIsWaitedForOnceManifestsHaveStopped(t *testing.T) {
 func TestAFileThatIsNotYetSignedIsWaitedForBriefly(t *testing.T) {
 	h := proven(t)
 	h.Want(h.now, "2.m4s", h.now+5*s)
-	h.Round(h.now, true)
+	h.Round(h.now, h.viewer)
 	if r, _ := h.get(h.bring(h.sign(size), all), 5*s); r.FromMesh == 0 {
 		t.Errorf("verdict %d", r.Verdict)
 	}
 	if r, took := h.getName("advert.m4s", s); r.Verdict != files.NotCarried || took > 700*ms {
 		t.Errorf("an advert had verdict %d, after %v", r.Verdict, took)
 	}
-	h.alone = true
+	h.viewer.Fed = false
 	if _, took := h.get(h.sign(size), 5*s); took > s/2 {
 		t.Errorf("with no parent, a file took %v", took)
 	}
@@ -273,7 +274,36 @@ func TestAPlayerThatIsAlwaysAheadOfTheManifestsStillProvesItsCDN(t *testing.T) {
 	h := newHome(t)
 	h.sign(size)
 	h.Want(h.now, "2.m4s", h.now+5*s)
-	if h.Round(h.now, true); len(h.done) > 0 {
+	if h.Round(h.now, h.viewer); len(h.done) > 0 {
 		t.Errorf("it did not wait: %v", h.done)
+	}
+}
+
+func TestAViewerThatSharesBuysAtOnceWhatItWillNotAskOfTheMesh(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		viewer files.Viewer
+		lag    time.Duration
+		from   int // the first slice that is bought at once
+	}{
+		{"a prompt one seeds", files.Viewer{Shares: true, Tide: format.Rate(3)}, 0, 0},
+		{"a late one", files.Viewer{Shares: true, Tide: format.Rate(3)}, s, 3},
+		{"a child of the origin", files.Viewer{Shares: true, Upstream: true, Tide: format.Rate(3)}, 0, 3},
+		{"with upload to spare", files.Viewer{Shares: true, Tide: format.Rate(8)}, 0, 3},
+		{"one that shares nothing", files.Viewer{Tide: format.Rate(3)}, 0, stream.Slices},
+	} {
+		h := proven(t)
+		seg := h.sign(size)
+		h.Window.SetAim(seg.Seq, 3)
+		h.now, c.viewer.Fed = h.now+c.lag, true
+		h.Want(h.now, seg.File(), h.now+5*s)
+		h.Round(h.now, c.viewer)
+		from := size
+		for _, r := range h.asked {
+			from = min(from, r.From)
+		}
+		if from != c.from*size/stream.Slices || h.Seeds() != (c.from == 0) {
+			t.Errorf("%s: it asked for %v", c.name, h.asked)
+		}
 	}
 }

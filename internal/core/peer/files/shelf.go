@@ -33,6 +33,8 @@ type Shelf struct {
 	heardAt mesh.Time
 	proven  bool // a whole file from the CDN has matched its manifest
 	useless bool // the CDN differs, or ignores ranges
+	seeds   bool
+	lot     float64 // from 0 to 1: it places the tide at which the viewer stops seeding
 	speed   speed
 	wake    mesh.Time
 	stats   Stats
@@ -46,13 +48,18 @@ func (s *Shelf) Stats() Stats { return s.stats }
 
 // Add takes in a manifest that has been put in the window.
 func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
+	if s.heardAt == 0 {
+		s.lot = s.Rand.Float64()
+	}
 	if m == s.Window.Newest() {
 		s.heardAt = now
 	}
 	if m.File() != "" && m.Pieces() > 1 {
 		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}}
 		s.files = append(s.files[max(len(s.files)-m.Format.Window()-keptSegments, 0):], f)
-		s.Window.SetElsewhere(m.Seq, f.end())
+		if s.Window.SetElsewhere(m.Seq, f.end()); s.seeds {
+			s.Window.SetElsewhere(m.Seq, f.blocks())
+		}
 	}
 }
 

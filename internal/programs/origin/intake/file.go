@@ -30,7 +30,8 @@ func (in *Intake) submitFile(h ledger.Handover) (ledger.Receipt, error) {
 	}
 	file := bytes.Clone(h.Layers[0])
 	tracks.NewKey(string(h.Extras), len(file), file).XOR(file, 0)
-	h.Layers, h.Ladder = stream.Slice(file), stream.SlicedLadder(h.Ladder[0])
+	h.Ladder = stream.SlicedLadder(h.Ladder[0])
+	h.Layers = stream.Format{Segment: in.Status().Format.Segment, Ladder: h.Ladder}.Slice(file)
 	return in.Ledger.Submit(h)
 }
 
