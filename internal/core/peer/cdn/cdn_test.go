@@ -398,7 +398,7 @@ func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
 		t.Run(layers, func(t *testing.T) {
 			o := newOffice(t).join(paid)
 			o.allow(servers.Allowance{Upper: kbps * mesh.Kbps})
-			o.run(20 * s)
+			o.run(100 * s) // by when a narrow allowance has paid for the segments that were in flight when it came
 			before, asked := o.Stats(), map[cdn.Kind]int{}
 			for _, r := range o.asked(60 * s) {
 				asked[r.Kind]++
