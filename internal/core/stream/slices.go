@@ -43,3 +43,18 @@ func (m *Manifest) Offset(piece int) (bytes int) {
 	}
 	return bytes
 }
+
+// Cover returns one run of blocks that covers some, as back. Or it returns two, if that leaves out a run of over so many bytes: the longest.
+func (m *Manifest) Cover(blocks Set, worth int) (front, back Set) {
+	gap := 0
+	for piece := range blocks.Hull().All() {
+		if !blocks.Has(piece) {
+			gap += m.Len(piece)
+			continue
+		} else if gap > worth {
+			worth, front = gap, blocks&(Only(piece)-1)
+		}
+		gap = 0
+	}
+	return front.Hull(), (blocks &^ front).Hull()
+}

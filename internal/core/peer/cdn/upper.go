@@ -4,6 +4,7 @@ package cdn
 
 import (
 	"math"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
@@ -64,7 +65,7 @@ func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 	return layers, paid
 }
 
-// askUpper asks for the other layers, oldest first. A CDN is asked at most twice: for those beyond the aim, and then for what the mesh has left.
+// askUpper asks for the other layers, oldest first. A CDN is asked twice: for those beyond the aim, and then for what the mesh has left.
 func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 	for slot, before := range p.Window.Playheads(p.Coming) {
 		goal, paid := p.goal(v, slot)
@@ -77,21 +78,34 @@ func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 			}
 			if blocks == 0 {
 				break
-			} else if awaited := p.awaited(topLane); !p.gauge.hasRoom(awaited, p.crowding(v, slot, blocks)) {
+			} else if blocks = p.fitting(v, slot, blocks); blocks == 0 {
 				p.gauge.holdBack()
 				return
 			}
-			asked = p.askBlocks(now, slot, blocks, pay)
+			asked = p.askBlocks(now, slot, blocks, pay, paid > p.aim(v, slot.Seq))
 		}
 	}
 }
 
-// crowding returns the bytes by which a request would hold up the parents' blocks.
-func (p *Parent) crowding(v Viewer, slot *serving.Slot, blocks stream.Set) int {
-	if v.Alone {
+// fitting returns those of some blocks that the download has room for. A range is cut short only if parents are
+// sending too, and a late base could not wait behind it.
+func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set) (fits stream.Set) {
+	awaited := p.awaited(topLane)
+	if v.Alone && p.gauge.hasRoom(awaited, 0) {
+		return blocks
+	}
+	longest := max(time.Duration((1-baseAge)*float64(slot.Format.Delay))-patience, queueTime+p.gauge.trip)
+	for piece := range blocks.All() {
+		if p.gauge.time(int(slot.Bytes((fits|stream.Only(piece)).Hull()))) > longest && fits != 0 {
+			p.gauge.holdBack()
+			break
+		}
+		fits |= stream.Only(piece)
+	}
+	if !p.gauge.hasRoom(awaited, int(slot.Bytes(fits.Hull()))) {
 		return 0
 	}
-	return int(slot.Bytes(blocks & blocksOf(slot, slot.LayerOf(blocks.First())+1)))
+	return fits
 }
 
 // ripe returns the upper blocks of a segment that the mesh has had its chance at, or that are worth buying to pass on.

@@ -84,7 +84,7 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 		s.buy(now, w, s.early(w, v))
 	}
 	missing := w.missing(s.proven)
-	front, back := w.split(missing)
+	front, back := w.Cover(missing, splitWorth)
 	shut := w.blocks()
 	if waits && s.expects(now, w, missing) {
 		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)

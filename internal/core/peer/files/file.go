@@ -50,18 +50,6 @@ func (f *file) size(blocks stream.Set) (bytes int) {
 	return bytes
 }
 
-// split returns the one or two runs of blocks that cover those which are missing. Two leave out the longest run that is held.
-func (f *file) split(missing stream.Set) (front, back stream.Set) {
-	widest := splitWorth
-	for piece := range missing.All() {
-		before := missing & (stream.Only(piece) - 1)
-		if gap := f.Offset(piece) - f.Offset(max(bits.Len64(uint64(before)), 1)); before != 0 && gap > widest {
-			widest, front = gap, before
-		}
-	}
-	return front.Hull(), (missing &^ front).Hull()
-}
-
 // want is a file that the player waits for.
 type want struct {
 	name            string
