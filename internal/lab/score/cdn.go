@@ -70,6 +70,9 @@ const videoShare = 0.89
 
 // summariseCDN finds what the mesh spared a CDN. The origin's bytes count against that, and so do those that were fetched in vain.
 func (s *scorer) summariseCDN(scored []*Moment) {
+	if s.Scenario.CDN.Fill == "" {
+		s.Moot = append(s.Moot, "saving_of_bound", "cdn_requests")
+	}
 	var saved, wanted, upload, requests, plays, twice, played float64
 	for _, m := range scored {
 		saved, wanted = saved+m.PlayedKbps()-m.FetchedKbps, wanted+m.CapsKbps

@@ -18,6 +18,7 @@ type Score struct {
 	Violations Violations
 	Moments    []Moment  // one for each of the record's segments
 	Outcomes   []Outcome // one for each of the record's viewers
+	Moot       []string  // the figures of things that the run does not have, which are not printed
 	BySpeed    []int     // indexes of the honest viewers, slowest upload first
 }
 

@@ -93,6 +93,9 @@ func (s *Score) Check(targets ...Target) error {
 // examples of each violation.
 func (s *Score) Print(w io.Writer, targets ...Target) {
 	for _, term := range Glossary {
+		if slices.Contains(s.Moot, term.Name) {
+			continue
+		}
 		line := fmt.Sprintf("%-24s %-12s", term.Name, s.Figures.text(term.Name))
 		for _, t := range targets {
 			if t.Figure == term.Name && t.Met(s.Figures) {
