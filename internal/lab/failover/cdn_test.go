@@ -45,7 +45,7 @@ func (c *cache) start(more string) {
 	c.process = c.launch("nginx", 0, func(string) {}, exec.Command("nginx", "-p", c.dir, "-c", file, "-e", "stderr"))
 }
 
-var videoSent = regexp.MustCompile(`(?m)^200 (\d+) (\S+\.(?:manifest|layer|block)) (\S+)$`)
+var videoSent = regexp.MustCompile(`(?m)^20[06] (\d+) (\S+\.(?:manifest|layer|video)) (\S+)$`)
 
 // logged returns the bytes of video that nginx has sent, and how many times it has fetched the average object.
 func (c *cache) logged() (sent, fetches float64) {
