@@ -168,13 +168,19 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 		refuse(w, never, "that pass is for another time", http.StatusForbidden)
 	case layer > 0 && !allowed(layer, to-from):
 		Full(w)
-	case to-from < len(body):
-		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, len(body)))
-		s.sendAs(w, r, http.StatusPartialContent, keptFor(life), body[from:to])
 	default:
-		w.Header().Set("Accept-Ranges", "bytes") // or nginx would serve none from its copy
-		s.send(w, r, keptFor(life), body)
+		s.sendPart(w, r, keptFor(life), body, from, to)
 	}
+}
+
+func (s *Server) sendPart(w http.ResponseWriter, r *http.Request, caching string, body []byte, from, to int) {
+	status := http.StatusOK
+	w.Header().Set("Accept-Ranges", "bytes") // or nginx would serve none from its copy
+	if to-from < len(body) {
+		status = http.StatusPartialContent
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, len(body)))
+	}
+	s.sendAs(w, r, status, caching, body[from:to])
 }
 
 // rangeOf returns the part of an object to send. An origin sends all of what a CDN asks it for,
