@@ -129,10 +129,20 @@ func TestTheDashboardTellsViewersWhoCannotConnectFromThoseWaitingForRoom(t *test
 func TestTheDashboardSaysWhatTheLadderIsAndWhy(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, nil, 6, "DELAY_MS=3000")
-	o.playGroups(changing(t)[12:])
+	feed := changing(t)[12:]
+	o.playGroups(feed)
+	var shown, carried float64 // in kbps; all but the base is the picture
+	for _, g := range feed {
+		for j, layer := range g.Layers {
+			kbps := float64(len(layer)) / 125 / float64(len(feed))
+			shown, carried = shown+kbps*float64(min(j, 1)), carried+kbps
+		}
+	}
 	open(t, o.link)
 	b := openDashboard(t, o)
-	b.until(`document.querySelector("#rates").textContent == "Each viewer sees 250 kbps, of 501 kbps carried."`)
+	// The dashboard measures the last few segments, which differ a little from the mean.
+	b.until(fmt.Sprintf(`((m) => m && Math.abs(m[1] / %f - 1) < 0.05 && Math.abs(m[2] / %f - 1) < 0.05)(
+		document.querySelector("#rates").textContent.match(/^Each viewer sees (\d+) kbps, of (\d+) kbps carried\.$/))`, shown, carried))
 	b.insist(`document.querySelector("#ladder b").textContent == "250 kbps + 250 kbps"`, `document.querySelector("#why").textContent.length > 20`,
 		`!document.querySelector("#layers").textContent.includes("2 layers")`, `document.querySelector("#picture").children.length > 0`)
 }
