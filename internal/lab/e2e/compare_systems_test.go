@@ -27,8 +27,9 @@ const (
 // ownCDN is the broadcaster's, in the middle of the internet, with the live stream that every system is given.
 type ownCDN struct {
 	master          string
-	kbps            []int // of each rendition, with its sound
-	bytes, requests atomic.Int64
+	kbps            []int        // of each rendition, with its sound
+	bytes, requests atomic.Int64 // of viewers
+	followed        atomic.Int64 // the bytes that layermesh's encoder has fetched
 }
 
 func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
@@ -53,7 +54,9 @@ func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
 		}
 		if r.Method == http.MethodOptions {
 			return
-		} else if strings.HasSuffix(r.URL.Path, ".m4s") {
+		} else if segment := strings.HasSuffix(r.URL.Path, ".m4s"); segment && strings.HasPrefix(r.RemoteAddr, originIP+":") {
+			w = counted{w, &c.followed}
+		} else if segment {
 			c.requests.Add(1)
 			w = counted{w, &c.bytes}
 		}

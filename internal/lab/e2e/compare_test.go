@@ -45,7 +45,7 @@ var links = map[string]func(up, down int) (int, int){
 // Each run prints a row of the tables in journal/runs/loader.md.
 func TestAgainstP2PMediaLoader(t *testing.T) {
 	startInternet(t)
-	fmt.Println("| system | audience | seed | upload over demand | from the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played |",
+	fmt.Println("| system | audience | seed | upload over demand | CDN to viewers % | all of the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played |",
 		"first picture s | behind the camera s | machine busy % |")
 	for _, seed := range numbers(t, *seeds) {
 		s, err := scenario.Load("cup-final", scenario.Overrides{Viewers: racers, Seed: new(int64(seed))})
@@ -105,22 +105,23 @@ func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, in
 		t.Logf("%d kbit/s up: %d stalls %s", homes[i].kbps, b.sights[len(b.sights)-1].Stalls, b.note)
 		b.mu.Unlock()
 	}
-	played, fromCDN := r.playedMbps*mesh.Mbps*seconds*viewers, float64(after.cdn-before.cdn)
-	return fmt.Sprintf("%.2f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f", uploadMbps/viewers/r.playedMbps, 100*fromCDN/played,
+	played, toViewers := r.playedMbps*mesh.Mbps*seconds*viewers, float64(after.cdn-before.cdn)
+	fromCDN := toViewers + float64(after.followed-before.followed)
+	return fmt.Sprintf("%.2f | %.1f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f", uploadMbps/viewers/r.playedMbps, 100*toViewers/played, 100*fromCDN/played,
 		100*(fromCDN+float64(after.origin-before.origin))/played, float64(after.requests-before.requests)/viewers/(seconds/segmentSeconds), r.stalls, 100*r.frozen,
 		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks))
 }
 
 // meters are the counts of what the CDN and the origin's machine have sent, and of the whole machine's CPU.
 type meters struct {
-	at            time.Time
-	cdn, requests int64
-	origin        int
-	idle, ticks   int
+	at                      time.Time
+	cdn, followed, requests int64
+	origin                  int
+	idle, ticks             int
 }
 
 func readMeters(t *testing.T, origin *home, cdn *ownCDN) meters {
-	m := meters{at: time.Now(), cdn: cdn.bytes.Load(), requests: cdn.requests.Load()}
+	m := meters{at: time.Now(), cdn: cdn.bytes.Load(), followed: cdn.followed.Load(), requests: cdn.requests.Load()}
 	m.origin, _ = origin.counters()
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil {
