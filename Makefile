@@ -35,7 +35,7 @@ npm-package: player npm-tools ## Pack the <layermesh-player> element and the loa
 	go run ./cmd/layermesh player bin/npm-package/page && rm bin/npm-package/page/built/layermesh-*-*.js
 	mv bin/npm-package/page/built/* bin/npm-package && rm -r bin/npm-package/page
 	cp internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
-	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md >bin/npm-package/README.md # its links lead nowhere from there
+	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md docs/loader.md >bin/npm-package/README.md # its links lead nowhere from there
 	cd bin/npm-package && npm pkg set version=$$(go run ../../cmd/layermesh version | cut -d' ' -f2) && npm pack --silent --pack-destination $(abspath $(NPM_OUT))
 	rm -r bin/npm-package
 
@@ -130,7 +130,7 @@ floods: player ## Flood a real origin in thirteen ways, from one address and fro
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 1
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run HeavyFloods ./internal/lab/e2e -rsa -sources 100
 
-compare: build video-tools browser-tools ## Race p2p-media-loader in real browsers (Linux, as root, 32 cores; 75 minutes)
+compare: build video-tools browser-tools ## Race p2p-media-loader for CDN bytes, in real browsers (Linux, as root, 32 cores; 30 minutes)
 	@command -v npm >/dev/null || $(call install,npm)
 	npm ci --prefix internal/lab/e2e/testdata/compare --ignore-scripts --no-audit --no-fund
 	go mod download # while there is still a network

@@ -11,3 +11,8 @@ $(PLAYERS)/node_modules/.package-lock.json: $(PLAYERS)/package-lock.json | npm-t
 example-loader: build video-tools npm-tools ## Share a stream in hls.js, Shaka and video.js, on this computer
 	npm ci --prefix examples/loader --ignore-scripts --no-audit --no-fund
 	node examples/loader/run.mjs bin/layermesh
+
+.PHONY: bench-loader
+bench-loader: build video-tools browser-tools player-tools ## Measure the three players' start and choice of quality, with and without the loader (Linux; 7 minutes)
+	go test -tags browser -run '^$$' -bench LoaderStart -benchtime 11x ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench LoaderQuality -benchtime 1x ./internal/programs/web/e2e

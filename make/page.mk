@@ -9,6 +9,6 @@ lint-js: lint-tools ## Check all JavaScript with ESLint, and its types with tsc
 	npm ci --prefix .lint --ignore-scripts --no-audit --no-fund
 
 .PHONY: test-firefox
-test-firefox: build video-tools browser-tools ## Check in Firefox how the page starts, visits a tracker and changes quality (Linux; 3 minutes)
+test-firefox: build video-tools browser-tools player-tools ## Check in Firefox how the page starts, visits a tracker and changes quality (Linux; 3 minutes)
 	@command -v firefox-esr >/dev/null || $(call install,firefox-esr)
-	go test -tags browser -count=1 -v -run '^TestPrelude|^TestGroupsPlayWhole|^TestVisit' -parallel 2 ./internal/programs/web/e2e -firefox firefox-esr
+	go test -tags browser -count=1 -v -run '^TestPrelude|^TestGroupsPlayWhole|^TestVisit|^TestTheLoaderCarriesFromOne' -parallel 2 ./internal/programs/web/e2e -firefox firefox-esr

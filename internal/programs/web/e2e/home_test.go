@@ -28,6 +28,7 @@ type home struct {
 	t       testing.TB
 	browser context.Context
 	pid     string // of the process that holds the namespace
+	device  string // by which its download is shaped
 }
 
 func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration, options ...chromedp.ExecAllocatorOption) home {
@@ -37,6 +38,7 @@ func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration, op
 	h := home{t: t, pid: strings.TrimSpace(must(bufio.NewReader(stdout).ReadString('\n')))}
 
 	n := ports.Add(1)
+	h.device = fmt.Sprint("home", n)
 	cable.Lay(t, fmt.Sprint("home", n), fmt.Sprint("wan", n), roundTrip/2)
 	script := fmt.Sprintf(`ip link set wan%[1]d netns %[2]s name wan; ip link set home%[1]d addrgenmode none
 		ip addr add 198.18.%[1]d.1/24 dev home%[1]d; ip link set home%[1]d up
@@ -70,8 +72,7 @@ func startMesh(t testing.TB, ladder []int, viewers int) *origin {
 }
 
 func startMeshFrom(t testing.TB, ladder []int, copies float64, viewers int, feed func(*origin)) *origin {
-	public := func() string { return strings.Replace(newAddress(), "127.0.0.1", serverIP, 1) }
-	address, stunAddress := public(), public()
+	address, stunAddress := publicAddress(), publicAddress()
 	stun := must(turn.NewServer(turn.ServerConfig{PacketConnConfigs: []turn.PacketConnConfig{{PacketConn: must(net.ListenPacket("udp", stunAddress))}}}))
 	t.Cleanup(func() { stun.Close() })
 	o := startOrigin(t, ladder, copies, usualDelay, "LISTEN="+address, "URL=http://"+address, "PAGE=", "ICE=stun:"+stunAddress)

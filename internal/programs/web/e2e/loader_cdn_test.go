@@ -80,7 +80,7 @@ func startOwnStream(t testing.TB, p packaging) *ownStream {
 	s.began = time.Now().Add(-2 * holdBack * time.Second)
 	packager := httptest.NewServer(s)
 	t.Cleanup(packager.Close)
-	address := newAddress()
+	address := publicAddress()
 	os.WriteFile(filepath.Join(s.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, fmt.Sprintf(ownCDN, address, packager.URL)), 0o600)
 	start(t, exec.Command("nginx", "-e", "stderr", "-p", s.dir, "-c", "nginx.conf"))
 	eventually(t, "nginx", func() bool {
@@ -90,6 +90,9 @@ func startOwnStream(t testing.TB, p packaging) *ownStream {
 	s.url = "http://" + address
 	return s
 }
+
+// publicAddress is one that a [home] can reach too.
+func publicAddress() string { return strings.Replace(newAddress(), "127.0.0.1", serverIP, 1) }
 
 func (s *ownStream) run(dir string, command ...string) {
 	cmd := exec.Command(command[0], command[1:]...)

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"slices"
 	"strings"
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/klauspost/compress/gzhttp"
 
 	"layermesh/internal/programs/web"
 )
@@ -35,10 +36,12 @@ func startAsIs(t testing.TB, p packaging, playlist string, settings ...string) *
 	files := http.NewServeMux()
 	files.Handle("/", http.FileServer(http.Dir("testdata/players")))
 	files.Handle("/built/", http.FileServer(http.Dir(siteFolder)))
-	page := httptest.NewServer(files)
-	t.Cleanup(page.Close)
-	a.page = page.URL
-	a.origin = startOrigin(t, nil, 0, append([]string{"DELAY_MS=3000", "LAYERS_KBPS=400"}, settings...)...)
+	address, compress := publicAddress(), must(gzhttp.NewWrapper(gzhttp.ExceptContentTypes([]string{"application/octet-stream"})))
+	page := http.Server{Handler: compress(files)}
+	go page.Serve(must(net.Listen("tcp", strings.TrimPrefix(address, serverIP))))
+	t.Cleanup(func() { page.Close() })
+	a.page, address = "http://"+address, publicAddress()
+	a.origin = startOrigin(t, nil, 0, append([]string{"DELAY_MS=3000", "LAYERS_KBPS=400", "LISTEN=" + address, "URL=http://" + address}, settings...)...)
 	a.origin.encode(a.url+"/"+playlist+"?token=origin", "--as-is")
 	return a
 }
@@ -68,8 +71,17 @@ type with = map[string]any
 
 // view opens the page for a viewer whose token has a word in it.
 func (a *asIs) view(player, word string, settings with) ownTab {
+	b := a.viewer(newVisitor(a.t), player, word)
+	b.do(chromedp.Navigate(strings.Replace(a.address(b, player, settings), serverIP, "127.0.0.1", 1))) // which is secure, as DRM needs
+	return b
+}
+
+func (a *asIs) viewer(b tab, player, word string) ownTab {
 	a.viewers++
-	b := ownTab{newVisitor(a.t), a.ownStream, fmt.Sprint(player, "-", word, a.viewers)}
+	return ownTab{b, a.ownStream, fmt.Sprint(player, "-", word, a.viewers)}
+}
+
+func (a *asIs) address(b ownTab, player string, settings with) string {
 	all := with{
 		"player": player, "source": b.source(a.playlist), "behind": holdBack, "loader": "/" + web.LoaderScript,
 		"mesh": with{"link": a.origin.link.String(), "sharing": "on"},
@@ -78,8 +90,7 @@ func (a *asIs) view(player, word string, settings with) ownTab {
 		all["licence"] = b.source("licence")
 	}
 	maps.Copy(all, settings)
-	b.do(chromedp.Navigate(a.page + "/#" + url.PathEscape(string(must(json.Marshal(all))))))
-	return b
+	return a.page + "/#" + url.PathEscape(string(must(json.Marshal(all))))
 }
 
 func (b ownTab) source(name string) string { return b.stream.url + "/" + name + "?token=" + b.token }
@@ -133,9 +144,10 @@ func (b ownTab) plays(seconds int) ownView {
 	return b.await("pictures", func(v ownView) bool { return v.Time >= from.Time+float64(seconds) && v.Frames > from.Frames })
 }
 
+// choose first waits for a buffer, since a player that has only just begun may run dry while it fetches another playlist.
 func (b ownTab) choose(rendition int) {
 	b.Helper()
-	b.plays(0)
+	b.await("a buffer", func(v ownView) bool { return v.FirstPictureMs > 0 && v.InHand >= holdBack/2 })
 	b.run(fmt.Sprintf("own.choose(%d)", ownRenditions[rendition].height))
 }
 
@@ -157,7 +169,11 @@ func (v ownView) newest() (n int) {
 // audit checks that the player has been given only what its CDN has for it, and has never run dry.
 func (b ownTab) audit() ownView {
 	b.Helper()
-	v := b.await("a report", func(v ownView) bool { return len(v.Files) > 0 })
+	return b.check(b.await("a report", func(v ownView) bool { return len(v.Files) > 0 }))
+}
+
+func (b ownTab) check(v ownView) ownView {
+	b.Helper()
 	for _, f := range v.Files {
 		if f.Sum != b.stream.sum(f.URL) {
 			b.Errorf("%s was given other bytes than those of %s", b.token, f.URL)

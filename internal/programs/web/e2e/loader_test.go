@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,9 +12,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
+
+	"layermesh/internal/programs/web"
 )
 
 const low, high = 0, 1
@@ -195,6 +199,44 @@ func TestTheLoaderTrustsNoListThatIsForged(t *testing.T) {
 	}
 }
 
+func TestTheLoaderObeysTheRolloutAndSharesOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	a := startAsIs(t, mpegts, "master.m3u8", "ROLLOUT_PERCENT=0", "UPLOAD_MBPS=2")
+	rollout := func(percent string) {
+		a.run("", layermesh, "rollout", percent, "--origin", a.origin.admin, "--data", filepath.Dir(a.origin.token))
+	}
+	// The origin serves the loader to any site, and its bare address will do for a link.
+	address := a.origin.link.Trackers[0]
+	asked := a.view("hls.js", "asked", with{"loader": address + "/" + web.LoaderScript, "mesh": with{"link": address}})
+	asked.choose(high)
+	asked.awaitState("left_out")
+	asked.insist(`fetchedAt("/link") > report().FirstPictureMs`, `!fetchedAt("\\.bin")`, `!bar("ask")`)
+
+	rollout("100")
+	asked.carried(high, 1)
+	other := a.view("hls.js", "refusing", with{"mesh": with{"link": a.origin.link.String(), "sharing": "off", "bar": nil}})
+	other.choose(high)
+	other.awaitState("carrying")
+	asked.insist(`bar("ask").checkVisibility()`, `mesh.uploadLimit === null`, `!mesh.stats().served`)
+	other.insist(`fetchedAt("\\.bin") > report().FirstPictureMs`, `!bar("ask")`, `mesh.uploadLimit === 0`, `!mesh.stats().served`)
+
+	asked.run(`bar("agree").click()`)
+	asked.until(`mesh.stats().served > 100e3 && /You have sent [1-9.0]+ MB/.test(bar("notice").textContent) && localStorage["layermesh.sharing"] === "25"`)
+	asked.run(`mesh.sharing = "off"`)
+	served := asked.plays(1).Mesh.Served
+	if v := asked.plays(3); v.Mesh.Served > served {
+		t.Errorf("it had served %d bytes when it stopped, and came to %d", served, v.Mesh.Served)
+	}
+
+	rollout("0")
+	each([]ownTab{asked, other}, func(b ownTab) {
+		if v := b.awaitState("left_out"); v.Mesh.Track != "" {
+			t.Errorf("%s is still in %s", b.token, v.Mesh.Track)
+		}
+		b.audit()
+	})
+}
+
 func TestTheLoaderFollowsAPauseASeekAndAChangeOfSource(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, mpegts, "master.m3u8")
@@ -219,4 +261,26 @@ func TestTheLoaderFollowsAPauseASeekAndAChangeOfSource(t *testing.T) {
 		b.awaitState("destroyed")
 		b.insist(`!bar("ask")`)
 	})
+}
+
+// With -firefox, this runs in that.
+func TestTheLoaderCarriesFromOneBrowserToAnother(t *testing.T) {
+	t.Parallel()
+	a := startAsIs(t, mpegts, "high.m3u8", "UPLOAD_MBPS=1.8")
+	var latest atomic.Pointer[ownView]
+	latest.Store(new(ownView))
+	notes := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if v := new(ownView); json.NewDecoder(r.Body).Decode(v) == nil {
+			latest.Store(v)
+		}
+	}))
+	t.Cleanup(notes.Close)
+	first, second := a.view("hls.js", "", nil), a.viewer(tab{TB: t}, "hls.js", "")
+	browse(t, strings.Replace(a.address(second, "hls.js", with{"post": notes.URL}), serverIP, "127.0.0.1", 1))
+	eventually(t, "bytes from one to the other", func() bool {
+		v := latest.Load()
+		return v.Mesh.FromMesh > 500e3 && v.Mesh.FromPeers+first.look().Mesh.FromPeers > 200e3 && v.Frames > 0
+	})
+	first.audit()
+	second.check(*latest.Load())
 }

@@ -11,7 +11,7 @@ export type State =
   | "carrying"
   /** It has left, since the player is paused or too far behind live. It tries again. */
   | "resting"
-  /** The viewer's line has no room to spare for the mesh's headers. */
+  /** The viewer's line has no room to spare for the mesh. */
   | "narrow"
   /** The player asks for low-latency parts, which are not shared. */
   | "low_latency"

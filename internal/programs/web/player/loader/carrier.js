@@ -10,8 +10,13 @@ const RESERVE = 1000, BLAME = 2000;
 const OF_PATIENCE = 0.6;
 // A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
 const SETTLED = 2;
-// The mesh's headers and duplicates need a line of so many times the rendition's rate.
-const ROOM = 1.25;
+// The mesh brings later files while the player waits for a range of this one. So joining needs a line of ROOM times the rendition's rate.
+// It leaves if a request takes SLOW of a segment, with the line under LEAST_ROOM times that.
+const ROOM = 2, SLOW = 0.5, LEAST_ROOM = 1.5;
+// The peer is downloaded only by a line of so many bytes a ms, on which it takes about 3 s. A slower one would starve the player meanwhile.
+const LEAST_LINE = 400;
+// Until the peer can tell them apart, a file of under this share of the largest is taken for sound.
+const SOUND = 0.25;
 // It leaves once the mesh has brought so many segments, and for at least LEAST_WASTE, with none of use. A swarm that is silent costs nothing.
 const WASTED = 5, LEAST_WASTE = 10_000;
 // It then stays out for FIRST_REST, and twice as long each time, up to LONGEST_REST.
@@ -46,6 +51,7 @@ export class Carrier {
   swarm;
   #counts = { played: 0, fromMesh: 0, fromCdn: 0, requests: 0, fromPeers: 0, fromOrigin: 0, served: 0, sent: 0 };
   #line = new Line();
+  #largest = 0; #latest = 0; // sizes of files
   #list; #upload;
   #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
   #run = { link: "", files: 0, rate: 0, segment: 0 }; // of the player's latest files
@@ -95,8 +101,20 @@ export class Carrier {
   /** @type {Depot["loaded"]} */
   loaded(errand, bytes, timing) {
     const found = this.#find(errand);
-    if (!errand.prompt && (found || !this.#list.core)) this.#line.measure(bytes, bytes, timing);
+    this.#largest = Math.max(this.#largest, bytes);
+    if (errand.prompt || !(this.#list.core ? found : bytes >= SOUND * this.#largest)) return;
+    this.#line.measure((this.#latest = bytes), bytes, timing);
     if (found) this.#count(bytes, 0, [bytes]);
+  }
+
+  /**
+   * affordsPeer reports whether the line has room for its download, and then for the mesh.
+   * @param {number} segment in ms
+   */
+  affordsPeer(segment) {
+    const affords = this.#line.rate >= Math.max(LEAST_LINE, (ROOM * this.#latest) / segment);
+    if (this.state !== "low_latency") this.state = affords ? "idle" : "narrow";
+    return affords;
   }
 
   /** @type {(played: number, fromMesh: number, requests: number[]) => void} */
@@ -129,7 +147,7 @@ export class Carrier {
    * @param {boolean} hopeful
    * @returns {Promise<Got<R>>}
    */
-  async #carry(swarm, { name, top }, errand, hopeful) {
+  async #carry(swarm, { name, top, rate, segment }, errand, hopeful) {
     const sample = hopeful && !top && ++this.#unsampled >= SAMPLE;
     /** @type {import("./swarm.js").Wait} */
     let wait = { verdict: "not_carried", fromMesh: 0, ranges: [] };
@@ -144,7 +162,11 @@ export class Carrier {
     const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
     if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
     this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
-    return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+    if (!gots.some((got) => this.#line.fallen(got.bytes.length + got.beside, got, SLOW * segment, LEAST_ROOM * rate))) {
+      return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+    }
+    if (swarm === this.swarm) this.#stayOut("narrow");
+    return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: true };
   }
 
   /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */

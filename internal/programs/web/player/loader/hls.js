@@ -44,11 +44,12 @@ export function attachHls(hls, depot) {
         });
       }
       this.#aborted = () => ((stats.aborted = true), callbacks.onAbort?.(stats, context, null));
-      taken.then(({ bytes, wait, ms, reply }) => {
+      taken.then(({ bytes, wait, ms, reply, fallen }) => {
         if (signal.aborted) return;
         const end = performance.now(), { length, buffer: data } = bytes, { response, details } = /** @type {any} */ (reply);
         this.#aborted = undefined;
         Object.assign(stats, { loaded: length, total: length, bwEstimate: (8000 * length) / ms, loading: { start: end - ms - wait, first: end - ms, end } });
+        if (fallen) hls.bandwidthEstimate = Math.min(hls.bandwidthEstimate, stats.bwEstimate); // its average would take several more files
         callbacks.onProgress?.(stats, context, data, details);
         callbacks.onSuccess({ ...response, data, code: rangeEnd ? 206 : 200 }, stats, context, details);
       }, ({ response, details }) => {

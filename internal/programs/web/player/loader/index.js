@@ -41,6 +41,7 @@ export class Mesh extends EventTarget {
   #said = "idle";
   #notes = { ...NOTES };
   #started = false;
+  #loaded = () => {};
   /** @type {(() => void) | undefined} */
   #detach;
   /** @type {{ video: HTMLMediaElement, frame: Element, watching: AbortController } | undefined} */
@@ -57,7 +58,7 @@ export class Mesh extends EventTarget {
         this.#fail(error);
       }
     },
-    loaded: (...file) => this.#final || this.#carrier.loaded(...file),
+    loaded: (...file) => this.#final || (this.#carrier.loaded(...file), this.#loaded()),
     destroy: () => this.destroy(),
   };
 
@@ -130,7 +131,10 @@ export class Mesh extends EventTarget {
       upload: () => this.#upload, delayed() {}, stopped: (error) => this.#fail(error),
       ticket: (request, linked) => askForTicket({ getTicket, getAttribute: () => ticketUrl ?? null }, request, linked),
     };
-    const start = async (/** @type {string} */ link) => {
+    const start = async (/** @type {string} */ link, /** @type {number} */ segment) => {
+      // The line is idle just after a file.
+      do await new Promise((resolve) => (this.#loaded = () => resolve(null)));
+      while (!this.#carrier.affordsPeer(segment));
       startWorker();
       return /** @type {Promise<GoLoader>} */ ((await instantiate(await download(() => {}, owner, signal), owner, signal))({ link }));
     };

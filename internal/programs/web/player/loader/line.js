@@ -10,10 +10,24 @@ const KEPT = 3;
 export class Line {
   /** @type {number[]} Bytes a ms, after the first. */
   #rates = [];
+  #wait = Infinity; // the least that a first byte has taken
 
   // rate is 0 until there has been a sample.
   get rate() {
     return [...this.#rates].sort((a, b) => a - b)[this.#rates.length >> 1] ?? 0;
+  }
+
+  /**
+   * fallen reports whether a request was so slow that the line must have been full, and yet brought less than a rate. That is then all it knows.
+   * @param {number} bytes with all that the mesh brought meanwhile
+   * @param {Timing} timing
+   * @param {number} slow in ms
+   * @param {number} rate
+   */
+  fallen(bytes, { wait, ms }, slow, rate) {
+    const took = wait + ms - Math.min(this.#wait, wait), fallen = took > slow && bytes < rate * took;
+    if (fallen) this.#rates = [bytes / took];
+    return fallen;
   }
 
   /**
@@ -25,6 +39,7 @@ export class Line {
    */
   measure(size, bytes, { wait, ms }, beside = 0) {
     const usual = size / this.rate, scale = size / bytes;
+    this.#wait = Math.min(this.#wait, wait);
     if (bytes >= TELLING * size && bytes > 0) {
       const excused = Math.max(ms * (bytes / (bytes + beside)), Math.min(ms, bytes / this.rate)); // which is ms, if there is no rate
       const [least, most] = bytes >= size ? [excused, excused] : [Math.max(excused, (excused - SLOW_START * wait) * scale), (excused + wait) * scale];

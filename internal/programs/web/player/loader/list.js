@@ -34,9 +34,9 @@ async function fetchList(addresses) {
 
 // This is only a guess, until the peer has checked the signature.
 /** @param {Bytes} list */
-function skimHead(list) {
-  const fields = new URLSearchParams(new TextDecoder().decode(list).split("\n", 1)[0]);
-  return { rollout: Number(fields.get("rollout")), edition: 0, again: 1000 * Number(fields.get("again_s")) || 0, note: fields.get("note") ?? "" };
+function skimList(list) {
+  const fields = new URLSearchParams(new TextDecoder().decode(list).replaceAll("\n", "&")), number = (/** @type {string} */ name) => Number(fields.get(name)) || 0;
+  return { rollout: number("rollout"), edition: 0, again: 1000 * number("again_s"), note: fields.get("note") ?? "", segment: number("segment_ms") || Infinity };
 }
 
 export class List {
@@ -75,7 +75,7 @@ export class List {
   /**
    * follow runs until the signal aborts. The origin's work must not grow with the audience, so a viewer that the mesh is serving does not ask.
    * @param {string} link
-   * @param {(link: string) => Promise<GoLoader>} start
+   * @param {(link: string, segment: number) => Promise<GoLoader>} start
    * @param {() => boolean} lost whether the swarm cannot be found, so that the list may be out of date
    * @param {AbortSignal} signal
    */
@@ -85,8 +85,10 @@ export class List {
     for (let wait = AGAIN; !signal.aborted; ) {
       const list = await fetchList(servers);
       if (signal.aborted) return;
-      if (list && !this.core && this.#lot >= skimHead(list).rollout) this.hear(skimHead(list));
-      else if (list) this.#open(list, (this.core ??= await start(link)));
+      const guess = list && !this.core && skimList(list);
+      if (guess) this.hear(guess);
+      if (guess && this.included) this.core = await start(link, guess.segment);
+      if (list && this.core) this.#open(list, this.core);
       const left = list && this.included === false;
       await sleep(Math.max(left ? 0 : wait, Math.min(this.#head?.again || AGAIN, 2 ** 30)) * (1 + Math.random() / 4));
       wait = left ? AGAIN : Math.min(2 * wait, LONGEST_WAIT);
@@ -104,7 +106,10 @@ export class List {
    */
   #open(list, core) {
     const head = core.open(list);
-    if (typeof head === "string") return this.#warn(head);
+    if (typeof head === "string") {
+      if (this.#edition < 0) this.#head = undefined; // which was guessed from it
+      return this.#warn(head);
+    }
     this.#edition = Math.max(this.#edition, head.edition);
     this.hear(head);
   }

@@ -10,8 +10,8 @@ interface Span { from: number; to: number; open?: boolean }
 /** How many ms a request waited for its first byte, and then for the rest. */
 interface Timing { wait: number; ms: number }
 
-/** An answer by the player's own loader, and what that gave with it. */
-interface Got<R = unknown> extends Timing { bytes: Bytes; status: number; reply: R }
+/** An answer by the player's own loader, and what that gave with it. If the line has fallen, the player hears of it later than it would have. */
+interface Got<R = unknown> extends Timing { bytes: Bytes; status: number; reply: R; fallen?: boolean }
 
 /** A player's request for a file of video. */
 interface Errand<R = unknown> {

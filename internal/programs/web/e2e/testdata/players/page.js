@@ -2,7 +2,14 @@
 
 performance.setResourceTimingBufferSize(10_000);
 const settings = JSON.parse(decodeURIComponent(location.hash.slice(1)));
-const { Mesh } = await import(settings.loader);
+/** @type {Record<string, string[]>} */
+const LIBRARIES = {
+  "hls.js": ["hls.js/dist/hls.min.js"],
+  shaka: ["shaka-player/dist/shaka-player.compiled.js"],
+  "video.js": ["video.js/dist/video.min.js", "videojs-contrib-eme/dist/videojs-contrib-eme.min.js"],
+};
+const [{ Mesh }] = await Promise.all([settings.plain || import(settings.loader), ...LIBRARIES[settings.player].map((src) =>
+  new Promise((onload) => document.head.append(Object.assign(document.createElement("script"), { src: `node_modules/${src}`, async: false, onload }))))]);
 const video = /** @type {HTMLVideoElement} */ (document.querySelector("video")), global = /** @type {any} */ (window);
 const getTicket = (/** @type {{ key: string }} */ { key }) => fetch(`${settings.tickets}?key=${key}`).then((answer) => answer.text());
 const mesh = settings.plain ? null : new Mesh({ ...settings.mesh, ...(settings.tickets && { getTicket }) });
@@ -16,9 +23,6 @@ const given = async (url, data) => {
   return seen.Files.push({ URL: url, Sum: Array.from(sum, (byte) => byte.toString(16).padStart(2, "0")).join("") });
 };
 
-/** @param {string} src */
-const script = (src) => new Promise((onload) => document.head.append(Object.assign(document.createElement("script"), { src: `node_modules/${src}`, onload })));
-
 const CLEARKEY = "org.w3.clearkey", { licence, behind } = settings;
 
 /** @typedef {{ load(address: string): unknown, choose(height: number): void, estimate(): number, destroy(): unknown }} Player */
@@ -26,7 +30,6 @@ const CLEARKEY = "org.w3.clearkey", { licence, behind } = settings;
 /** @type {Record<string, () => Promise<Player>>} */
 const players = {
   async "hls.js"() {
-    await script("hls.js/dist/hls.min.js");
     const { Hls } = global, hls = new Hls({ emeEnabled: Boolean(licence), drmSystems: { [CLEARKEY]: { licenseUrl: licence } }, ...(behind && { liveSyncDuration: behind }) });
     mesh?.attachHls(hls);
     hls.config.fLoader = class extends (hls.config.fLoader ?? hls.config.loader) {
@@ -45,7 +48,6 @@ const players = {
   },
 
   async shaka() {
-    await script("shaka-player/dist/shaka-player.compiled.js");
     const { shaka } = global, player = new shaka.Player(), { SEGMENT } = shaka.net.NetworkingEngine.RequestType;
     mesh?.attachShaka(player);
     await player.attach(video);
@@ -63,9 +65,7 @@ const players = {
   },
 
   async "video.js"() {
-    await script("video.js/dist/video.min.js");
-    await script("videojs-contrib-eme/dist/videojs-contrib-eme.min.js");
-    const player = global.videojs(video, { html5: { vhs: { limitRenditionByPlayerDimensions: false } } });
+    const player = global.videojs(video, { html5: { vhs: { limitRenditionByPlayerDimensions: false, useNetworkInformationApi: false, enableLowInitialPlaylist: true } } });
     mesh?.attachVideojs(player);
     if (licence) player.eme();
     player.on("xhr-hooks-ready", () => {
@@ -109,3 +109,4 @@ const bar = (/** @type {string} */ id) => document.querySelector(".layermesh-sha
 const fetchedAt = (/** @type {string} */ pattern) => performance.getEntriesByType("resource").find(({ name }) => name.match(pattern))?.startTime ?? 0;
 Object.assign(window, { bar, fetchedAt, mesh, own: player, picture: video, report });
 player.load(settings.source);
+if (settings.post) setInterval(() => navigator.sendBeacon(settings.post, JSON.stringify(report())), 500);
