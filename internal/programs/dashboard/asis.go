@@ -81,6 +81,7 @@ func (d *Dashboard) Swarming() Swarming {
 type asIs struct {
 	showings summary.Showings
 	last     map[string]Swarming // by the swarm
+	partly   bool                // it has been away in this showing, and not all viewers have reported since
 	sent     int64               // by all swarms, since the start
 	total    summary.Rendition   // likewise
 	recent   []summary.Rendition // one for each of the latest points
@@ -125,8 +126,10 @@ func (a *AsIs) isKnown() bool {
 // saveAsIs counts the latest point, and gives it the CDN's figures. Viewers report every few seconds, so those are means over shareWindow.
 func (d *Dashboard) saveAsIs(p *point, news []summary.Rendition) {
 	a, s := &d.asIs, d.latest
+	now, showing := time.Unix(0, int64(s.At)), a.showings.Latest()
+	a.partly = d.wholeCensus(time.Now()) == nil && now.Sub(showing.Start) > time.Since(d.away) && now.Sub(showing.End) < time.Hour
 	if !s.NoMajority {
-		a.showings.Add(time.Unix(0, int64(s.At)), p.Total, news)
+		a.showings.Add(now, p.Total, news, a.partly)
 	}
 	a.total = a.total.Plus(summary.Total(news))
 	a.recent = append(a.recent[max(len(a.recent)+1-shareWindow, 0):], summary.Total(news))
@@ -139,7 +142,7 @@ func (d *Dashboard) saveAsIs(p *point, news []summary.Rendition) {
 
 // adopt takes another member's showings, if this one has missed some of them.
 func (a *asIs) adopt(other summary.Showings) {
-	if other.Tag == a.showings.Tag && other.Covers > a.showings.Covers+coversSlack {
+	if ahead := other.Covers - a.showings.Covers; other.Tag == a.showings.Tag && (ahead > coversSlack || a.partly && ahead > 0) {
 		a.showings = other
 	}
 }

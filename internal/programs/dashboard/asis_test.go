@@ -4,6 +4,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/tracker"
@@ -39,4 +40,32 @@ func TestCDNBytesSavedAreOfAllRenditionsAndMayBeNegativeOrUnknown(t *testing.T) 
 	if sum.BytesSaved != 12380 || sum.Peak != 10 || !strings.Contains(strings.Join(sum.Sentences(), " "), "spared 0.0 MB, or 82% of those files") {
 		t.Errorf("the summary says %v", sum.Sentences())
 	}
+}
+
+func TestAMemberThatReturnsTakesAnothersSavingUntilItsOwnCensusIsWhole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stayed, other := New(), New()
+		record := func(d *Dashboard, second, counted int) {
+			w := Swarming{Status: OnAir, census: tracker.Census{Drawn: tracker.Drawn{Files: float64(1000 * counted)}}, signed: int64(second), known: true}
+			d.Record(Snapshot{At: time.Duration(time.Now().UnixNano()), Status: OnAir, AsIs: &AsIs{Tracks: []Track{{Name: "720p", Swarming: w}}}})
+		}
+		for second := range 90 {
+			time.Sleep(Interval)
+			record(stayed, second, second)
+			if second < 30 {
+				record(other, second, second)
+			} else if second == 32 {
+				saved := other.Showings()
+				other = New()
+				other.asIs.showings = saved
+			} else if second > 32 {
+				record(other, second-32, max(second-32-8, 0)) // a viewer's first report counts nothing
+				other.asIs.adopt(stayed.Showings())
+			}
+		}
+		want, got := stayed.Showings().Latest(), other.Showings().Latest()
+		if got.Renditions[0].Files != want.Renditions[0].Files || got.UncountedS+want.UncountedS != 0 {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	})
 }

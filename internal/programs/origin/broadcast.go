@@ -3,6 +3,7 @@ package origin
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -113,6 +114,9 @@ func (c *Channel) openSeat(o Options) (err error) {
 	c.broadcast.Owes = c.library.Owes()
 	cfg := seat.Config{Ledger: c.broadcast, Disk: c.saved, Name: terms(c.cfg, c.broadcast.Name), Alias: otherTerms(c.cfg, c.broadcast.Identity()), Line: o.line, Log: c.log}
 	cfg.Members = c.house.members
+	if c.cfg.IsTrack() { // its channel's says the same of the members
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
 	if !c.cfg.IsMain() {
 		cfg.Channel = c.cfg.ChannelName()
 	}

@@ -47,7 +47,7 @@ type Rendition struct {
 	// Files is the bytes of those that players had by way of the mesh, all of which the CDN would otherwise have sent. Ranges is what it did send for them.
 	Files  float64 `json:"file_bytes"`
 	Ranges float64 `json:"range_bytes"`
-	// Encoders is what it sent the encoders, and Origin what the origin sent viewers.
+	// Encoders is what it sent the encoders, and Origin all that the origin sent, to its other members too.
 	Encoders float64 `json:"encoder_bytes"`
 	Origin   float64 `json:"origin_bytes"`
 }
@@ -76,12 +76,12 @@ func (b Showings) Latest() Showing {
 	return b.All[len(b.All)-1]
 }
 
-// Add counts what has happened since the last call.
-func (b *Showings) Add(now time.Time, audience int, news []Rendition) {
-	if gap := now.Sub(b.Looked); gap > lookedWithin {
+// Add counts what has happened since the last call. That is only partly known while viewers have yet to report to an origin that has been away.
+func (b *Showings) Add(now time.Time, audience int, news []Rendition, partly bool) {
+	if gap := max(now.Sub(b.Looked), 0); gap > lookedWithin || partly {
 		b.Away += min(gap, showingGap)
 	} else {
-		b.Covers += max(gap, 0)
+		b.Covers += gap
 	}
 	b.Looked = now
 	s, signed := b.Latest(), Total(news).Encoders > 0
@@ -92,8 +92,14 @@ func (b *Showings) Add(now time.Time, audience int, news []Rendition) {
 	case over:
 		return
 	}
+	if signed && b.Away > lookedWithin {
+		s.UncountedS += b.Away.Seconds()
+	}
 	if signed {
-		s.End, s.UncountedS, b.Away = now, s.UncountedS+b.Away.Seconds(), 0
+		s.End = now
+	}
+	if signed && (b.Away > lookedWithin || !partly) {
+		b.Away = 0
 	}
 	s.Peak, s.Renditions = max(s.Peak, audience), slices.Clone(s.Renditions)
 	for _, r := range news {
@@ -130,7 +136,7 @@ func (b Showings) Sum(number uint32, now time.Time) (Summary, error) {
 	s := Summary{Match: one.Number, Title: fmt.Sprint("Showing ", one.Number), Live: now.Sub(one.End) < time.Minute, Start: one.Start.Local(), End: one.End.Local(), AsIs: &one}
 	s.Peak, s.Minutes, s.BytesSaved = one.Peak, total.Minutes, total.Saved()
 	if one.UncountedS > 0 {
-		s.Doubts = []string{fmt.Sprintf("The origin was away for %s, and does not know what the mesh saved or cost then.", length(one.UncountedS))}
+		s.Doubts = []string{fmt.Sprintf("For %s the origin was away, or had just returned, and does not know all that the mesh saved or cost then.", length(one.UncountedS))}
 	}
 	return s, nil
 }
