@@ -82,10 +82,10 @@ func (f *Feed) AddFrom(layers [][]byte, source ledger.Source) {
 	f.AddSegment(Segment{Layers: layers, Source: source})
 }
 
-// AddSegment is Add for a segment of which more is known than its layers. The feed names it, and notes the time.
+// AddSegment is Add for a segment of which more is known than its layers. The feed names it, and notes the time unless it has one.
 func (f *Feed) AddSegment(s Segment) {
 	f.update(func() {
-		s.Feed, s.Index, s.Ready = f.name, f.next, time.Now()
+		s.Feed, s.Index, s.Ready = f.name, f.next, cmp.Or(s.Ready, time.Now())
 		f.queue = append(f.queue[max(len(f.queue)+1-mostQueued, 0):], s)
 		f.next++
 	})

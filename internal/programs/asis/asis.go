@@ -1,7 +1,8 @@
 // Package asis follows a live HLS or DASH stream, and has an origin sign its files as they are. It needs no ffmpeg, and no keys.
 //
 //	asis.go     the renditions, and what the origin is told of them
-//	track.go    following one; viewer.go reads its list
+//	trial.go    what is found of one before it is offered
+//	track.go    following it; viewer.go reads its list
 //	compare.go  whether a file is the same for everyone
 //	pattern.go  how its files' names begin and end; measure.go, their length and rate
 package asis

@@ -47,9 +47,8 @@ func (m *measure) length(has time.Duration) time.Duration {
 	if len(m.lengths) == 0 {
 		return has
 	}
-	last := latest(m.lengths, steadyFiles)
-	if len(last) == steadyFiles && areAlike(slices.Min(last), slices.Max(last)) {
-		return mean(last)
+	if m.isSteady() {
+		return mean(latest(m.lengths, steadyFiles))
 	}
 	sorted := slices.Sorted(slices.Values(m.lengths))
 	median := sorted[len(sorted)/2]
@@ -61,6 +60,19 @@ func (m *measure) length(has time.Duration) time.Duration {
 		return has
 	}
 	return usual
+}
+
+func (m *measure) isSteady() bool {
+	last := latest(m.lengths, steadyFiles)
+	return len(last) == steadyFiles && areAlike(slices.Min(last), slices.Max(last))
+}
+
+// lull returns for how long after one file is listed the next is not worth looking for. A list that goes back for hours is as large as the video.
+func (m *measure) lull() time.Duration {
+	if m.isSteady() {
+		return m.length(0) * 4 / 5
+	}
+	return m.length(0) / 2
 }
 
 func areAlike(a, b time.Duration) bool { return (a - b).Abs() <= b/100 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,22 +21,12 @@ const (
 	pollEvery = 100 * time.Millisecond
 	// failingEvery is how often one that cannot be read is.
 	failingEvery = 500 * time.Millisecond
-	// Before anything is shared, the latest trialFiles are compared. A watermark that has two versions of each passes once in 256.
-	trialFiles = 8
 	// After misfits files in a row with other names, the packager has changed them. Fewer may be an advert.
 	misfits = 3
 	// After a stall, only the latest backlog files are worth signing.
 	backlog = 2
 	// A list that has not grown for stalledAfter files is read from another address.
 	stalledAfter = 3
-)
-
-var (
-	errTooFew   = errors.New("it does not list two files yet, outside a break")
-	errFinished = errors.New("it has ended, and only a live stream can be shared")
-	errNameless = errors.New("its files' paths do not tell them apart, from each other or from another rendition's; have the packager number them, and name the rendition")
-	errNoRanges = errors.New("its server ignores requests for a range of bytes, without which nothing can be saved; turn those on, and any compression of video off")
-	errRenamed  = errors.New("each viewer is given other names for its files, as with a session's number in them, so no two would ask for the same")
 )
 
 // track follows one rendition.
@@ -74,20 +62,23 @@ type track struct {
 
 // run follows the track until the context ends.
 func (t *track) run(ctx context.Context) {
-	for wait := time.Duration(0); sleep(ctx, wait); {
+	if !t.pass(ctx) {
+		return
+	}
+	for wait, blind := pollEvery, false; sleep(ctx, wait); {
 		files, err := t.list(ctx)
-		if err == nil && t.grew.IsZero() {
-			err = t.try(ctx, files)
-		} else if err == nil {
-			err = t.follow(ctx, files)
+		read := time.Now()
+		failed := err != nil
+		if !failed {
+			err = t.follow(ctx, files, read, blind)
 		}
-		wait = max(t.measure.length(0)/2-time.Since(t.grew), pollEvery)
-		if errors.Is(err, errDiffers) && t.grew.IsZero() || err == errNoRanges { // each trial fetches several files
-			wait = differsFor / 2
-		} else if err != nil {
+		blind, wait = failed, pollEvery
+		if failed {
 			wait = failingEvery
+		} else if t.grew.Equal(read) {
+			wait = max(t.measure.lull()-time.Since(read), pollEvery)
 		}
-		if ctx.Err() == nil && (err != nil || time.Since(t.grew) < pollEvery) {
+		if ctx.Err() == nil && (err != nil || t.grew.Equal(read)) {
 			t.note(err)
 		}
 	}
@@ -119,102 +110,16 @@ func explain(err error) error {
 	return err
 }
 
-// try learns the track's names, length and rate from what is already listed, and finds whether that is the same for two viewers.
-func (t *track) try(ctx context.Context, files playlist.Files) error {
-	usual := slices.DeleteFunc(slices.Clone(latest(files.All, lengthFiles)), func(f playlist.File) bool { return f.InBreak })
-	if files.Ended {
-		return errFinished
-	} else if len(usual) < 2 {
-		return errTooFew
-	}
-	pattern, shared, err := t.learn(ctx, latest(usual, trialFiles))
-	if err != nil {
-		return err
-	}
-	t.measure = measure{}
-	for _, f := range usual {
-		t.measure.listed(f.Length)
-	}
-	for _, f := range shared {
-		data, failure := t.fetch(ctx, f, pattern.Parts(), 0)
-		if err = failure; errors.Is(err, errDiffers) {
-			return err
-		} else if err == nil { // the oldest may have gone, and the newest may not have come
-			t.measure.fetched(len(data), f.Length)
-		}
-	}
-	if t.measure.kbps == 0 {
-		return err
-	} else if ranged, err := t.first.HasRanges(ctx, shared[len(shared)-2]); err == nil && !ranged {
-		return errNoRanges
-	}
-	for _, f := range files.All {
-		t.breaks.Next(f)
-		t.see(f)
-	}
-	t.propose(pattern, shared[len(shared)-1], files.Parts)
-	return nil
-}
-
-// learn returns the pattern of some files, and those of them that it is made from: the latest that a second viewer has too, from one folder.
-func (t *track) learn(ctx context.Context, files []playlist.File) (tracks.Pattern, []playlist.File, error) {
-	t.learned, t.parts = time.Now(), 1
-	if t.key(files[0]) == t.key(files[1]) { // its folders are numbered
-		t.parts = 2
-	}
-	theirs, err := t.second.files(ctx)
-	if err != nil {
-		return tracks.Pattern{}, nil, fmt.Errorf("it cannot be read as a second viewer: %w", err)
-	}
-	files = slices.DeleteFunc(slices.Clone(files), func(f playlist.File) bool {
-		return !slices.ContainsFunc(theirs.All, func(other playlist.File) bool { return t.key(other) == t.key(f) })
-	})
-	if len(files) == 0 {
-		return tracks.Pattern{}, nil, errRenamed
-	}
-	var paths []string
-	newest := files[len(files)-1]
-	files = slices.DeleteFunc(files, func(f playlist.File) bool { return kindOf(f.Path) != kindOf(newest.Path) })
-	for i, f := range files {
-		if paths = append(paths, f.Path); i > 0 && t.key(f) == t.key(files[i-1]) {
-			return tracks.Pattern{}, nil, errNameless
-		}
-	}
-	others, err := t.stream.others(ctx, t.name)
-	pattern, found := learn(paths, others)
-	t.rivals = len(others)
-	switch {
-	case err != nil:
-	case len(files) < 2:
-		err = errTooFew
-	case !found:
-		err = errNameless
-	case !slices.ContainsFunc(theirs.All, func(f playlist.File) bool { return fits(pattern, f.Path) }):
-		err = errRenamed
-	}
-	return pattern, files, err
-}
-
-// kindOf returns what a path has in common with the next of its track: its folder, but for any numbers in that.
-func kindOf(file string) string {
-	return strings.Map(func(r rune) rune {
-		if strings.ContainsRune(digits, r) {
-			return -1
-		}
-		return r
-	}, path.Dir(file))
-}
-
 // key tells a file from the others in its list, whatever tokens it has at each reading.
 func (t *track) key(f playlist.File) string {
 	return fmt.Sprint(tracks.LastParts(f.Path, t.parts), "@", f.Offset)
 }
 
 // see notes that a file has been listed.
-func (t *track) see(f playlist.File) {
-	t.last, t.grew, t.stalls = f, time.Now(), 0
-	for name, at := range t.seen {
-		if time.Since(at) > stalledAfter*backlog*f.Length {
+func (t *track) see(f playlist.File, at time.Time) {
+	t.last, t.grew, t.stalls = f, at, 0
+	for name, was := range t.seen {
+		if at.Sub(was) > stalledAfter*backlog*f.Length {
 			delete(t.seen, name)
 		}
 	}
@@ -233,14 +138,18 @@ func (t *track) news(all []playlist.File) []playlist.File {
 	})
 }
 
-// follow hands over a list's new files.
-func (t *track) follow(ctx context.Context, files playlist.Files) (err error) {
-	news := t.news(files.All)
+// follow hands over a list's new files, given when it was read, and whether the reading before failed. A file that is
+// late moves the timetable, at the cost of the next. So each is dated by when it was probably listed, and not by when it was fetched.
+func (t *track) follow(ctx context.Context, files playlist.Files, read time.Time, blind bool) (err error) {
+	news, listed := t.news(files.All), read
+	if expected := t.grew.Add(lasting(news)); blind && expected.Before(read) {
+		listed = expected
+	}
 	for i, f := range news {
 		if t.inBreak.Store(t.breaks.Next(f)); !t.inBreak.Load() && i >= len(news)-backlog {
-			err = t.carry(ctx, f, files.Parts)
+			err = t.carry(ctx, f, listed.Add(-lasting(news[i+1:])), files.Parts)
 		}
-		t.see(f)
+		t.see(f, read)
 	}
 	if len(news) > 0 {
 		return err
@@ -252,8 +161,15 @@ func (t *track) follow(ctx context.Context, files playlist.Files) (err error) {
 	return nil
 }
 
+func lasting(files []playlist.File) (sum time.Duration) {
+	for _, f := range files {
+		sum += f.Length
+	}
+	return sum
+}
+
 // carry hands over one file, if it is one of the track's and the same for everyone.
-func (t *track) carry(ctx context.Context, f playlist.File, hasParts bool) error {
+func (t *track) carry(ctx context.Context, f playlist.File, ready time.Time, hasParts bool) error {
 	pattern, err := t.patternFor(ctx, f)
 	name, fits := pattern.Name(f.Path, f.Offset)
 	if err != nil || !fits {
@@ -271,7 +187,7 @@ func (t *track) carry(ctx context.Context, f playlist.File, hasParts bool) error
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.feed != nil && t.stream.maySign() {
-		t.feed.AddSegment(ingest.Segment{Layers: [][]byte{data}, Ladder: []int{t.measure.kbps}, File: name})
+		t.feed.AddSegment(ingest.Segment{Layers: [][]byte{data}, Ladder: []int{t.measure.kbps}, File: name, Ready: ready})
 	}
 	return nil
 }

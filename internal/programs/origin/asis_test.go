@@ -297,3 +297,14 @@ func TestAChannelCarriesFilesOrLayersAndSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowStartDoesNotAddToTheDelay(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r, p := carrying(t, packaging{heights: []int{360}, slow: 700 * time.Millisecond})
+		joinSwarm(t, awaitList(t, r.Link(), hasTracks(1)).Tracks[0]).wantAll(t, p, 360)
+		st := r.lodgers.all()[0].channel.Load().seat.Status()
+		if late := (st.Last.Due - st.Format.Delay - time.Duration(p.began.UnixNano()) + time.Second/10) % st.Format.Segment; late > time.Second/4 {
+			t.Errorf("files are due %v later than they need be", late-time.Second/10)
+		}
+	})
+}

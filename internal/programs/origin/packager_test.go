@@ -56,8 +56,9 @@ type packaging struct {
 	dash     string // "timeline" or "template"
 	token    string // that every request must have
 	noRanges bool
-	backup   bool // another packager makes each rendition too
-	down     bool // and the first has stopped
+	slow     time.Duration // for which each file is held up
+	backup   bool          // another packager makes each rendition too
+	down     bool          // and the first has stopped
 }
 
 const fileLen = 30_000
@@ -111,8 +112,11 @@ func (p *packager) bytes(height, n, session int) []byte {
 
 func (p *packager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
-	body, plain := p.answer(w, r), p.noRanges
+	body, plain, slow := p.answer(w, r), p.noRanges, p.slow
 	p.mu.Unlock()
+	if len(body) == fileLen {
+		time.Sleep(slow)
+	}
 	if plain {
 		r.Header.Del("Range")
 	}
