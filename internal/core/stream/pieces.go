@@ -25,6 +25,9 @@ func (s Set) Has(piece int) bool { return s&Only(piece) != 0 }
 // Len returns the number of pieces in the set.
 func (s Set) Len() int { return bits.OnesCount64(uint64(s)) }
 
+// First returns the lowest piece in a set that is not empty.
+func (s Set) First() int { return bits.TrailingZeros64(uint64(s)) }
+
 // Hull returns all the pieces from the set's first to its last.
 func (s Set) Hull() Set { return (Only(bits.Len64(uint64(s))) - 1) &^ (s&-s - 1) }
 

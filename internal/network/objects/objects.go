@@ -2,12 +2,14 @@
 //
 //	/objects/TAG/1234.manifest      the signed manifest of segment 1234
 //	/objects/TAG/2/1234.layer       its second layer, whole
-//	/objects/TAG/17/1234.block      its piece 17 alone
+//	/objects/TAG/1234.video         all of its layers, joined
 //	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
+//
+// Whoever needs only some of an object asks for a range of it, which a cache answers from its one copy.
 //
 // At a broadcast with tickets, each address but the news has a code before its ending, as in 1234.CODE.manifest,
 // which only those who have the secret, or a [Pass], can make. A cache then needs to know nothing of tickets.
@@ -57,7 +59,7 @@ type Kind string
 const (
 	Manifest Kind = ".manifest"
 	Layer    Kind = ".layer"
-	Block    Kind = ".block"
+	Video    Kind = ".video"
 	News     Kind = ".news"
 	HLS      Kind = ".ts"
 )
@@ -66,8 +68,7 @@ const (
 type Object struct {
 	Kind Kind
 	Seq  uint32
-	// Layer counts from 1, the base. It is 0 for a manifest, and for the blank that stands in for a segment of HLS.
-	// A block has its piece number here.
+	// Layer counts from 1, the base. It is 0 for a manifest or the whole video, and for the blank that stands in for a segment of HLS.
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -117,11 +118,9 @@ func PeriodOf(m *stream.Manifest) uint32 { return PeriodAt(m.Due - m.Format.Dela
 func (n Names) Parse(address string) (o Object, ok bool) {
 	least, most := 0, 0 // of its Layer
 	switch o.Kind = Kind(path.Ext(address)); o.Kind {
-	case Manifest, News:
+	case Manifest, Video, News:
 	case Layer:
 		least, most = 1, stream.MaxLayers
-	case Block:
-		least, most = 1, stream.MaxPieces-1
 	case HLS:
 		most = stream.MaxLayers
 	default:
@@ -175,7 +174,7 @@ func (n Names) Pass(seq uint32) Pass {
 func (p Pass) Name(o Object) string {
 	name := fmt.Sprint(o.Seq)
 	switch o.Kind {
-	case Layer, Block:
+	case Layer:
 		name = fmt.Sprintf("%d/%d", o.Layer, o.Seq)
 	case HLS:
 		name = fmt.Sprintf("v%d/%d/%d-%s", Packaging, o.Layer, o.Seq, strconv.FormatInt(o.Run.Milliseconds(), 36))

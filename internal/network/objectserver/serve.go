@@ -2,7 +2,9 @@ package objectserver
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -158,16 +160,31 @@ func (s *Server) serveVideo(w http.ResponseWriter, r *http.Request, o objects.Ob
 	life := s.format.Delay + afterDue
 	mistimed := layer > 0 && period != 0 && period != objects.PeriodOf(s.segments[o.Seq].Manifest)
 	s.mu.Unlock()
+	from, to := s.rangeOf(r, o, len(body))
 	switch {
 	case !ok:
 		refuse(w, briefly, "that object is not here", http.StatusNotFound)
 	case mistimed:
 		refuse(w, never, "that pass is for another time", http.StatusForbidden)
-	case layer > 0 && !allowed(layer, len(body)):
+	case layer > 0 && !allowed(layer, to-from):
 		Full(w)
+	case to-from < len(body):
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, to-1, len(body)))
+		s.sendAs(w, r, http.StatusPartialContent, keptFor(life), body[from:to])
 	default:
+		w.Header().Set("Accept-Ranges", "bytes") // or nginx would serve none from its copy
 		s.send(w, r, keptFor(life), body)
 	}
+}
+
+// rangeOf returns the part of an object to send. An origin sends all of what a CDN asks it for,
+// so that one which passes ranges on still fetches one copy, however many different ranges its viewers want.
+func (s *Server) rangeOf(r *http.Request, o objects.Object, size int) (from, to int) {
+	var last int
+	if _, err := fmt.Sscanf(r.Header.Get("Range")+"\n", "bytes=%d-%d\n", &from, &last); err != nil || from < 0 || last < from || last >= size || s.cfg.Allow == nil && o.Layer <= 1 {
+		return 0, size
+	}
+	return from, last + 1
 }
 
 // await returns once an object is here, or is not worth waiting for. The caller holds the lock, which is let go meanwhile.
@@ -196,10 +213,16 @@ func (s *Server) await(ctx context.Context, o objects.Object) {
 }
 
 func (s *Server) send(w http.ResponseWriter, r *http.Request, caching string, body []byte) {
+	s.sendAs(w, r, http.StatusOK, caching, body)
+}
+
+func (s *Server) sendAs(w http.ResponseWriter, r *http.Request, status int, caching string, body []byte) {
 	h := w.Header()
 	h.Set("Access-Control-Allow-Origin", "*")
 	h.Set("Cache-Control", caching)
 	h.Set("Content-Type", "application/octet-stream")
+	h.Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
 	s.sent.Add(int64(httpd.Send(w, r, body)))
 }
 

@@ -63,8 +63,8 @@ func TestEachObjectHasOneAddressThatAnyPageMayRead(t *testing.T) {
 		signed, layers := sign(t, 40)
 		s.Add(signed)
 		for name, want := range map[string][]byte{
-			"40.manifest": signed.Raw, "1/40.layer": layers[0], "2/40.layer": layers[1], "3/40.block": signed.Pieces[3],
-			"3/40.layer": nil, "0/40.block": nil, "63/40.block": nil, "64/40.block": nil, "040.manifest": nil, "40.manifest?x": nil, "%340.manifest": nil, "4.manifest": nil,
+			"40.manifest": signed.Raw, "1/40.layer": layers[0], "2/40.layer": layers[1], "40.video": signed.Joined(),
+			"3/40.layer": nil, "1/40.video": nil, "3/40.block": nil, "040.manifest": nil, "40.manifest?x": nil, "%340.manifest": nil, "4.manifest": nil,
 		} {
 			w := s.get(name)
 			if want != nil && (!bytes.Equal(w.Body.Bytes(), want) || !strings.Contains(w.Header().Get("Cache-Control"), "max-age=10,")) ||
@@ -162,7 +162,7 @@ func onlyTheHolderGetsVideo(t *testing.T) {
 	next, _ := sign(t, 41)
 	s.Add(next)
 	for pass := range slices.Chunk(objects.Pass(passes[4:]), 16) {
-		for _, kind := range []objects.Kind{objects.Manifest, objects.Layer, objects.Block} {
+		for _, kind := range []objects.Kind{objects.Manifest, objects.Layer, objects.Video} {
 			for claimed := period - 80; claimed < period+160; claimed += objects.PassSegments {
 				o := objects.Object{Kind: kind, Seq: 41, Layer: 1}
 				byNumber := s.get(pass.Name(o)).Code

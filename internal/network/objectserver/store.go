@@ -40,6 +40,7 @@ type segment struct {
 	stream.Segment
 	have   stream.Set
 	layers [stream.MaxLayers][]byte // each is joined when it is first asked for
+	video  []byte                   // and so is this
 	came   time.Time
 }
 
@@ -155,14 +156,17 @@ func (s *Server) wake() {
 	}
 }
 
-// find returns an object if it is whole, and the layer that it is of, counting the base as 1.
+// find returns an object if it is whole, and its highest layer, counting the base as 1.
 func (s *Server) find(o objects.Object) (body []byte, layer int, ok bool) {
 	switch held := s.segments[o.Seq]; {
 	case held == nil:
 	case o.Kind == objects.Manifest:
 		return held.Raw, 0, true
-	case o.Kind == objects.Block && held.have.Has(o.Layer):
-		return held.Pieces[o.Layer], held.LayerOf(o.Layer) + 1, true
+	case o.Kind == objects.Video && held.Playable(held.have) == len(held.Sizes):
+		if held.video == nil {
+			held.video = held.Joined()
+		}
+		return held.video, len(held.Sizes), true
 	case o.Kind == objects.Layer && o.Layer <= len(held.Sizes) && held.Upto(o.Layer)&^held.Upto(o.Layer-1)&^held.have == 0:
 		if held.layers[o.Layer-1] == nil {
 			held.layers[o.Layer-1] = bytes.Join(held.Layer(o.Layer-1), nil)

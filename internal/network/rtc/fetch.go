@@ -26,19 +26,22 @@ const (
 )
 
 // Fetch implements [transport.Stack].
-func (s *Stack) Fetch(address string, limit int, done func(transport.Reply)) (cancel func()) {
+func (s *Stack) Fetch(address, byteRange string, limit int, done func(transport.Reply)) (cancel func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		done(s.fetch(ctx, address, limit))
+		done(s.fetch(ctx, address, byteRange, limit))
 	}()
 	return cancel
 }
 
-func (s *Stack) fetch(ctx context.Context, address string, limit int) transport.Reply {
+func (s *Stack) fetch(ctx context.Context, address, byteRange string, limit int) transport.Reply {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
 		return transport.Reply{}
+	}
+	if byteRange != "" {
+		request.Header.Set("Range", byteRange)
 	}
 	server, _ := netip.ParseAddr(request.URL.Fragment) // with none, any will do
 	reply, err := s.clientOf(server).Do(request)
@@ -49,7 +52,7 @@ func (s *Stack) fetch(ctx context.Context, address string, limit int) transport.
 	defer reply.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(reply.Body, int64(limit)+1))
 	switch {
-	case reply.StatusCode != http.StatusOK:
+	case reply.StatusCode != http.StatusOK && reply.StatusCode != http.StatusPartialContent:
 		return transport.Reply{Status: reply.StatusCode}
 	case err != nil || len(body) > limit:
 		return transport.Reply{}

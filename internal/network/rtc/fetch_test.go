@@ -43,7 +43,7 @@ func TestAFetchGivesOnlyAWholeBodyWithinItsLimit(t *testing.T) {
 	defer server.Close()
 	for path, want := range map[string]int{"/": 200, "/short": 0, "/full": 503, "/endless": 0, "/mute": 0} {
 		replies := make(chan transport.Reply)
-		cancel := s.Fetch(server.URL+path, 5, func(r transport.Reply) { replies <- r })
+		cancel := s.Fetch(server.URL+path, "", 5, func(r transport.Reply) { replies <- r })
 		if path == "/mute" {
 			cancel()
 		}
@@ -69,7 +69,7 @@ func TestEachServerBehindANameCanBeAskedByItself(t *testing.T) {
 	s.Servers("http://localhost", func(addresses []string) { found <- addresses })
 	var said []string
 	for _, address := range slices.Repeat(<-found, 2) {
-		said = append(said, string(s.fetch(t.Context(), address, 100).Body))
+		said = append(said, string(s.fetch(t.Context(), address, "", 100).Body))
 	}
 	if !slices.Equal(said, slices.Repeat([]string{"localhost 192.0.2.1", "localhost 192.0.2.2"}, 2)) {
 		t.Error("they answered", said)

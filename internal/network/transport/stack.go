@@ -32,13 +32,14 @@ type Stack interface {
 	// Socket opens a WebSocket.
 	Socket(url string, ev Events) Pipe
 	// Fetch begins an HTTP GET for a body of up to limit bytes. It calls done once, off the loop, even if it is cancelled.
-	Fetch(url string, limit int, done func(Reply)) (cancel func())
+	// A byteRange that is not empty is its Range header.
+	Fetch(url, byteRange string, limit int, done func(Reply)) (cancel func())
 }
 
 // Reply is how a fetch ended.
 type Reply struct {
 	Status    int    // 0 if no answer came, or it was cut short or too long
-	Body      []byte // if the status is 200
+	Body      []byte // if the status is 200 or 206
 	Untrusted bool   // the server has a bad certificate. A browser does not say
 }
 

@@ -3,6 +3,7 @@ package viewer
 import (
 	"crypto/rand"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ const lookUpEvery = 8 * time.Second
 // A relay has leaveWait to hear that a viewer has left. By then it has freed the place anyway.
 const leaveWait = 5 * time.Second
 
-var kinds = map[cdn.Kind]objects.Kind{cdn.Manifest: objects.Manifest, cdn.Layer: objects.Layer, cdn.Block: objects.Block, cdn.News: objects.News}
+var kinds = map[cdn.Kind]objects.Kind{cdn.Manifest: objects.Manifest, cdn.Layer: objects.Layer, cdn.Video: objects.Video, cdn.News: objects.News}
 
 // courier implements [cdn.Driver]. It turns the peer's requests into addresses, and at a broadcast with tickets gets the passes for that.
 type courier struct {
@@ -54,7 +55,7 @@ func (c *courier) Open(raw []byte) (*stream.Manifest, error) {
 
 // period returns that of the pass which a request needs.
 func (c *courier) period(r cdn.Request) uint32 {
-	if r.Index == 0 {
+	if !r.IsVideo() {
 		return objects.PeriodAt(c.v.endpoint.Clock.Earliest(c.v.loop.Now()))
 	}
 	return c.made[int(r.Seq)%len(c.made)]
@@ -170,7 +171,7 @@ func (c *courier) Get(r cdn.Request, limit int) {
 }
 
 func (c *courier) needsPass(r cdn.Request) bool {
-	return c.v.link.Issuer != nil && (r.Kind == cdn.Manifest || r.Kind == cdn.Layer || r.Kind == cdn.Block)
+	return c.v.link.Issuer != nil && (r.Kind == cdn.Manifest || r.IsVideo())
 }
 
 // Cancel implements [cdn.Driver].
@@ -198,10 +199,14 @@ func (c *courier) send(s *source, e *errand) {
 		c.bases++
 		base, s.lastBase = c.bases, c.bases
 	}
-	e.cancel = c.fetch(s, name, e.limit, func(now mesh.Time, reply transport.Reply) {
+	var byteRange string
+	if e.To > 0 {
+		byteRange = "bytes=" + strconv.Itoa(e.From) + "-" + strconv.Itoa(e.To-1)
+	}
+	e.cancel = c.fetch(s, name, byteRange, e.limit, func(now mesh.Time, reply transport.Reply) {
 		if reply.Status == 403 { // the server has another secret now
 			s.passes = nil
-		} else if reply.Status == 200 {
+		} else if outcomeOf(reply) == cdn.Got {
 			c.release(base)
 		}
 		c.end(now, e, outcomeOf(reply), reply.Body)
@@ -213,7 +218,7 @@ func (c *courier) release(base int) {
 	for _, s := range c.sources {
 		if s.lastBase > 0 && s.lastBase < base && !c.awaitsVideo(s) {
 			s.lastBase = 0
-			cancel := c.fetch(s, objects.LeaveName, 0, func(mesh.Time, transport.Reply) {})
+			cancel := c.fetch(s, objects.LeaveName, "", 0, func(mesh.Time, transport.Reply) {})
 			c.v.loop.After(leaveWait, func(mesh.Time) { cancel() })
 		}
 	}
@@ -221,7 +226,7 @@ func (c *courier) release(base int) {
 
 func (c *courier) awaitsVideo(s *source) bool {
 	for r := range c.open {
-		if r.Source == s.Address && r.Index > 0 {
+		if r.Source == s.Address && r.IsVideo() {
 			return true
 		}
 	}
@@ -243,7 +248,7 @@ func (c *courier) awaitPasses(s *source, e *errand) {
 	asking := new(errand)
 	s.asking = asking
 	proof := c.v.endpoint.ProveTicket(c.v.loop.Now(), c.names)
-	asking.cancel = c.fetch(s, objects.PassesName+proof, objects.MaxPassesLen, func(now mesh.Time, reply transport.Reply) {
+	asking.cancel = c.fetch(s, objects.PassesName+proof, "", objects.MaxPassesLen, func(now mesh.Time, reply transport.Reply) {
 		if s.asking != asking {
 			return
 		}
@@ -261,12 +266,12 @@ func (c *courier) awaitPasses(s *source, e *errand) {
 	})
 }
 
-func (c *courier) fetch(s *source, name string, limit int, done func(mesh.Time, transport.Reply)) (cancel func()) {
+func (c *courier) fetch(s *source, name, byteRange string, limit int, done func(mesh.Time, transport.Reply)) (cancel func()) {
 	url := strings.TrimSuffix(s.base, "/") + c.names.Folder(objects.Manifest) + name
 	if s.hasPlaces {
 		url += "?" + objects.ViewerQuery + c.id
 	}
-	return c.stack.Fetch(url+strings.TrimPrefix(s.Address, s.base), limit, func(reply transport.Reply) {
+	return c.stack.Fetch(url+strings.TrimPrefix(s.Address, s.base), byteRange, limit, func(reply transport.Reply) {
 		c.v.loop.Do(func(now mesh.Time) {
 			s.untrusted = reply.Untrusted
 			done(now, reply)
@@ -277,7 +282,7 @@ func (c *courier) fetch(s *source, name string, limit int, done func(mesh.Time, 
 // outcomeOf names statuses by number, since package http is too large for the page.
 func outcomeOf(reply transport.Reply) cdn.Outcome {
 	switch reply.Status {
-	case 200:
+	case 200, 206:
 		return cdn.Got
 	case 404:
 		return cdn.NotYet

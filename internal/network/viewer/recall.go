@@ -246,7 +246,7 @@ func (r *Recaller) get(stop <-chan struct{}, s server, name string, limit int, l
 	default:
 	}
 	replies, overdue := make(chan transport.Reply, 1), time.After(recallWithin+2*length)
-	cancel := r.c.stack.Fetch(s.folder+name+s.suffix, limit, func(reply transport.Reply) { replies <- reply })
+	cancel := r.c.stack.Fetch(s.folder+name+s.suffix, "", limit, func(reply transport.Reply) { replies <- reply })
 	return func() ([]byte, error) {
 		var reply transport.Reply
 		select {

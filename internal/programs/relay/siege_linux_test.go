@@ -130,7 +130,7 @@ type elsewhere struct {
 	client *http.Client
 }
 
-func (e elsewhere) Fetch(url string, _ int, done func(transport.Reply)) func() {
+func (e elsewhere) Fetch(url, byteRange string, _ int, done func(transport.Reply)) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		var r transport.Reply

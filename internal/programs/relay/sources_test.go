@@ -36,11 +36,11 @@ func (n oneName) Servers(name string, done func([]string)) {
 	go done(all)
 }
 
-func (n oneName) Fetch(url string, limit int, done func(transport.Reply)) func() {
+func (n oneName) Fetch(url, byteRange string, limit int, done func(transport.Reply)) func() {
 	if plain, server, steered := strings.Cut(url, "#"); steered {
 		url = server + strings.TrimPrefix(plain, n.relays[0])
 	}
-	return n.firewalled.Fetch(url, limit, done)
+	return n.firewalled.Fetch(url, byteRange, limit, done)
 }
 
 func TestAViewerLosesNoTimeAtTheFullServersOfAName(t *testing.T) {
@@ -73,12 +73,12 @@ type unreliable struct {
 	at *atomic.Value
 }
 
-func (u unreliable) Fetch(url string, limit int, done func(transport.Reply)) func() {
+func (u unreliable) Fetch(url, byteRange string, limit int, done func(transport.Reply)) func() {
 	if at, _ := u.at.Load().(string); at != "" && strings.HasPrefix(url, at+"/") && strings.Contains(url, string(objects.Layer)) {
 		go done(transport.Reply{})
 		return func() {}
 	}
-	return u.firewalled.Fetch(url, limit, done)
+	return u.firewalled.Fetch(url, byteRange, limit, done)
 }
 
 func TestAViewerThatMovesToAnotherRelayGivesUpItsPlaceAtOnce(t *testing.T) {

@@ -66,6 +66,9 @@ func (p *Parent) takeManifest(now mesh.Time, seq uint32, body []byte) verdict {
 
 func (p *Parent) takeBlocks(r request, body []byte) verdict {
 	slot := p.Window.Slot(r.Seq)
+	if r.To > 0 && len(body) == r.whole {
+		body = body[r.From:r.To]
+	}
 	if len(body) != r.size {
 		return wrong
 	} else if slot == nil || r.pieces&^slot.Have == 0 {

@@ -107,6 +107,9 @@ func (p *Parent) settle(now mesh.Time, r request, v verdict) {
 	if wait > 0 {
 		r.from.hold(now, r.lane, r.Object, wait)
 	}
+	if v.sound() && r.base > 0 {
+		r.from.served(now, baseLane)
+	}
 	if v.sound() {
 		r.from.served(now, r.lane)
 	} else if v != excused {

@@ -62,7 +62,7 @@ func TestASourceThatFailsTheUpperLayersCostsNoBase(t *testing.T) {
 	o.allow(servers.Allowance{Upper: servers.Unlimited})
 	o.run(15 * s)
 	o.tamper = func(r cdn.Request, a *answer) {
-		if r.Index > 1 {
+		if r.Index > 1 || r.Kind == cdn.Video {
 			*a = answer{outcome: cdn.NotYet}
 		}
 	}

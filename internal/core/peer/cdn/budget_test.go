@@ -10,7 +10,7 @@ import (
 // press asks as often as a brake allows, each millisecond for a while, and returns how often that was.
 func press(b *brake, from, d time.Duration, l lane, refunded bool) (asked int) {
 	for now := from; now < from+d; now += time.Millisecond {
-		if !b.allows(now, l, Object{Kind: Block, Seq: uint32(asked)}) {
+		if !b.allows(now, l, Object{Kind: Video, Seq: uint32(asked)}) {
 			continue
 		}
 		asked++

@@ -83,7 +83,7 @@ var faults = map[string]func(*office, cdn.Request, *answer){
 	"failing": func(_ *office, _ cdn.Request, a *answer) { *a = answer{outcome: cdn.Failed} },
 	"slow":    func(_ *office, _ cdn.Request, a *answer) { a.delay = 4500 * ms },
 	"full": func(_ *office, r cdn.Request, a *answer) {
-		if r.Index > 0 {
+		if r.IsVideo() {
 			*a = answer{outcome: cdn.Full}
 		}
 	},
@@ -93,12 +93,12 @@ var faults = map[string]func(*office, cdn.Request, *answer){
 		}
 	},
 	"sitting on video": func(_ *office, r cdn.Request, a *answer) {
-		if r.Index > 0 {
+		if r.IsVideo() {
 			a.delay = mesh.Never
 		}
 	},
 	"wrong video": func(_ *office, r cdn.Request, a *answer) {
-		if r.Index > 0 {
+		if r.IsVideo() {
 			a.body[len(a.body)-1]++
 		}
 	},

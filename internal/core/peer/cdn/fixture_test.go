@@ -55,13 +55,13 @@ type office struct {
 	news     cdn.Edition
 	paused   bool
 
-	seed        uint64
-	skew        time.Duration // of the viewer's clock
-	download    float64
-	limit       float64   // that the viewer has set on it
-	free        mesh.Time // when the downlink is
-	tamper      func(cdn.Request, *answer)
-	trackerDown bool
+	seed                       uint64
+	skew                       time.Duration // of the viewer's clock
+	download                   float64
+	limit                      float64   // that the viewer has set on it
+	free                       mesh.Time // when the downlink is
+	tamper                     func(cdn.Request, *answer)
+	trackerDown, ignoresRanges bool
 
 	open     map[cdn.Request]int // by their place among the requests
 	requests []cdn.Request
@@ -157,6 +157,8 @@ func (o *office) lookUp(r cdn.Object) answer {
 		return answer{body: o.news.Encode()}
 	case r.Kind == cdn.News, !made:
 		return answer{outcome: cdn.NotYet}
+	case r.Kind == cdn.Video:
+		return answer{body: seg.Joined()}
 	case r.Kind == cdn.Layer:
 		return answer{body: slices.Concat(seg.Layer(r.Index - 1)...)}
 	default:
@@ -175,6 +177,9 @@ func (o *office) Get(r cdn.Request, limit int) {
 		a := o.lookUp(r.Object)
 		if len(a.body) > limit {
 			o.Errorf("%v has %d bytes, over its limit of %d", r, len(a.body), limit)
+		}
+		if r.To > 0 && a.body != nil && !o.ignoresRanges {
+			a.body = a.body[r.From:r.To]
 		}
 		if o.tamper != nil {
 			o.tamper(r, &a)

@@ -12,9 +12,9 @@ import (
 func TestAViewerThatIsSoldEveryBasePlaysThoughThatSourceOnceFailedOverAManifest(t *testing.T) {
 	o := newOffice(t)
 	o.tamper = func(r cdn.Request, a *answer) {
-		if r.Source == relay.Address && r.Index > 0 {
+		if r.Source == relay.Address && r.IsVideo() {
 			*a = answer{outcome: cdn.Full}
-		} else if r.Source == paid.Address && r.Index == 0 {
+		} else if r.Source == paid.Address && !r.IsVideo() {
 			*a = answer{outcome: cdn.Failed}
 		}
 	}

@@ -3,6 +3,8 @@ package cdn
 // The layers above the base.
 
 import (
+	"math"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -62,72 +64,93 @@ func (p *Parent) goal(v Viewer, slot *serving.Slot) (layers, paid int) {
 	return layers, paid
 }
 
-// askUpper asks for the other layers, oldest first.
+// askUpper asks for the other layers, oldest first. A CDN is asked at most twice: for those beyond the aim, and then for what the mesh has left.
 func (p *Parent) askUpper(now mesh.Time, v Viewer) {
 	for slot, before := range p.Window.Playheads(p.Coming) {
-		age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot.Seq)
 		goal, paid := p.goal(v, slot)
 		goal, _ = before.Could(slot.Manifest, goal)
-		for layer := 2; layer <= goal && (age >= beyondAge || v.Alone); layer++ {
-			missing := p.missing(slot, layer)
-			if missing == 0 || layer <= aim && age < upperAge {
-				continue
+		for asked := true; asked; {
+			wanted := p.ripe(now, v, slot) & slot.Upto(goal) &^ slot.Have &^ p.Coming(slot.Seq)
+			blocks, pay := p.afford(now, slot, wanted&slot.Upto(paid), p.purse.bytes), true
+			if blocks == 0 {
+				blocks, pay = p.afford(now, slot, wanted, math.Inf(1)), false
 			}
-			size, awaited := int(slot.Bytes(missing)), p.awaited(topLane)
-			if p.gauge.time(awaited+size) > p.Clock.PlayTime(slot.Due)-now {
+			if blocks == 0 {
 				break
-			}
-			fits := p.fitting(v, slot, missing, awaited)
-			if fits != 0 && !p.askBlocks(now, slot, layer, fits, layer <= paid && float64(size) <= p.purse.bytes) {
-				break
-			} else if fits != missing {
+			} else if awaited := p.awaited(topLane); !p.gauge.hasRoom(awaited, p.crowding(v, slot, blocks)) {
 				p.gauge.holdBack()
 				return
 			}
+			asked = p.askBlocks(now, slot, blocks, pay)
 		}
 	}
 }
 
-// fitting returns those of some blocks that the download has room for. They are divided only if they
-// would fill it by themselves, and parents are sending too.
-func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set, awaited int) (fits stream.Set) {
-	size := int(slot.Bytes(blocks))
+// crowding returns the bytes by which a request would hold up the parents' blocks.
+func (p *Parent) crowding(v Viewer, slot *serving.Slot, blocks stream.Set) int {
 	if v.Alone {
-		size = 0
-	}
-	if p.gauge.time(size) <= queueTime {
-		if p.gauge.hasRoom(awaited, size) {
-			return blocks
-		}
 		return 0
 	}
-	for piece := range blocks.All() {
-		if !p.gauge.hasRoom(awaited, slot.Len(piece)) {
-			break
-		}
-		fits, awaited = fits|stream.Only(piece), awaited+slot.Len(piece)
-	}
-	return fits
+	return int(slot.Bytes(blocks & blocksOf(slot, slot.LayerOf(blocks.First())+1)))
 }
 
-// seed gives an idle uplink something that its children lack. A viewer that has to buy layers anyway
-// buys some blocks of each new segment at once, drawn at random, unless its download is short.
-func (p *Parent) seed(now mesh.Time, v Viewer) {
-	slot := p.Window.Slot(p.Window.Newest().Seq)
-	if slot == nil || slot.Seq < p.seeded {
-		return
+// ripe returns the upper blocks of a segment that the mesh has had its chance at, or that are worth buying to pass on.
+func (p *Parent) ripe(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
+	age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot.Seq)
+	switch {
+	case age >= upperAge:
+		return ^slot.Upto(1)
+	case age >= beyondAge || v.Alone:
+		return ^slot.Upto(aim)
+	}
+	return p.seed(now, v, slot)
+}
+
+// afford returns those of some blocks, in whole layers from the lowest, whose range can come in time and costs no more than so many bytes.
+func (p *Parent) afford(now mesh.Time, slot *serving.Slot, blocks stream.Set, bytes float64) stream.Set {
+	for layers := len(slot.Sizes); blocks != 0; blocks &= slot.Upto(layers) {
+		size := int(slot.Bytes(blocks.Hull()))
+		if layers--; float64(size) <= bytes && p.gauge.time(p.awaited(topLane)+size) <= p.Clock.PlayTime(slot.Due)-now {
+			break
+		}
+	}
+	return blocks
+}
+
+// along returns the upper blocks that a viewer with no parents buys in one request with the base, if there would be time to fetch that again by itself.
+func (p *Parent) along(now mesh.Time, v Viewer, slot *serving.Slot) (blocks stream.Set) {
+	if !v.Alone || !v.Started || p.awaited(baseLane) > 0 || now < p.roster.waryUntil || !p.roster.sells(now) {
+		return 0
+	}
+	for other, before := range p.Window.Playheads(p.Coming) {
+		if other == slot {
+			_, paid := p.goal(v, slot)
+			paid, _ = before.Could(slot.Manifest, paid)
+			blocks = p.afford(now, slot, slot.Upto(paid)&^slot.Upto(1)&^slot.Have&^p.Coming(slot.Seq), p.purse.bytes)
+		}
+	}
+	if 2*(patience+p.gauge.trip)+p.gauge.longest(p.awaited(topLane)+int(slot.Bytes(blocks|slot.Base())), slot.Format) > p.Clock.PlayTime(slot.Due)-now {
+		return 0
+	}
+	return blocks
+}
+
+// seed gives an idle uplink something that its children lack. A viewer that has to buy layers anyway may buy those
+// of a new segment at once, and begin its range some way within its aim, unless its download is short.
+func (p *Parent) seed(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
+	if slot.Manifest != p.Window.Newest() || slot.Seq < p.seeded {
+		return 0
 	}
 	p.seeded = slot.Seq + 1
 	aim := p.aim(v, slot.Seq)
 	if _, paid := p.goal(v, slot); paid <= aim || p.gauge.layers < len(slot.Sizes) || !p.roster.sells(now) {
-		return
+		return 0
 	}
-	for piece := range (slot.Upto(aim) &^ slot.Upto(1) &^ slot.Have).All() {
-		drawn, size := p.Rand.Float64()*slot.Format.Rate(aim) < v.Idle/seedCopies, slot.Len(piece)
-		if drawn && float64(size) <= p.purse.bytes && p.gauge.hasRoom(p.awaited(topLane), size) {
-			p.ask(now, Object{Block, slot.Seq, piece}, true)
-		}
+	upper := slot.Upto(aim) &^ slot.Upto(1)
+	if upper == 0 || p.Rand.Float64()*slot.Format.Rate(aim) >= 2*v.Idle/seedCopies { // a range has half of them, on average
+		return 0
 	}
+	return ^(stream.Only(upper.First()+p.Rand.IntN(upper.Len())) - 1)
 }
 
 // claim returns the blocks of a segment that no parent is to be asked for. Both may always try for the base.

@@ -166,7 +166,7 @@ export async function instantiate(module, player, signal) {
         resolve(peer);
       },
       badLink: (/** @type {string} */ why) => reject(new URIError(why)),
-      fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply)),
+      fetch: (/** @type {Parameters<typeof fetchObject>} */ ...[url, limit, ended, range]) => fetchObject(url, limit, (...reply) => go.exited || ended(...reply), range),
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener, direct = "") => new Visit(url, direct, listener, player),
       reserve: (/** @type {string} */ url, /** @type {string} */ direct, /** @type {(ms: number) => void} */ told) => void reserve(url, direct, player).then(later(told)),

@@ -15,16 +15,17 @@ async function readUpTo(body, limit) {
 }
 
 /**
- * get rejects unless a whole answer of up to limit bytes comes. Only one with the status 200 is read.
+ * get rejects unless a whole answer of up to limit bytes comes. Only one with the status 200 or 206 is read.
  * @param {string} url
  * @param {number | Promise<number>} limit
  * @param {AbortController} request
+ * @param {string} [range] its header, if it is to have one
  */
-export async function get(url, limit, request) {
+export async function get(url, limit, request, range) {
   try {
     // The browser's own cache would write every segment to disk, and none is wanted twice.
-    const { status, body } = await fetch(url, { signal: request.signal, cache: "no-store" });
-    return { status, bytes: status === 200 && body ? await readUpTo(body, await limit) : new Uint8Array() };
+    const { status, body } = await fetch(url, { signal: request.signal, cache: "no-store", headers: range ? { range } : {} });
+    return { status, bytes: (status === 200 || status === 206) && body ? await readUpTo(body, await limit) : new Uint8Array() };
   } catch (error) {
     request.abort();
     throw error;
@@ -36,10 +37,11 @@ export async function get(url, limit, request) {
  * @param {string} url
  * @param {number} limit
  * @param {(status: number, body: Uint8Array) => void} ended
+ * @param {string} [range]
  * @returns {() => void} A way to give up.
  */
-export function fetchObject(url, limit, ended) {
+export function fetchObject(url, limit, ended, range) {
   const request = new AbortController();
-  get(url, limit, request).then(({ status, bytes }) => ended(status, bytes), () => ended(0, new Uint8Array()));
+  get(url, limit, request, range).then(({ status, bytes }) => ended(status, bytes), () => ended(0, new Uint8Array()));
   return () => request.abort();
 }

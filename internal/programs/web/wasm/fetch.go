@@ -12,7 +12,7 @@ import (
 const requestBytes = 500
 
 // Fetch implements [transport.Stack] with player/fetch.js.
-func (s stack) Fetch(url string, limit int, done func(transport.Reply)) (cancel func()) {
+func (s stack) Fetch(url, byteRange string, limit int, done func(transport.Reply)) (cancel func()) {
 	s.meter.sent(len(url) + requestBytes)
 	var ended js.Func
 	ended = js.FuncOf(func(_ js.Value, args []js.Value) any {
@@ -22,6 +22,6 @@ func (s stack) Fetch(url string, limit int, done func(transport.Reply)) (cancel 
 		done(reply)
 		return nil
 	})
-	abort := host.Call("fetch", url, limit, ended)
+	abort := host.Call("fetch", url, limit, ended, byteRange)
 	return func() { abort.Invoke() }
 }
