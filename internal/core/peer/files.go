@@ -26,7 +26,14 @@ func (p *Peer) AnswerRange(now mesh.Time, r files.Range, outcome files.Outcome, 
 
 func (p *Peer) serveFiles(now mesh.Time) {
 	if p.cfg.Files != nil {
-		p.shelf.Round(now, p.parents.Alive(now) > 0 && p.aim() > 0)
+		v := files.Viewer{Fed: p.parents.Alive(now) > 0 && p.aim() > 0}
+		if len(p.server.Children()) > 1 {
+v.Upload, v.Idle = p.budget.Goodput(), p.uplink.Idle()
+}
+		if f := p.window.Format(); p.window.IsOpen() {
+ v.Whole = p.tide.Level() < kWhole*f.Rate(8) && !p.parents.Has(mesh.Origin)
+}
+		p.shelf.Round(now, v)
 	}
 }
 
@@ -39,3 +46,31 @@ func (p *Peer) drawn() cdn.Stats {
 	}
 	return s
 }
+
+func (p *Peer) fellShort() bool {
+	if p.window.Format().Sliced {
+		return p.shelf.Short()
+	}
+	return p.playout.FellShort()
+}
+
+var kFlat = mesh.Knob("FLAT", 0)
+var kWhole = mesh.Knob("WHOLE", 0)
+
+func (p *Peer) dbgTick(now mesh.Time) {
+	if m := p.window.Newest(); m != nil && p.clock.Known() && p.budget.Upload() > 0 && mesh.On {
+		k := string(rune('0' + 10*((p.clock.Earliest(now)-(m.Due-m.Format.Delay)+m.Format.Segment)%m.Format.Segment)/m.Format.Segment))
+		mesh.Count("t"+k, 1)
+		if p.uplink.Next() > now || p.server.Wait(now) > 0 {
+			mesh.Count("b"+k, 1)
+		}
+		mesh.Count("tn", 1)
+		mesh.Count("est", p.budget.Upload())
+		if p.lanes.Takes() { mesh.Count("lanes", 1) }
+		if p.shelf.Seeds() { mesh.Count("seeds", 1) }
+		mesh.Count("kids", float64(len(p.server.Children())))
+		mesh.Count("cover", p.cover())
+	}
+}
+var kNoLane = mesh.Knob("NOLANE", 0)
+var kKeep = mesh.Knob("KEEP", 1)

@@ -42,3 +42,15 @@ func (m *Manifest) Offset(piece int) (bytes int) {
 	}
 	return bytes
 }
+
+func (f Format) Slice(file []byte) [][]byte {
+	layers := make([][]byte, Slices)
+	for j := range layers {
+		n := len(file)
+		if j < Slices-1 {
+			n = min(n, int((f.Rate(j+1)-f.Rate(j))*f.Segment.Seconds()))
+		}
+		layers[j], file = file[:n:n], file[n:]
+	}
+	return layers
+}

@@ -13,10 +13,7 @@ import (
 
 const (
 	// A range is bought when margin times what its bytes should take is left, beyond a round trip and slack.
-	margin = 1.3
-	slack  = 100 * time.Millisecond
 	// Parents are asked for no more for drain before that, so that what they have yet to send is not bought too.
-	drain = 120 * time.Millisecond
 	// Nothing is waited for once no manifest has come for silence segments.
 	silence = 1.5
 	// The player may hear of a file before the mesh does, by up to manifestWait.
@@ -30,15 +27,17 @@ func (s *Shelf) NextWake() mesh.Time { return s.wake }
 
 // Round buys what is due, and hands over what is whole. It should be called several times a second, and after any other call.
 // Fed says that the viewer has parents and a place.
-func (s *Shelf) Round(now mesh.Time, fed bool) {
+func (s *Shelf) Round(now mesh.Time, v Viewer) {
+	fed := v.Fed
 	s.wake = mesh.Never
 	for _, w := range slices.Clone(s.wants) {
 		if w.file == nil && !s.useless {
 			w.meet(s.find(w.name))
 		}
 		if w.file != nil {
-			s.complete(now, w, fed)
+			s.complete(now, w, v)
 		} else if !fed || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
+			mesh.Count("nc", 1) //DBG
 			s.finish(w, Result{Verdict: NotCarried})
 		}
 	}
@@ -70,33 +69,57 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 }
 
 // complete takes a want whose manifest has come one step on.
-func (s *Shelf) complete(now mesh.Time, w *want, fed bool) {
+func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
+	fed := v.Fed
 	inFlight := s.gather(w.file)
+	if inFlight { w.aim = s.Window.Aim(w.Seq) } //DBG
 	missing := (w.blocks()&^w.have | w.end()) &^ w.bought
 	if !s.proven {
 		missing = w.blocks() &^ w.bought
 	}
 	if missing == 0 {
 		if len(w.open) == 0 {
+			mesh.Count("all", float64(w.size(w.blocks()))) //DBG
+			mesh.Count("n", 1) //DBG
+			mesh.Count("aim", float64(w.aim)) //DBG
 			s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
 		}
 		return
+	}
+	if fed && inFlight && s.proven && s.Clock.Known() && !w.drawn {
+		w.drawn = true
+		s.askAge = s.Clock.Age(w.asked, w.Manifest)
+		left := w.Upto(s.Window.Aim(w.Seq))
+		if s.whole = v.Whole && s.Seeds() && s.askAge < kWholeAge && v.Upload > 0; s.whole {
+ left = 0
+}
+		if rest := (missing&^left).Hull(); rest != 0 && s.Window.Aim(w.Seq) > 0 && (kEarly == 2 || kEarly == 1 && v.Upload > 0) {
+			mesh.Count("seed", float64(w.size(rest))) //DBG
+			s.buy(now, w, rest)
+ w.shut |= rest
+			if missing &^= rest; missing == 0 {
+				s.dbg(now, w, 0, 0, true)
+				return
+			}
+		}
 	}
 	front, back := w.split(missing)
 	if fed && inFlight && s.proven && s.Clock.Known() && s.expects(now, w, missing) {
 		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)
 		if s.come(now, at-drain) {
-			s.Window.SetElsewhere(w.Seq, w.blocks())
+			w.shut = w.blocks()
 		} else {
-			s.Window.SetElsewhere(w.Seq, w.bought|w.end())
+			w.shut = w.bought|w.end()
 		}
 		if !s.come(now, at) {
 			return
 		}
 	}
+	s.short = fed && inFlight && (missing&^w.end()&w.Upto(s.Window.Aim(w.Seq))).Len() > kShortBy
 	if inFlight {
-		s.Window.SetElsewhere(w.Seq, w.blocks())
+		w.shut = w.blocks()
 	}
+	s.dbg(now, w, missing, front|back, fed && inFlight && s.proven) //DBG
 	s.buy(now, w, front)
 	s.buy(now, w, back)
 }
@@ -124,8 +147,8 @@ const (
 
 // speed is how soon the CDN answers.
 type speed struct {
-	trip     time.Duration
-	rate     float64 // bytes a second, after that
+	trip time.Duration
+	rate float64 // bytes a second, after that
 	measured bool
 }
 
@@ -152,3 +175,54 @@ func (s *speed) measure(took time.Duration, bytes int) {
 func (s *speed) time(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / max(s.rate, 1) * float64(time.Second))
 }
+
+var (
+	kSeed, kSeedAge, kIdle = mesh.Knob("KSEED", 0), mesh.Knob("SEEDAGE", 0.3), mesh.Knob("IDLE", 0)
+	kShortBy = int(mesh.Knob("SHORTBY", 99))
+	margin = mesh.Knob("MARGIN", 1.3)
+	slack = time.Duration(mesh.Knob("SLACK", 100))*time.Millisecond
+	drain = time.Duration(mesh.Knob("DRAIN", 120))*time.Millisecond
+)
+
+// Viewer is where the viewer stands in the mesh.
+type Viewer struct {
+	Fed, Whole bool
+	Upload, Idle float64
+}
+
+func (s *Shelf) Short() bool { return s.short }
+
+func (s *Shelf) dbg(now mesh.Time, w *want, missing, bought stream.Set, fed bool) {
+	c := func(k string, b stream.Set) { mesh.Count(k, float64(w.size(b))) }
+	if !fed {
+		c("unfed", bought)
+		return
+	}
+	aim := w.Upto(s.Window.Aim(w.Seq))
+	c("end", w.end()&bought)
+	c("beyond", missing&^aim&^w.end())
+	c("late", missing&aim&^w.end())
+	c("held", bought&^missing)
+	mesh.Count("age", s.Clock.Age(now, w.Manifest))
+	if missing&aim&^w.end() != 0 {
+		mesh.Count("short", 1)
+	}
+}
+
+var kEarly = mesh.Knob("EARLY", 0)
+func (s *Shelf) Seeds() bool { return kSeed > 0 && s.askAge != 0 && s.askAge < kSeedAge }
+var KSeed = kSeed
+
+var kAhead, kAheadS = int(mesh.Knob("AHEAD", 99)), int(mesh.Knob("AHEADS", 99))
+func (s *Shelf) Limit(shares bool) {
+	for _, f := range s.files {
+		if slot := s.Window.Slot(f.Seq); slot != nil {
+			n := kAhead
+			if shares { n = kAheadS }
+			far := f.blocks() &^ slot.Have &^ f.shut
+			for ; n > 0 && far != 0; n-- { far &= far-1 }
+			s.Window.SetElsewhere(f.Seq, f.shut|far)
+		}
+	}
+}
+var kWholeAge = mesh.Knob("WHOLEAGE", 9)

@@ -18,7 +18,7 @@ const (
 // file outlasts its segment's place in the window.
 type file struct {
 	stream.Segment
-	have stream.Set
+	have, shut stream.Set
 }
 
 func (f *file) put(piece int, block []byte) {
@@ -70,6 +70,8 @@ type want struct {
 	bought          stream.Set // the blocks that have been asked of the CDN
 	open            []request
 	fromCDN         int
+	drawn bool
+ aim int
 }
 
 type request struct {

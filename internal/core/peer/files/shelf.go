@@ -33,6 +33,8 @@ type Shelf struct {
 	heardAt mesh.Time
 	proven  bool // a whole file from the CDN has matched its manifest
 	useless bool // the CDN differs, or ignores ranges
+	short, whole bool
+ askAge float64
 	speed   speed
 	wake    mesh.Time
 	stats   Stats
@@ -52,7 +54,10 @@ func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
 	if m.File() != "" && m.Pieces() > 1 {
 		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}}
 		s.files = append(s.files[max(len(s.files)-m.Format.Window()-keptSegments, 0):], f)
-		s.Window.SetElsewhere(m.Seq, f.end())
+		f.shut = f.end()
+		if s.whole {
+ f.shut = f.blocks()
+}
 	}
 }
 
