@@ -35,6 +35,7 @@ require (
 	github.com/pion/turn/v5 v5.1.5
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.22.0
+	github.com/wlynxg/anet v0.0.5
 	go.etcd.io/raft/v3 v3.7.0
 	golang.org/x/crypto v0.61.0
 	golang.org/x/net v0.65.0
@@ -67,7 +68,6 @@ require (
 	github.com/pion/transport/v4 v4.1.0 // indirect
 	github.com/prometheus/client_model v0.6.3 // indirect
 	github.com/prometheus/common v0.72.0 // indirect
-	github.com/wlynxg/anet v0.0.5 // indirect
 	golang.org/x/exp/typeparams v0.0.0-20231108232855-2478ac86f678 // indirect
 	golang.org/x/mod v0.43.0 // indirect
 	honnef.co/go/tools v0.8.2 // indirect

@@ -5,20 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"os"
 	"os/signal"
 	"syscall"
-	"time"
 
 	"layermesh/internal/programs/watch"
 	"layermesh/internal/video/output"
 )
-
-// headerTimeout drops a client of --hls that never speaks. Its answers have no
-// limit, since they wait for the first picture, and that may wait in the queue.
-const headerTimeout = 10 * time.Second
 
 // videoFlags say where watch puts the video.
 type videoFlags struct {
@@ -35,16 +28,13 @@ type videoFlags struct {
 // watch runs a viewer with the outputs that the flags ask for.
 func (f videoFlags) watch(ctx context.Context, cfg watch.Config, stdout io.Writer) error {
 	if f.HLS != "" {
-		listener, err := net.Listen("tcp", f.HLS)
+		cfg.Video.HLS = output.NewHLS(f.HLSPage...)
+		playlist, stop, err := cfg.Video.HLS.Listen(f.HLS)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --hls", err)
 		}
-		hls := output.NewHLS(f.HLSPage...)
-		server := &http.Server{Handler: hls, ReadHeaderTimeout: headerTimeout}
-		go server.Serve(listener)
-		defer server.Close()
-		cfg.Video.HLS = hls
-		fmt.Fprintf(os.Stderr, "Open http://%s%s in your player.\n", listener.Addr(), output.PlaylistPath)
+		defer stop()
+		fmt.Fprintf(os.Stderr, "Open %s in your player.\n", playlist)
 	}
 
 	if f.Output == "" {

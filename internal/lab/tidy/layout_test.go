@@ -138,7 +138,7 @@ func forbids(may map[string][]string, file, imported string) string {
 		}
 	case from != "" && to != "" && !slices.Contains(may[from], to):
 		return "the table in docs/architecture.md does not allow it"
-	case to == "lab" && dir == "cmd/layermesh" && slices.Contains(productCommands, path.Base(file)):
+	case to == "lab" && (dir == "kit" || dir == "cmd/layermesh" && slices.Contains(productCommands, path.Base(file))):
 		return "the product never imports the lab"
 	}
 	return ""
@@ -168,6 +168,7 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/network/node/x.go": "internal/lab/link",
 		"internal/ledger/store/x.go": "internal/ledger/ingest",
 		"internal/programs/web/x.go": "internal/programs/origin",
+		"kit/kit.go":                 "internal/lab/sim",
 		"cmd/layermesh/watch.go":     "internal/lab/scenario",
 	} {
 		if forbids(layering(t), file, imported) == "" {

@@ -59,7 +59,15 @@ type account struct {
 }
 
 func newBudget(upload float64) *budget {
-	return &budget{rate: max(upload/unearnedPart, leastUnearned), holders: map[*account]struct{}{}}
+	b := &budget{holders: map[*account]struct{}{}}
+	b.setUpload(upload)
+	return b
+}
+
+func (b *budget) setUpload(upload float64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.rate = max(upload/unearnedPart, leastUnearned)
 }
 
 func (b *budget) open(dialled bool, end func()) *account {

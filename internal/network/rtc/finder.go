@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pion/stun/v4"
+	"github.com/wlynxg/anet"
 
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/udp"
@@ -57,7 +58,8 @@ func (f *finder) hosts() (found []transport.Candidate) {
 }
 
 func interfaceAddrs() (ips []netip.Addr) {
-	addrs, _ := net.InterfaceAddrs() // without them, STUN and TURN may still serve
+	// Android forbids the standard library's way of listing them. Without them, STUN and TURN may still serve.
+	addrs, _ := anet.InterfaceAddrs()
 	for _, addr := range addrs {
 		if prefix, err := netip.ParsePrefix(addr.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
 			ips = append(ips, prefix.Addr())

@@ -165,6 +165,12 @@ func (s *Stack) Reception() *Reception { return s.mux.reception }
 // Capacity implements [transport.Server].
 func (s *Stack) Capacity() float64 { return s.finder.cfg.Capacity }
 
+// SetUpload replaces [Config.Upload].
+func (s *Stack) SetUpload(limit float64) {
+	s.mux.uplink.limit(limit)
+	s.budget.setUpload(max(limit, s.Capacity()))
+}
+
 // Sent returns the bytes of all packets sent so far, headers included, but for those of sockets that others opened.
 func (s *Stack) Sent() int64 { return s.mux.uplink.sent.Load() }
 

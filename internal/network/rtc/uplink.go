@@ -36,10 +36,11 @@ const (
 // uplink counts all that a stack sends, in bytes of IP packets, and may hold it to a rate.
 // Its zero value has no limit.
 type uplink struct {
-	rate float64 // bytes a second, if positive
-	sent atomic.Int64
+	limited atomic.Bool // so that one with no limit takes no lock
+	sent    atomic.Int64
 
 	mu      sync.Mutex
+	rate    float64   // bytes a second; the last that was positive
 	paid    mesh.Time // until when the rate is spoken for
 	queue   []queued
 	waiting time.Duration // the cost of queue
@@ -58,6 +59,16 @@ func headers(ipv4 bool) int {
 	return headersIPv6
 }
 
+// limit holds it to a rate, if that is positive. Packets that are waiting keep their cost.
+func (u *uplink) limit(rate float64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if rate > 0 {
+		u.rate = rate
+	}
+	u.limited.Store(rate > 0)
+}
+
 func (u *uplink) cost(bytes int) time.Duration {
 	return time.Duration(float64(bytes) / u.rate * float64(time.Second))
 }
@@ -66,7 +77,7 @@ func (u *uplink) cost(bytes int) time.Duration {
 // One that waits is counted at once, so that the mesh holds back its blocks.
 func (u *uplink) send(packet []byte, ipv4 bool, write func([]byte)) {
 	size := len(packet) + headers(ipv4)
-	if u.rate <= 0 {
+	if !u.limited.Load() {
 		u.sent.Add(int64(size))
 		write(packet)
 		return
@@ -85,7 +96,7 @@ func (u *uplink) send(packet []byte, ipv4 bool, write func([]byte)) {
 
 // pass reports whether a packet of this size, headers included, may leave at once. If so, it is counted, and the caller must send it.
 func (u *uplink) pass(size int) bool {
-	if u.rate > 0 {
+	if u.limited.Load() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		now := node.Now()
@@ -118,7 +129,7 @@ func (u *uplink) drain() {
 
 // spend counts bytes that cannot be held back. UDP waits for them.
 func (u *uplink) spend(bytes int) {
-	if u.sent.Add(int64(bytes)); u.rate > 0 {
+	if u.sent.Add(int64(bytes)); u.limited.Load() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		u.paid = max(u.paid, node.Now()-uplinkBurst) + u.cost(bytes)

@@ -16,7 +16,7 @@ import (
 
 func TestNothingLeavesFasterThanTheLimit(t *testing.T) {
 	const rate, size, socketBytes = 100 * mesh.Kbps, 125, 2000
-	u, began := &uplink{rate: rate}, node.Now()
+	u, began := limitedTo(rate), node.Now()
 	var written sync.WaitGroup
 	left, taken := socketBytes, 0
 	u.spend(socketBytes)
@@ -45,7 +45,7 @@ func TestNothingLeavesFasterThanTheLimit(t *testing.T) {
 }
 
 func TestAPacketLongerThanTheBurstStillLeaves(t *testing.T) {
-	u, left := &uplink{rate: 50 * mesh.Kbps}, make(chan struct{}, 2)
+	u, left := limitedTo(50*mesh.Kbps), make(chan struct{}, 2)
 	for range cap(left) {
 		u.send(make([]byte, 1200), true, func([]byte) { left <- struct{}{} })
 	}
@@ -104,4 +104,20 @@ func TestKnocksAreChargedToTheUploadLimit(t *testing.T) {
 			t.Errorf("two questions that nobody answered cost %d bytes, not %d", got, want)
 		}
 	})
+}
+
+func limitedTo(rate float64) *uplink {
+	u := new(uplink)
+	u.limit(rate)
+	return u
+}
+
+func TestAnUplinksLimitCanBeSetAndLiftedWhileItIsInUse(t *testing.T) {
+	const size = 1 << 20
+	u := new(uplink)
+	for _, rate := range []float64{0, 1, -1, 1, 0} {
+		if u.limit(rate); u.pass(size) != (rate <= 0) {
+			t.Errorf("a limit of %v was not followed", rate)
+		}
+	}
 }

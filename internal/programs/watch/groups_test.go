@@ -80,7 +80,7 @@ func TestAnHLSPlayerMayBeginAtAnyFragment(t *testing.T) {
 	var got []string
 	for name := range strings.FieldsSeq(playlist) {
 		if name[0] != '#' {
-			got = append(got, mediatest.Digests(t, bytes.Join([][]byte{get("init-0.mp4"), get(name[1:])}, nil))...)
+			got = append(got, mediatest.Digests(t, bytes.Join([][]byte{get("init-0.mp4"), get(name)}, nil))...)
 		}
 	}
 	if !slices.Equal(got, want) || strings.Count(playlist, "#EXTINF") != 5 || !strings.Contains(playlist, "TARGETDURATION:2\n") {

@@ -152,7 +152,7 @@ func (j *jsonLines) Missed(at, due mesh.Time) error {
 func (j *jsonLines) Status(at mesh.Time, s Status) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Status: &StatusLine{
 		State: s.State.String(), Reason: s.Reason.String(), Diagnosis: s.Diagnosis.String(), Aim: s.Aim, Parents: s.Parents, Children: s.Children,
-		Message:   s.message(at, &j.teller).String(),
+		Message:   s.Message(at, &j.teller).String(),
 		WaitMs:    s.Wait.Milliseconds(),
 		Programme: programmeLine(s.Showing),
 		Unwritten: s.Unwritten, Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,

@@ -67,7 +67,7 @@ func (t *text) tellSound(p peer.Play) {
 }
 
 func (t *text) Status(at mesh.Time, s Status) error {
-	news := [5]string{privacy, s.message(at, &t.teller).String(), 4: announce(s.Showing)}
+	news := [5]string{privacy, s.Message(at, &t.teller).String(), 4: announce(s.Showing)}
 	if s.Relay != "" {
 		news[2] = "The video comes from the relay at " + s.Relay + "."
 	}

@@ -91,7 +91,7 @@ func TestHLSDoesNotWaitForARecording(t *testing.T) {
 		playlist := httptest.NewRecorder()
 		p.video.HLS.ServeHTTP(playlist, httptest.NewRequestWithContext(ctx, "GET", "http://127.0.0.1"+output.PlaylistPath, nil))
 		cancel()
-		if !strings.HasSuffix(playlist.Body.String(), fmt.Sprintf("/%d.m4s\n", n)) {
+		if !strings.HasSuffix(playlist.Body.String(), fmt.Sprintf("\n%d.m4s\n", n)) {
 			t.Fatalf("after %d segments the playlist is %q", n+1, playlist.Body)
 		}
 	}

@@ -2,8 +2,11 @@ package output
 
 import (
 	"bytes"
+	"crypto/rand"
+	"crypto/subtle"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -17,20 +20,25 @@ import (
 	"layermesh/internal/video/media"
 )
 
-// PlaylistPath is where an [HLS] serves its playlist.
+// PlaylistPath is where, in its folder, an [HLS] serves its playlist.
 const PlaylistPath = "/live.m3u8"
 
 const (
 	// The playlist names at least leastListed fragments, and three target durations. One
 	// more than as many again are kept, for a player that has an older copy of it (RFC 8216, 6.2.2).
 	leastListed  = 6
-	initPath     = "/init-%d.mp4"
-	fragmentPath = "/%d.m4s"
+	initName     = "init-%d.mp4"
+	fragmentName = "%d.m4s"
 )
+
+// headerTimeout drops a client that never speaks. Answers have no limit, since
+// they wait for the first picture, and that may wait in the queue.
+const headerTimeout = 10 * time.Second
 
 // HLS serves the latest fragments as a live playlist.
 type HLS struct {
 	pages   []string      // the origins of the web pages that may read it
+	secret  string        // its folder, if that is what admits a reader
 	started chan struct{} // closed by the first fragment
 
 	mu     sync.Mutex
@@ -58,6 +66,24 @@ type served struct {
 // NewHLS returns a server with nothing to serve yet. Web pages may read it only if they are
 // from one of these origins, such as https://example.org.
 func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, started: make(chan struct{})} }
+
+// NewSecretHLS returns one whose folder cannot be guessed. Any program or page that has been told it may read it, and no other.
+func NewSecretHLS() *HLS { return &HLS{secret: "/" + rand.Text(), started: make(chan struct{})} }
+
+// Listen serves at a TCP address until stop is called, and returns the playlist's URL.
+func (h *HLS) Listen(address string) (playlist string, stop func(), err error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", nil, err
+	}
+	server := &http.Server{Handler: h, ReadHeaderTimeout: headerTimeout}
+	go server.Serve(listener)
+	stop = func() {
+		server.Close()
+		listener.Close() // which the server may not have taken yet
+	}
+	return "http://" + listener.Addr().String() + h.secret + PlaylistPath, stop, nil
+}
 
 // Add takes a segment's fragment. A player may begin at any that is listed, so those of one group are listed as one, which begins with a key frame.
 func (h *HLS) Add(f media.Fragment, g stream.Group) {
@@ -128,7 +154,12 @@ func (h *HLS) EndNow() {
 // ServeHTTP holds requests until there is a picture, since players give up on
 // an empty playlist.
 func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !h.admits(r) {
+	folder := r.URL.Path[:min(len(h.secret), len(r.URL.Path))]
+	if subtle.ConstantTimeCompare([]byte(folder), []byte(h.secret)) == 0 {
+		http.NotFound(w, r)
+		return
+	}
+	if h.secret == "" && !h.admits(r) {
 		http.Error(w, "use this computer's IP address, and name a web page's origin with --hls-page", http.StatusForbidden)
 		return
 	}
@@ -141,7 +172,7 @@ func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case <-r.Context().Done():
 		return
 	}
-	body, kind := h.find(r.URL.Path)
+	body, kind := h.find(r.URL.Path[len(folder):])
 	if body == nil {
 		http.NotFound(w, r)
 		return
@@ -179,9 +210,9 @@ func (h *HLS) find(path string) (body []byte, kind string) {
 		return h.playlist(), "application/vnd.apple.mpegurl"
 	}
 	for i, f := range h.kept {
-		if path == fmt.Sprintf(fragmentPath, h.first+i) {
+		if path == fmt.Sprintf("/"+fragmentName, h.first+i) {
 			return f.Data, "video/mp4"
-		} else if path == fmt.Sprintf(initPath, f.run) {
+		} else if path == fmt.Sprintf("/"+initName, f.run) {
 			return f.Init, "video/mp4"
 		}
 	}
@@ -202,9 +233,9 @@ func (h *HLS) playlist() []byte {
 			b = append(b, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		if changes || i == from {
-			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\""+initPath+"\"\n", h.kept[i].run)
+			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\""+initName+"\"\n", h.kept[i].run)
 		}
-		b = fmt.Appendf(b, "#EXTINF:%.3f,\n"+fragmentPath+"\n", h.kept[i].Length.Seconds(), h.first+i)
+		b = fmt.Appendf(b, "#EXTINF:%.3f,\n"+fragmentName+"\n", h.kept[i].Length.Seconds(), h.first+i)
 	}
 	if h.ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)

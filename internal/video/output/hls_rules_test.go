@@ -24,7 +24,7 @@ func TestTheHLSAddressListsAndKeepsEnoughOfSegmentsOfAnyLength(t *testing.T) {
 		_, head, _ := strings.Cut(string(body), "TARGETDURATION:")
 		fmt.Sscanf(head, "%d\n#EXT-X-MEDIA-SEQUENCE:%d", &target, &first)
 		listed := strings.Count(head, "EXTINF")
-		oldest, _ := h.find(fmt.Sprintf(fragmentPath, first-listed-1))
+		oldest, _ := h.find(fmt.Sprintf("/"+fragmentName, first-listed-1))
 		if target == 0 || time.Duration(listed)*length < time.Duration(3*target)*time.Second || oldest == nil {
 			t.Errorf("of %v, it lists %d with a target of %d, and has kept %q", length, listed, target, oldest)
 		}

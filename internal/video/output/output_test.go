@@ -127,7 +127,7 @@ func TestTheHLSAddressGivesAnotherHeaderWhenTheSoundChanges(t *testing.T) {
 		h.Add(media.Fragment{Init: fmt.Append(nil, "header ", n), Sound: media.SoundFormat{Rate: rate}}, stream.Group{})
 	}
 	list, _ := h.find(PlaylistPath)
-	if header, _ := h.find("/init-1.mp4"); string(header) != "header 2" || !bytes.Contains(list, []byte("/1.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"/init-1.mp4\"")) {
+	if header, _ := h.find("/init-1.mp4"); string(header) != "header 2" || !bytes.Contains(list, []byte("\n1.m4s\n#EXT-X-DISCONTINUITY\n#EXT-X-MAP:URI=\"init-1.mp4\"")) {
 		t.Errorf("the second header is %q, and the list:\n%s", header, list)
 	}
 }
@@ -177,7 +177,7 @@ func TestAPlaylistIsSeenToEndThoughTheNextBeginsAtOnce(t *testing.T) {
 	play(t, h.Add, 1, 1)
 	ended, _ := h.find(PlaylistPath)
 	play(t, h.Add, 1)
-	if next, _ := h.find(PlaylistPath); !bytes.HasSuffix(ended, []byte("/1.m4s\n#EXT-X-ENDLIST\n")) || bytes.Count(next, []byte("#EXTINF")) != 3 {
+	if next, _ := h.find(PlaylistPath); !bytes.HasSuffix(ended, []byte("\n1.m4s\n#EXT-X-ENDLIST\n")) || bytes.Count(next, []byte("#EXTINF")) != 3 {
 		t.Errorf("it was\n%sand then\n%s", ended, next)
 	}
 }
