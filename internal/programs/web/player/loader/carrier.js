@@ -54,7 +54,7 @@ export class Carrier {
   #largest = 0; #latest = 0; // sizes of files
   #list; #upload;
   #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
-  #run = { link: "", files: 0, rate: 0, segment: 0 }; // of the player's latest files
+  #run = { link: "", files: SETTLED, rate: 0, segment: 0 }; // of the player's latest files. It has had several before there is a peer
   #useful = { at: 0, received: 0 }; #parented = 0;
   #rest = FIRST_REST; #restUntil = 0;
   #unsampled = 0; #refusals = 0; #strays = STRAYS;
@@ -130,7 +130,7 @@ export class Carrier {
   /** @param {Found} found */
   #follow(found) {
     const { link, rate, segment } = found, { core } = this.#list;
-    this.#run = { link, rate, segment, files: link === this.#run.link ? this.#run.files + 1 : 1 };
+    this.#run = { link, rate, segment, files: link === (this.#run.link || link) ? this.#run.files + 1 : 1 };
     if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
     if (this.swarm) this.leave("joining");
     if (time() < this.#restUntil) return;
