@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/door"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/places"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/lineup"
@@ -20,16 +21,19 @@ const trackerPort = ":8082"
 type trackerCmd struct {
 	Link       string    `arg:"" help:"The stream's link, in quotes. The tracker also serves every other channel of that origin which lists it."`
 	UploadMbps float64   `default:"60" placeholder:"N" help:"This computer's upload (default: ${default})."`
+	Sites      string    `placeholder:"FILE" help:"The origin's CSV file of subnets and their sites, if it has one."`
+	Providers  string    `placeholder:"FILE" help:"Its .mmdb file of providers, likewise."`
 	Port       portFlags `embed:"" set:"port=:8082"`
 }
 
 func (c *trackerCmd) Run(ctx context.Context) error {
 	link, linkErr := streamlink.Parse(c.Link)
 	upload, uploadErr := bytesPerSecond("--upload-mbps", &c.UploadMbps)
-	if err := cmp.Or(linkErr, uploadErr); err != nil {
+	log := slog.New(slog.NewTextHandler(serverLog, nil))
+	known, placesErr := places.Open(c.Sites, c.Providers, log)
+	if err := cmp.Or(linkErr, uploadErr, placesErr); err != nil {
 		return err
 	}
-	log := slog.New(slog.NewTextHandler(serverLog, nil))
 	first, err := c.locate(ctx, link, log)
 	if err != nil {
 		return err
@@ -57,7 +61,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
-		return replica.Start(replica.Config{Link: own, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded, Reception: reception}, log), nil
+		return replica.Start(replica.Config{Link: own, Upload: upload, Addresses: self.own, Locate: self.locate, Crowded: gate.Crowded, Places: known, Reception: reception}, log), nil
 	}, log)
 	if err != nil {
 		return err

@@ -149,6 +149,9 @@ func (p *Pacer) WokenLate(late time.Duration) {
 	}
 }
 
+// Guess replaces the estimate, for a link of which something is known beforehand.
+func (p *Pacer) Guess(rate float64) { p.setRate(rate) }
+
 // SetFloor sets a rate below which no child's word can bring the estimate.
 func (p *Pacer) SetFloor(floor float64) { p.floor = floor }
 

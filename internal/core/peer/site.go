@@ -66,7 +66,10 @@ func (p *Peer) tendSite(now mesh.Time) {
 			v.Layers = stream.MaxLayers
 		}
 	}
-	p.site.Tick(now, v)
+	if p.site.Tick(now, v); p.site.Follows() != p.followed && p.window.IsOpen() {
+		p.followed = !p.followed
+		p.downlink.Reroute(now)
+	}
 	p.budget.Confine(p.site.OutsideLimit())
 }
 

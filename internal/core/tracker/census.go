@@ -39,6 +39,7 @@ type Census struct {
 	Unreached int                       // those of them who are queued or joining because the stream does not reach them
 	Joins     int64                     // through this tracker, since it started
 	Drawn     Drawn                     // bytes from the CDN, likewise
+	Kept      *Kept                     // nil unless some video has been reported
 
 	// Reports is how many fresh reports the figures below rest on. It is 0, and they are
 	// unknown, if most of the panel has fallen silent or nobody is past joining.
@@ -182,7 +183,7 @@ func (c *census) headsFrom(rank int) (heads int) {
 
 func (c *census) estimate(now mesh.Time) (out Census) {
 	c.review(now)
-	out.Drawn = c.drawn
+	out.Drawn, out.Kept = c.drawn, c.kept(now)
 	floor := c.floor(now)
 	var fresh int
 	var room float64

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
 
@@ -19,9 +20,12 @@ const (
 	// A host takes hostBytes a second to keep, with a return every hostAway. There are from leastHosts to mostHosts.
 	hostBytes, hostAway   = 600, time.Minute
 	leastHosts, mostHosts = 20, 500
-	// Handshakes with hosts may take meetingShare of the upload, and save up meetingBurst of that. Each host can answer some at once.
+	// Handshakes with hosts may take meetingShare of the upload, and save up meetingBurst of that. A host is sent one every meetingGap, with the same burst.
 	meetingShare = 0.02
 	meetingBurst = 10 * time.Second
+	meetingGap   = 125 * time.Millisecond
+	// While half of that is saved, a newcomer to a site that has mates is asked back within recallAfter, in case it has not met them.
+	recallAfter = 15 * time.Second
 	// A site takes the seat of one that has had under a seatMargin'th of its arrivals.
 	seatMargin = 2
 	// One whose host still has no mate after vainMeetings, and vainAfter the first, is a carrier's NAT or the like. It is left alone for vainFor.
@@ -38,8 +42,9 @@ type site struct {
 	leaves   mesh.Time   // when that hangs up, or Never
 	circle   wire.Circle // as it last said
 	arrivals int32
-	meetings int32     // since anyone there last had a mate
+	meetings int32     // since its host last had a mate
 	since    mesh.Time // the first of those
+	busy     mesh.Time // until when its host has had its part of them
 	vain     mesh.Time // until when
 }
 
@@ -67,8 +72,9 @@ func newSites(now mesh.Time, upload float64, rng *rand.Rand) sites {
 // welcome is what a site has for a visitor.
 type welcome struct {
 	mate  mesh.Addr
-	stay  bool // it is the host
-	apart bool // it is to be given no other viewer of its site as a contact
+	stay  bool          // it is the host
+	back  time.Duration // the longest that it may be away, or 0
+	apart bool          // it is to be given no other viewer of its site as a contact
 }
 
 // visit takes a Hello from a site. One who is on the panel stays anyway.
@@ -82,12 +88,27 @@ func (s *sites) visit(now mesh.Time, id uint64, from mesh.Addr, m *wire.Hello, o
 		return w
 	}
 	present := at.host != 0 && at.host != from && now < at.leaves
-	if present && (m.Circle == 0 || m.Circle != at.circle) && s.meetings.take(now) {
-		w.mate = at.meet(now)
+	if present && (m.Circle == 0 || m.Circle != at.circle) {
+		w = s.introduce(now, at, m.First)
 	}
-	w.apart = !m.Stranded && (w.mate != 0 || m.Circle != 0)
+	w.apart = !m.Stranded && m.Circle != 0
 	if m.Upload > 0 && (!present || at.leaves != mesh.Never) {
 		w.stay = s.appoint(now, id, from, m.Circle, onPanel)
+	}
+	if w.stay {
+		w.back = hostAway
+	}
+	return w
+}
+
+// introduce names the host of a site to a visitor that is not yet in its circle, as far as that can be afforded.
+func (s *sites) introduce(now mesh.Time, at *site, newcomer bool) (w welcome) {
+	if at.busy < now+meetingBurst && s.meetings.take(now) {
+		w.mate = at.meet(now)
+	}
+	if (newcomer || w.mate == 0) && at.circle != 0 && s.meetings.tokens > s.meetings.most/2 {
+		s.meetings.tokens -= returnBytes / contactBytes
+		w.back = recallAfter
 	}
 	return w
 }
@@ -109,7 +130,7 @@ func (at *site) note(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 	if m.First {
 		at.arrivals++
 	}
-	if m.Circle != 0 {
+	if m.Circle != 0 && (from == at.host || at.host == 0) {
 		at.meetings, at.vain = 0, 0
 	} else if from == at.host && at.meetings >= vainMeetings && now-at.since > vainAfter {
 		at.meetings, at.vain = 0, now+vainFor
@@ -117,6 +138,7 @@ func (at *site) note(now mesh.Time, from mesh.Addr, m *wire.Hello) {
 }
 
 func (at *site) meet(now mesh.Time) mesh.Addr {
+	at.busy = max(at.busy, now) + meetingGap
 	if at.meetings++; at.meetings == 1 {
 		at.since = now
 	}
@@ -188,15 +210,15 @@ func (p *panel) label(kind, id uint64) wire.Label {
 	return wire.Label(wire.Digest(p.Key[:], kind, id) | 1)
 }
 
-// locate finds where a visitor is, and returns what to tell it, and whether it is to stay.
-func (t *Tracker) locate(now mesh.Time, v *visitor, m *wire.Hello, onPanel bool) (_ wire.Whereabouts, stay bool) {
+// locate finds where a visitor is, and returns what to tell it, and what its site has for it.
+func (t *Tracker) locate(now mesh.Time, v *visitor, m *wire.Hello, onPanel bool) (wire.Whereabouts, welcome) {
 	if t.placeOf == nil || t.panel.Cutoff == wire.Ranks { // a lone tracker may have yet to hear of the key
-		return wire.Whereabouts{}, false
+		return wire.Whereabouts{}, welcome{}
 	}
 	v.place = t.placeOf(v.addr)
 	w := t.sites.visit(now, v.place.Site, v.addr, m, onPanel)
 	v.apart = w.apart
-	return wire.Whereabouts{Site: t.panel.label(siteKind, v.place.Site), Provider: t.panel.label(providerKind, v.place.Provider), Mate: w.mate}, w.stay
+	return wire.Whereabouts{Site: t.panel.label(siteKind, v.place.Site), Provider: t.panel.label(providerKind, v.place.Provider), Mate: w.mate}, w
 }
 
 // inProvider returns the visitor as [directory.providers] holds it.
@@ -218,4 +240,30 @@ func (d *directory) drawNear(now mesh.Time, to visitor, try int) visitor {
 // nearer reports whether v is in a viewer's provider, and another is not.
 func (v visitor) nearer(other, to visitor) bool {
 	return to.place.Provider != 0 && v.place.Provider == to.place.Provider && other.place.Provider != to.place.Provider
+}
+
+// Kept is the shares of the video that viewers have lately received which never left their sites, and which never left their sites or their providers.
+type Kept struct{ Site, Provider float64 }
+
+// kept goes by the panel's latest experiences.
+func (c *census) kept(now mesh.Time) *Kept {
+	var k Kept
+	var all float64
+	floor, most := c.floor(now), mostDrawn*c.format.Rate(stream.MaxLayers)
+	for i := range c.seats.values {
+		s := &c.seats.values[i]
+		var bytes float64
+		for _, n := range s.told.Bytes {
+			bytes += float64(n)
+		}
+		if bytes > 0 && s.rank >= floor && now-s.toldAt <= freshFor {
+			rate := min(bytes/max(s.told.Span, time.Second).Seconds(), most)
+			site, provider := s.told.Inside.Kept(rate * float64(s.told.Bytes[wire.ByViewers]) / bytes)
+			k.Site, k.Provider, all = k.Site+site, k.Provider+provider, all+rate
+		}
+	}
+	if all == 0 {
+		return nil
+	}
+	return &Kept{k.Site / all, k.Provider / all}
 }

@@ -60,6 +60,15 @@ type Experience struct {
 	Replayed     time.Duration                   // behind live
 	Watched      [stream.MaxLayers]time.Duration // live, at the base, at two layers, and so on
 	Bytes        [Carriers]int64
+	Inside       Inside
+}
+
+// Inside is the parts of the bytes from viewers that came from the viewer's own site, and from the rest of its provider.
+type Inside struct{ Site, Provider float64 }
+
+// Kept returns how many of some bytes from viewers stayed inside the site, and how many inside the site or the provider.
+func (in Inside) Kept(fromViewers float64) (site, provider float64) {
+	return in.Site * fromViewers, min(in.Site+in.Provider, 1) * fromViewers
 }
 
 func (e *Experience) times() []*time.Duration {
@@ -81,7 +90,7 @@ func (e Experience) append(b []byte) []byte {
 	for _, n := range e.Bytes {
 		b = binary.AppendUvarint(b, uint64(min(max(n+500, 0)/1000, mostKilobytes)))
 	}
-	return b
+	return append(b, fractionByte(e.Inside.Site), fractionByte(e.Inside.Provider))
 }
 
 func (r *reader) experience() Experience {
@@ -101,5 +110,6 @@ func (r *reader) experience() Experience {
 	for i := range e.Bytes {
 		e.Bytes[i] = upto(mostKilobytes) * 1000
 	}
+	e.Inside = Inside{r.fraction(), r.fraction()}
 	return e
 }

@@ -122,7 +122,7 @@ func (h *home) browse(address string, at time.Time) *browser {
 		strings.Fields(`chromium --headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking --disable-component-update
 			--no-proxy-server --mute-audio --autoplay-policy=no-user-gesture-required --window-size=400,300 --enable-logging=stderr --remote-debugging-port=0`),
 		[]string{"--user-data-dir=" + profile, "file://" + lobby})...)
-	b := new(browser)
+	b := &browser{viewer: viewer{process: p}}
 	go func() {
 		for p.stdout.Scan() {
 			var s sight

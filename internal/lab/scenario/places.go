@@ -16,11 +16,11 @@ import (
 
 // Places is some sites or some providers, which differ only in size.
 type Places struct {
-	Share   float64 `toml:"share"`             // of the viewers that they may hold
-	Class   string  `toml:"class,omitempty"`   // of those viewers; any if empty
-	Count   int     `toml:"count,omitempty"`   // 1 if zero
-	Falloff float64 `toml:"falloff,omitempty"` // the k'th holds k to this power fewer than the first
-	RTTMs   Range   `toml:"rtt_ms"`            // inside each
+	Share   float64  `toml:"share"`             // of the viewers that they may hold
+	Classes []string `toml:"classes,omitempty"` // of those viewers; any if empty
+	Count   int      `toml:"count,omitempty"`   // 1 if zero
+	Falloff float64  `toml:"falloff,omitempty"` // the k'th holds k to this power fewer than the first
+	RTTMs   Range    `toml:"rtt_ms"`            // inside each
 
 	UploadMbps   float64 `toml:"upload_mbps,omitempty"` // of each one's line; no limit if zero
 	DownloadMbps float64 `toml:"download_mbps,omitempty"`
@@ -88,7 +88,7 @@ func (a *atlas) draw(class string, lot float64) int {
 	before := 0
 	for i, t := range a.tables {
 		sums := a.weights[i]
-		if t.Class == "" || t.Class == class {
+		if len(t.Classes) == 0 || slices.Contains(t.Classes, class) {
 			if lot < t.Share {
 				return before + 1 + min(sort.SearchFloat64s(sums, lot/t.Share*sums[len(sums)-1]), len(sums)-1)
 			}
@@ -133,7 +133,9 @@ func (c *checker) places(s *Scenario, kind string, tables []Places, classes []st
 		c.table = fmt.Sprintf("[[%s]] %d: ", kind, i+1)
 		c.that(s.Network.Wire == WebRTC, `only the WebRTC wire has shared lines; set wire = "webrtc" in [network]`)
 		c.within("share", t.Share, 0, 1)
-		c.that(t.Class == "" || slices.Contains(classes, t.Class), "class is %q; use one of %q", t.Class, classes)
+		for _, class := range t.Classes {
+			oneOf(c, "one of classes", class, classes...)
+		}
 		c.within("count", float64(t.Count), 0, maxViewers)
 		c.within("falloff", t.Falloff, 0, 10)
 		c.pair("rtt_ms", t.RTTMs, 0, 60_000)

@@ -30,10 +30,11 @@ type Diary struct {
 	accounted       mesh.Time     // until when each moment has been counted
 	silence         time.Duration // that has been counted since the last picture, and that no skip has yet explained
 
-	page    wire.Experience // so far
-	opened  mesh.Time       // when that began
-	counted [wire.Carriers]int64
-	served  int64
+	page                   wire.Experience // so far
+	opened                 mesh.Time       // when that began
+	counted                [wire.Carriers]int64
+	served                 int64
+	fromSite, fromProvider int64
 
 	sent     wire.Experience // that is yet to be answered
 	previous wire.Experience // the last that was
@@ -150,6 +151,9 @@ func (d *Diary) turnPage(now mesh.Time, s peer.Stats) {
 	for by, n := range received {
 		d.page.Bytes[by] += n - d.counted[by]
 	}
+	all := max(float64(d.page.Bytes[wire.ByViewers]), 1)
+	d.page.Inside = wire.Inside{Site: float64(s.FromSite-d.fromSite) / all, Provider: float64(s.FromProvider-d.fromProvider) / all}
+	d.fromSite, d.fromProvider = s.FromSite, s.FromProvider
 	d.number = max(d.number+1, 1)
 	d.page.Number, d.page.Kind, d.page.Span = d.number, Kind(d.device, d.network, route), now-d.opened
 	d.sent, d.page, d.opened, d.counted, d.served = d.page, wire.Experience{}, now, received, s.ServedBytes

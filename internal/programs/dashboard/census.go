@@ -34,3 +34,13 @@ func (d *Dashboard) census(now time.Time) (c tracker.Census, waiting bool) {
 	}
 	return d.latest.Census, waiting
 }
+
+// takeShares takes those that a census knows.
+func (p *point) takeShares(c tracker.Census) {
+	if c.Reports > 0 {
+		p.Spare = new(c.Spare)
+	}
+	if c.Kept != nil {
+		p.InSite, p.InProvider = &c.Kept.Site, &c.Kept.Provider
+	}
+}

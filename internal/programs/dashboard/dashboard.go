@@ -116,7 +116,9 @@ type point struct {
 	Upload      float64  `json:"upload"`  // of all members
 	RelayUpload float64  `json:"relay_upload"`
 	CDNUpload   float64  `json:"cdn_upload"`
-	Saved       *float64 `json:"saved"` // the share of Watched, which is negative if the servers sent more
+	Saved       *float64 `json:"saved"`       // the share of Watched, which is negative if the servers sent more
+	InSite      *float64 `json:"in_site"`     // the share of the video received that never left its site,
+	InProvider  *float64 `json:"in_provider"` // or its site or provider
 
 	own           float64       // this member's upload
 	drawn         float64       // bytes from the CDN, since the last point
@@ -254,9 +256,7 @@ func (d *Dashboard) Record(s Snapshot) {
 	p.audience = count(census, reports, s.Format)
 	p.picture = p.meanPicture(d.layout(s))
 	p.Televisions, p.Children, p.Upload = hls > 0, s.Children, p.own
-	if census.Reports > 0 {
-		p.Spare = new(census.Spare)
-	}
+	p.takeShares(census)
 	members := d.members(now, p.own)
 	for _, m := range members {
 		if m.Address != s.Self {

@@ -81,6 +81,10 @@ func (d *Dashboard) collect(out chan<- prometheus.Metric) {
 	}
 	one(gauge, "watched_bytes_per_second", "What servers would send to give every viewer the one rendition that it shows.", p.Watched)
 	one(counter, "saved_bytes_total", "Bytes watched that no origin, relay or CDN had to send.", d.savedTotal())
+	if p.InSite != nil {
+		one(gauge, "kept_in_site_ratio", "The share of the video that viewers receive which comes from their own sites.", *p.InSite)
+		one(gauge, "kept_in_provider_ratio", "The same, from their own sites or providers.", *p.InProvider)
+	}
 	one(counter, "cdn_base_bytes_total", "Bytes of the base and of manifests that viewers say they have taken from the CDN.", c.Drawn.Base)
 	one(counter, "cdn_upper_bytes_total", "The same, of the other layers.", c.Drawn.Upper)
 	one(counter, "joins_total", "Viewers that have joined through this tracker.", float64(c.Joins))

@@ -163,7 +163,7 @@ func checkOwners(cfg settings.Config, ownerOf func(path string) (user uint32, kn
 	grants := func(path string, mode, right fs.FileMode) bool {
 		return mode&right != 0 || mode&(right<<3) != 0 && inGroup(user, path)
 	}
-	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey}
+	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey, cfg.Sites, cfg.Providers}
 	current, _ := os.ReadFile(filepath.Join(dir, "current")) // with none, the origin begins a broadcast in a new folder
 	own := "broadcasts/" + strings.TrimSpace(string(current))
 	for _, pattern := range []string{"*.key", "*.token", "current", "used", "lock", "acme", "acme/*", "acme/*/*", "archive", "summaries", "broadcasts", own, own + "/*"} {

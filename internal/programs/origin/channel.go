@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/ledger/group"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/places"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
@@ -46,6 +47,7 @@ type house struct {
 	members *group.Port // or nil
 	udp     direct.Own
 	crowded func() bool // the public port is
+	places  *places.Map
 	lodgers *lodgers
 	parent  *parent // if it is the swarm of another's track
 
@@ -153,7 +155,7 @@ func (c *Channel) assemble(o Options) {
 	c.tally.Showings = c.showings
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
-		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded,
+		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded, Places: c.house.places,
 		Connections: seeding.ConnectionsIn(c.folder),
 		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.testify, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
 	}, c.seat)

@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/ledger/upgrade"
+	"layermesh/internal/network/places"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/settings"
@@ -20,6 +21,9 @@ import (
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
 func Check(cfg settings.Config) (saved Saved, err error) {
 	if err := cmp.Or(cfg.Validate(), checkSecret(cfg, false)); err != nil {
+		return saved, err
+	}
+	if _, err := places.Load(cfg.Sites, cfg.Providers); err != nil {
 		return saved, err
 	}
 	c := &Channel{cfg: cfg.Resolved(), folder: folder.Peek(cfg.Data)}

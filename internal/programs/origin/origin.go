@@ -19,6 +19,7 @@ import (
 	"layermesh/internal/ledger/group"
 	"layermesh/internal/network/host"
 	"layermesh/internal/network/httpd"
+	"layermesh/internal/network/places"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
@@ -56,6 +57,7 @@ type Server struct {
 	public, admin *port.Port
 	members       *group.Port // or nil
 	stack         *rtc.Stack
+	places        *places.Map
 	lent          budget.Port
 	slots         []*slot // in the order of the settings
 	lodgers       lodgers
@@ -83,6 +85,9 @@ func (s *Server) start(ctx context.Context, o Options) error {
 	}
 	secure, manager, err := s.certificate()
 	if err != nil {
+		return err
+	}
+	if s.places, err = places.Open(s.cfg.Sites, s.cfg.Providers, s.log); err != nil {
 		return err
 	}
 	if err := s.openPorts(secure); err != nil {
@@ -153,7 +158,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
-	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, lodgers: &s.lodgers}
+	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, places: s.places, lodgers: &s.lodgers}
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())

@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/objects"
 	"layermesh/internal/network/objectserver"
+	"layermesh/internal/network/places"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
@@ -53,6 +54,7 @@ type Config struct {
 	Locate    transport.Locator
 	// Crowded is as in [tracker.Config].
 	Crowded func() bool
+	Places  *places.Map // or nil
 	// Reception, if set, takes visits at its UDP port, once an origin has given it a certificate.
 	Reception *rtc.Reception
 }
@@ -70,8 +72,8 @@ func Start(c Config, log *slog.Logger) *Replica {
 		if c.Reception != nil {
 			r.board.Entrusted = func(secret []byte) { c.Reception.Host(c.Link.Stream.Tag(), secret, r.board) }
 		}
-		r.board.HelloRate = tracker.HelloRate(upload)
-		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, Crowded: c.Crowded}, r.board, node.Rand())
+		r.board.HelloRate, r.board.Places = tracker.HelloRate(upload), c.Places.Of
+		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, PlaceOf: r.board.PlaceOf, Crowded: c.Crowded}, r.board, node.Rand())
 		r.machine.Posted = func(now mesh.Time, b stream.Bulletin) {
 			r.site.Follow(now, b)
 			if b.Topic == stream.Servers { // for an origin that has lost its disk

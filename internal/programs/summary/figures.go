@@ -26,12 +26,14 @@ const (
 
 // figures is the sums for some viewers. Times are in seconds.
 type figures struct {
-	Watched  [stream.MaxLayers]float64 `json:"watched"`
-	Shown    float64                   `json:"shown,omitzero"` // the bytes of the pictures in that time
-	Replayed float64                   `json:"replayed,omitzero"`
-	Dark     float64                   `json:"dark,omitzero"`
-	Bytes    [wire.Carriers]float64    `json:"bytes"`
-	Starts   map[int]float64           `json:"starts,omitzero"` // viewers, by the bin of their wait for a first picture
+	Watched    [stream.MaxLayers]float64 `json:"watched"`
+	Shown      float64                   `json:"shown,omitzero"` // the bytes of the pictures in that time
+	Replayed   float64                   `json:"replayed,omitzero"`
+	Dark       float64                   `json:"dark,omitzero"`
+	Bytes      [wire.Carriers]float64    `json:"bytes"`
+	InSite     float64                   `json:"in_site,omitzero"`     // of those from viewers
+	InProvider float64                   `json:"in_provider,omitzero"` // likewise, with those
+	Starts     map[int]float64           `json:"starts,omitzero"`      // viewers, by the bin of their wait for a first picture
 }
 
 func binOf(wait time.Duration) int {
@@ -51,6 +53,8 @@ func (f *figures) add(other figures, times float64) {
 		}
 		f.Starts[bin] = max(f.Starts[bin]+times*viewers, 0)
 	}
+	grow(&f.InSite, times*other.InSite)
+	grow(&f.InProvider, times*other.InProvider)
 	grow(&f.Shown, times*other.Shown)
 	grow(&f.Replayed, times*other.Replayed)
 	grow(&f.Dark, times*other.Dark)
@@ -82,6 +86,7 @@ func believed(e wire.Experience, format stream.Format) figures {
 	for by, n := range e.Bytes {
 		f.Bytes[by] = min(float64(n), mostFetched*format.Rate(stream.MaxLayers)*(e.Span+format.Delay).Seconds())
 	}
+	f.InSite, f.InProvider = e.Inside.Kept(f.Bytes[wire.ByViewers])
 	if e.FirstPicture > 0 {
 		f.Starts = map[int]float64{binOf(e.FirstPicture): 1}
 	}

@@ -55,6 +55,9 @@ type Viewers struct {
 	MinutesDark     float64   `json:"minutes_without_picture"`
 	FirstPicture    Waits     `json:"first_picture"`
 	Bytes           Carried   `json:"bytes"`
+	// BytesInSite is those that came from viewers in the same site, and BytesInProvider those from the same site or provider.
+	BytesInSite     float64 `json:"bytes_in_site"`
+	BytesInProvider float64 `json:"bytes_in_provider"`
 	// ShownKbps is the mean rate of the pictures that were shown, and CarriedKbps that of all the video that was received for them.
 	ShownKbps   float64 `json:"shown_kbps"`
 	CarriedKbps float64 `json:"carried_kbps"`
@@ -223,6 +226,7 @@ func (t totals) viewers(kind string, groups ...string) Viewers {
 		Kind: kind, Minutes: (sum(f.Watched[:]) + f.Replayed) / 60, MinutesReplayed: f.Replayed / 60, MinutesDark: f.Dark / 60, FirstPicture: waits(f.Starts),
 		Bytes: Carried{f.Bytes[wire.ByViewers] - relayed, f.Bytes[wire.ByOrigin], f.Bytes[wire.ByRelays] + relayed, f.Bytes[wire.ByCDN]},
 	}
+	v.BytesInSite, v.BytesInProvider = f.InSite, f.InProvider
 	v.BytesSaved = f.worth(t.ladder) - v.Bytes.served()
 	v.ShownKbps, v.CarriedKbps = f.kbps(f.worth(t.ladder)), f.kbps(v.Bytes.all())
 	for j := range t.ladder {

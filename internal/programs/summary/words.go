@@ -68,7 +68,7 @@ func (s Summary) findings() []string {
 				parts = append(parts, fmt.Sprintf("%s from %s", Percent(c.Share), strings.ToLower(c.Name[:1])+c.Name[1:]))
 			}
 		}
-		said = append(said, fmt.Sprintf("They received %s of video: %s.", size(s.Bytes.all()), listed(parts)), s.saving())
+		said = append(said, fmt.Sprintf("They received %s of video: %s.", size(s.Bytes.all()), listed(parts)), s.saving()+s.kept())
 	}
 	return said
 }
@@ -79,6 +79,18 @@ func (v Viewers) saving() string {
 		return fmt.Sprintf("No bandwidth was saved: the servers sent %s more than the pictures that were watched.", size(-v.BytesSaved))
 	}
 	return fmt.Sprintf("That saved the servers %s, which is %s of the pictures that were watched.", size(v.BytesSaved), v.savedShare())
+}
+
+// kept returns a sentence on the video that stayed near, after a space, if any did.
+func (v Viewers) kept() string {
+	switch site, provider := v.BytesInSite/v.Bytes.all(), v.BytesInProvider/v.Bytes.all(); {
+	case v.BytesInProvider == 0:
+		return ""
+	case v.BytesInProvider == v.BytesInSite:
+		return fmt.Sprintf(" %s of the video never left its viewers' own offices or homes.", Percent(site))
+	default:
+		return fmt.Sprintf(" %s of the video never left its viewers' providers, and %s never left their own offices or homes.", Percent(provider), Percent(site))
+	}
 }
 
 // savedShare writes the share of what was watched that the servers did not send, which is negative for a loss.

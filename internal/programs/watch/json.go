@@ -77,13 +77,17 @@ type StatusLine struct {
 	Aim          int    `json:"aim"`
 	Parents      int    `json:"parents"`
 	Children     int    `json:"children"`
-	UploadKbps   int    `json:"upload_kbps"`   // what the uplink is thought to carry
-	OverheadKbps int    `json:"overhead_kbps"` // the part of that which is not video
-	DownloadKbps int    `json:"download_kbps"` // as estimated; 0 if no limit has been met
+	Mates        int    `json:"mates"`             // in its site, beside those
+	Follows      bool   `json:"follows,omitempty"` // another viewer fetches from outside for it
+	UploadKbps   int    `json:"upload_kbps"`       // what the uplink is thought to carry
+	OverheadKbps int    `json:"overhead_kbps"`     // the part of that which is not video
+	DownloadKbps int    `json:"download_kbps"`     // as estimated; 0 if no limit has been met
 	Played       int    `json:"played"`
 	Skipped      int    `json:"skipped"`
 	FromOrigin   int64  `json:"from_origin_bytes"`
 	FromPeers    int64  `json:"from_peers_bytes"`
+	FromSite     int64  `json:"from_site_bytes"`     // of those from peers
+	FromProvider int64  `json:"from_provider_bytes"` // likewise, but for its site
 	FromCDN      int64  `json:"from_cdn_bytes"`
 	Served       int64  `json:"served_bytes"`
 
@@ -160,6 +164,7 @@ func (j *jsonLines) Status(at mesh.Time, s Status) error {
 		DownloadKbps: int(s.Download / mesh.Kbps), Relay: s.Relay,
 		Changes: named[status.Reason](s.Changes[:]), Partings: named[neighbours.Cause](s.Partings[:]),
 		Played: s.Played, Skipped: s.Skipped, FromOrigin: s.FromOrigin, FromPeers: s.FromPeers, FromCDN: s.FromCDN, Served: s.ServedBytes,
+		FromSite: s.FromSite, FromProvider: s.FromProvider, Mates: s.Site.Mates, Follows: s.Site.Follows,
 	}})
 }
 

@@ -14,6 +14,8 @@ import (
 const (
 	// The mesh has until upperAge to bring the layers that the viewer aims for.
 	upperAge = 0.85
+	// One that fetches for a site waits only until leadAge, so that its mates can have them from it.
+	leadAge = 0.7
 	// Parents are asked for no more of those for drainAge before that, so that what they have yet to send is not bought too.
 	drainAge = 0.08
 	// The layers beyond its aim are fetched from beyondAge, when the aim for that segment has settled.
@@ -24,6 +26,13 @@ const (
 	// A layer is priced at priceMargin times its rate, since some segments are over that.
 	priceMargin = 1.1
 )
+
+func (v Viewer) upperAge() float64 {
+	if v.Leads {
+		return leadAge
+	}
+	return upperAge
+}
 
 // aim returns how many layers of a segment are being asked of the mesh, or 1 if none are.
 func (p *Parent) aim(v Viewer, seq uint32) int {
@@ -173,7 +182,7 @@ func (p *Parent) claim(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
 		return 0
 	}
 	blocks := p.Coming(slot.Seq)
-	if p.Clock.Age(now, slot.Manifest) >= upperAge-drainAge {
+	if p.Clock.Age(now, slot.Manifest) >= v.upperAge()-drainAge {
 		if _, paid := p.goal(v, slot); float64(slot.Bytes(slot.Upto(paid)&^slot.Have)) <= p.purse.bytes {
 			blocks |= slot.Upto(paid)
 		}

@@ -19,6 +19,8 @@ const (
 	// At each review a viewer wants farRise more of them if their supply is over poorer times its own, and farFall fewer if it is not.
 	poorer           = 1.15
 	farRise, farFall = 0.25, 0.1
+	// A far parent is always worth keeping if its share is farMargin times a near one's. Shares in one provider seldom differ so much.
+	farMargin = 2
 	// One that has the wrong mix asks for addresses every askEvery.
 	askEvery = 2 * time.Second
 	// namedFar is how many far neighbours are named to a near one.
@@ -30,10 +32,11 @@ const (
 // provider is what a viewer knows of who is in its own.
 type provider struct {
 	*Config
-	label wire.Label
-	near  []mesh.Addr // nodes that it is connected to, or lately was
-	extra float64     // far parents that it wants, beyond leastFar
-	asked mesh.Time
+	label     wire.Label
+	near      []mesh.Addr // nodes that it is connected to, or lately was
+	extra     float64     // far parents that it wants, beyond leastFar
+	nearShare float64     // that is usual among the near ones
+	asked     mesh.Time
 }
 
 func (p *provider) relabel(label wire.Label) {
@@ -98,9 +101,35 @@ func (p *provider) far() (set parents.Set) {
 	return set &^ p.Parents.Near()
 }
 
+// rich returns those of them that are worth their distance.
+func (p *provider) rich() (set parents.Set) {
+	for i := range (p.far() & p.Parents.Trusted()).All() {
+		if p.outweighs(p.Parents.At(i).Report().Share) {
+			set |= parents.Only(i)
+		}
+	}
+	return set
+}
+
+func (p *provider) outweighs(share float64) bool {
+	return p.nearShare > 0 && share > farMargin*p.nearShare
+}
+
 // excess returns how many more far parents the viewer has than it wants.
 func (p *provider) excess() int {
-	return p.far().Len() - min(leastFar+int(p.extra), p.Parents.Wanted())
+	if p.Parents.Near() == 0 {
+		return p.far().Len() - leastFar
+	}
+	return p.far().Len() - max(min(leastFar+int(p.extra), p.Parents.Wanted()), p.rich().Len())
+}
+
+// abroad reports whether the viewer's own share would be worth its distance to those outside its provider, and returns the usual one to go by if so.
+func (p *provider) abroad(own float64) (usual float64, poor bool) {
+	if p.Parents.Near() == 0 {
+		return 0, false
+	}
+	share := p.Parents.Median(p.far(), func(r wire.Report) float64 { return r.Share })
+	return farMargin * share / unevenness, share > 0 && own > farMargin*share
 }
 
 // spared returns the parents that are on the side of which the viewer has none too many.
@@ -109,17 +138,17 @@ func (p *provider) spared() parents.Set {
 	case p.Parents.Near() == 0:
 		return 0
 	case p.excess() > 0:
-		return p.Parents.Near()
+		return p.Parents.Near() | p.rich()
 	}
 	return p.far()
 }
 
 // rivals returns the parents that an inviter may take the place of, and whether it is wanted in any case.
-func (p *provider) rivals(inviter mesh.Addr) (set parents.Set, wanted bool) {
+func (p *provider) rivals(inviter mesh.Addr, share float64) (set parents.Set, wanted bool) {
 	switch {
 	case p.has(inviter):
 		return ^p.spared(), p.excess() > 0
-	case p.Parents.Near() == 0:
+	case p.Parents.Near() == 0, p.outweighs(share):
 		return ^parents.Set(0), false
 	}
 	return p.far(), p.excess() < 0
@@ -131,13 +160,10 @@ func (p *provider) review(s *Situation, dialling func(mesh.Addr) bool) {
 	if p.Parents.Near() == 0 || s.Supply == 0 {
 		return
 	}
-	var supplies []float64
-	for i := range (p.far() & p.Parents.Trusted()).All() {
-		supplies = append(supplies, p.Parents.At(i).Report().Supply)
-	}
-	slices.Sort(supplies)
-	// Of two it takes the lower. A tight mesh has no margin to spend on being near.
-	richer := len(supplies) > 0 && min(supplies[(len(supplies)-1)/2], poorer*poorer*s.Format.Rate(stream.MaxLayers)) > poorer*s.Supply
+	p.nearShare = p.Parents.Median(p.Parents.Near(), func(r wire.Report) float64 { return r.Share })
+	abroad := p.Parents.Median(p.far(), func(r wire.Report) float64 { return r.Supply })
+	// More than the stream is of no use. A tight mesh has no margin to spend on being near.
+	richer := min(abroad, poorer*poorer*s.Format.Rate(stream.MaxLayers)) > poorer*s.Supply
 	if richer || !s.Room.Roomy() {
 		p.extra = min(p.extra+farRise, float64(p.Parents.Wanted()))
 	} else {

@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/wire"
 )
 
 // AddMate is Add, for a mate.
@@ -52,3 +53,13 @@ func (t *Table) Bring(i int) { t.near |= Only(i) }
 
 // Near returns the set of those.
 func (t *Table) Near() Set { return t.near }
+
+// Median returns that of a figure in the reports of some parents, as far as they are watching, or 0.
+func (t *Table) Median(of Set, figure func(wire.Report) float64) float64 {
+	return t.median(func(q *Parent) float64 {
+		if q.Queued() || !of.Has(t.Index(q.addr)) {
+			return 0
+		}
+		return figure(q.report)
+	})
+}

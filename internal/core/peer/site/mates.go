@@ -28,7 +28,10 @@ const (
 	mostNames, mostResting = 12, 64
 	// A mate that says nothing for silence has gone. One that shares nothing speaks less often.
 	silence, leafSilence = 2 * time.Second, 6 * time.Second
-	reviewEvery          = 500 * time.Millisecond
+	// It pays to acknowledge each beat, so it is sent them leafBeat apart. It passes nothing on, so leafMates are enough for it.
+	leafBeat    = 450 * time.Millisecond
+	leafMates   = 2
+	reviewEvery = 500 * time.Millisecond
 )
 
 // name is a viewer of the site, and who can relay a handshake to it.
@@ -68,12 +71,12 @@ type resting struct {
 
 // mates is whom a viewer knows in its site.
 type mates struct {
-	all      []mate
-	calls    []call
-	names    []name // newest last
-	resting  []resting
-	reviewed mesh.Time
-	aloof    mesh.Time // until when it has none, since they have failed it
+	all                  []mate
+	calls                []call
+	names                []name // newest last
+	resting              []resting
+	reviewed, toldLeaves mesh.Time
+	aloof                mesh.Time // until when it has none, since they have failed it
 }
 
 func (m *mates) find(addr mesh.Addr) *mate {
@@ -109,8 +112,8 @@ func (m *mates) hearOf(n name) {
 }
 
 // next takes the newest name that is worth a call, if there is one.
-func (m *mates) next(now mesh.Time) (n name, ok bool) {
-	short := m.count(true)+len(m.calls) < wantedMates
+func (m *mates) next(now mesh.Time, wanted int) (n name, ok bool) {
+	short := m.count(true)+len(m.calls) < wanted
 	for i, n := range slices.Backward(m.names) {
 		if (short || n.foreign && !slices.ContainsFunc(m.calls, func(c call) bool { return c.foreign && c.probes < 2 })) && m.find(n.addr) == nil && m.call(n.addr) == nil && !m.rests(now, n) {
 			m.names = slices.Delete(m.names, i, i+1)
@@ -156,6 +159,15 @@ func (m *mates) reviewDue(now mesh.Time) bool {
 	return due
 }
 
+// leavesDue reports whether those that share nothing are to be sent a beat, and if so takes that to be done.
+func (m *mates) leavesDue(now mesh.Time) bool {
+	due := now-m.toldLeaves >= leafBeat
+	if due {
+		m.toldLeaves = now
+	}
+	return due
+}
+
 func (m *mates) keepAloof(until mesh.Time) { m.aloof, m.names = until, nil }
 
 // Has reports whether a node is a mate, or is being called on to be one.
@@ -163,10 +175,17 @@ func (s *Site) Has(addr mesh.Addr) bool {
 	return s.mates.find(addr) != nil || s.mates.call(addr) != nil
 }
 
+func (s *Site) wanted() int {
+	if s.shares() {
+		return wantedMates
+	}
+	return leafMates
+}
+
 // seek calls on viewers while there are too few mates.
 func (s *Site) seek(now mesh.Time) {
 	for len(s.mates.calls) < mostCalls && now >= s.mates.aloof {
-		n, ok := s.mates.next(now)
+		n, ok := s.mates.next(now, s.wanted())
 		if !ok {
 			return
 		}
@@ -241,7 +260,7 @@ func (s *Site) onAnswer(now mesh.Time, c *call, m *wire.Mate) {
 	addr, foreign := c.addr, m.Lead.Addr != s.lead.current.Addr
 	s.learn(addr, m, foreign)
 	switch trip := c.answered(now); {
-	case m.Word != wire.Echo || !s.welcomes(addr, m) || !foreign && s.mates.count(true) >= wantedMates:
+	case m.Word != wire.Echo || !s.welcomes(addr, m) || !foreign && s.mates.count(true) >= s.wanted():
 		s.part(now, addr)
 	case trip <= shortTrip: // or it may only be busy, and is probed again
 		s.say(addr, wire.Join)
@@ -299,8 +318,9 @@ func (s *Site) onBeat(now mesh.Time, from mesh.Addr, m *wire.Mate) {
 
 // beat tells the mates of the lead, but for the one who has just said so.
 func (s *Site) beat(now mesh.Time, but mesh.Addr) {
+	leaves := s.mates.leavesDue(now)
 	for _, m := range s.mates.all {
-		if m.addr != but && (s.shares() || but == 0) {
+		if m.addr != but && (s.shares() || but == 0) && (m.shares || leaves) {
 			s.say(m.addr, wire.Beat)
 		}
 	}

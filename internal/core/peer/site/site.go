@@ -7,6 +7,7 @@ package site
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
@@ -17,7 +18,10 @@ import (
 
 const (
 	// The way to a mate is taken to carry firstRate, until that is measured.
-	firstRate = 20 * mesh.Mbps
+	firstRate = 10 * mesh.Mbps
+	// One that has carried less than the stream, and less than localRate, for slowFor is not local. The viewer then leaves its mates.
+	localRate = 5 * mesh.Mbps
+	slowFor   = 2 * time.Second
 	// A viewer with mates that has set a limit gives them insideShare of it, and others outsideShare. The rest is for headers.
 	insideShare, outsideShare = 0.6, 0.3
 	// With crowd mates or more, a lead sends outsiders no more than exportCopies of the stream. That pays for what the site takes, with a margin.
@@ -64,7 +68,8 @@ type Site struct {
 
 	uplink *serving.Uplink // nil until there has been a mate, as is server
 	server *serving.Server
-	limit  float64 // of that uplink
+	limit  float64   // of that uplink
+	quick  mesh.Time // when that last seemed to be a local network
 	buffer []byte
 }
 
@@ -114,18 +119,31 @@ func (s *Site) tend(now mesh.Time) {
 		s.uplink.Review(now)
 		s.server.Review(now, func(mesh.Addr) {})
 	}
+	if s.slow(now) {
+		s.Leave(now, s.lead.depart())
+	}
 	rate := s.uplink.Goodput()
 	s.server.SetReport(wire.Report{Upload: rate, Share: rate / float64(max(s.server.Taking(), 1)), Aim: max(s.viewer.Layers, 1)})
 	s.server.Advertise(now)
 }
 
-// open readies the server, for a first mate.
+// slow reports whether the way to the mates has proved to be no local network, but the viewer's own uplink.
+func (s *Site) slow(now mesh.Time) bool {
+	rate := s.uplink.Rate()
+	if len(s.mates.all) == 0 || rate >= min(localRate, s.viewer.Format.Rate(stream.MaxLayers)) || s.limit > 0 && rate >= s.limit/2 {
+		s.quick = now
+	}
+	return now-s.quick > slowFor
+}
+
+// open readies the server, and forgets what earlier mates showed of the way to them.
 func (s *Site) open(now mesh.Time) {
 	if s.server == nil {
 		s.uplink = serving.NewUplink(now, s.cfg.Network, nil, 0)
-		s.uplink.SetFloor(firstRate)
-		s.uplink.SetFloor(0)
 		s.server = s.cfg.Outside.Beside(s.uplink)
+	}
+	if len(s.mates.all) == 0 {
+		s.uplink.Guess(firstRate)
 		s.tend(now)
 	}
 }

@@ -32,6 +32,8 @@
  * @property {number} relay_upload
  * @property {number} cdn_upload
  * @property {number | null} saved
+ * @property {number | null} in_site
+ * @property {number | null} in_provider
  */
 
 /**

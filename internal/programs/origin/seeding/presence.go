@@ -83,6 +83,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		if cfg.OwnTracker {
 			g.board, parts.Tracker.Crowded = g.site.SignalServer(0), cfg.Crowded
 			g.board.Addresses, g.board.HelloRate = []string{cfg.URL}, tracker.HelloRate(whole)
+			g.board.Places, parts.Tracker.PlaceOf = cfg.Places.Of, g.board.PlaceOf
 			trackerNet, parts.Tracker.SourceOf, g.socket = g.board, g.board.SourceOf, rtc.Handler(g.board)
 		}
 		g.Member = member.New(now, parts, g.limiter, trackerNet, node.Rand())

@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/core/tracker"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/keeper"
+	"layermesh/internal/network/places"
 	"layermesh/internal/network/recall"
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
@@ -38,6 +39,7 @@ type Config struct {
 	Share       *budget.Share  // of the upload
 	Port        *budget.Lender // which may use what the seeder can spare
 	Crowded     func() bool    // that port is
+	Places      *places.Map
 	Ladder      ladder.Config
 	Log         *slog.Logger
 

@@ -29,7 +29,7 @@ const (
 )
 
 // wholeOrigin are the settings that a channel cannot have of its own.
-var wholeOrigin = strings.Fields(`data key upload_mbps host listen url proxies udp public_ips own_tracker members member member_listen
+var wholeOrigin = strings.Fields(`data key upload_mbps host listen url proxies udp public_ips own_tracker sites providers members member member_listen
 	admin acme_directory acme_email tls_cert tls_key log_level log_format channel`)
 
 // ChannelName returns that of the channel whose settings these are.

@@ -1,0 +1,184 @@
+//go:build netns
+
+package e2e
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var (
+	officeWatchers = flag.Int("office-watchers", 12, "how many copies of watch run in the office")
+	officeBrowsers = flag.Int("office-browsers", 3, "and how many of Chromium")
+	officeOutside  = flag.Int("office-outside", 6, "how many viewers are at home")
+	browsersFirst  = flag.Bool("office-browsers-first", false, "the browsers come before the others, so that one of them fetches for the office")
+)
+
+// office is computers on one network, behind one router. Like many, that does not pass a packet back in to its own public address.
+type office struct {
+	*home
+	desks int
+}
+
+const (
+	officeNumber = 100
+	officeKbps   = 20_000
+)
+
+func newOffice(t *testing.T) *office {
+	o := &office{home: newHome(t, officeNumber, officeKbps, 10*time.Millisecond, false)}
+	shell(t, o.router, `ip link add name floor type bridge mcast_snooping 0; ip addr del 192.168.1.1/24 dev lan
+		ip addr add 192.168.1.1/24 dev floor; ip link set lan master floor; ip link set floor up`)
+	shape(t, o.router, "wan", officeKbps, 200*time.Millisecond)
+	shape(t, nil, fmt.Sprint("home", officeNumber), officeKbps, 200*time.Millisecond)
+	return o
+}
+
+// desk adds a computer.
+func (o *office) desk() *home {
+	pid, computer := namespace(o.t)
+	o.desks++
+	shell(o.t, o.router, "ip link add name desk%[1]d type veth peer name eth0 netns %[2]s; ip link set desk%[1]d master floor up", o.desks, pid)
+	shell(o.t, computer, "ip addr add 192.168.1.%d/24 dev eth0; ip link set lo up; ip link set eth0 up; ip route add default via 192.168.1.1", 1+o.desks)
+	return &home{t: o.t, computer: computer}
+}
+
+// countImports has a desk count what reaches it from outside the office, and imported reads that count.
+func (h *home) countImports() {
+	shell(h.t, h.computer, `nft 'add table ip desk
+		add counter ip desk imported
+		add chain ip desk in { type filter hook input priority filter; }
+		add rule ip desk in ip saddr 198.18.0.0/16 counter name imported'`)
+}
+
+func (h *home) imported() (bytes int) {
+	_, count, _ := strings.Cut(string(shell(h.t, h.computer, "nft list counter ip desk imported")), "bytes")
+	if _, err := fmt.Sscan(count, &bytes); err != nil {
+		h.t.Fatal(err)
+	}
+	return bytes
+}
+
+// bytesPlayed returns the size of the layers that a copy of watch has played since a time.
+func (v *viewer) bytesPlayed(t time.Time) (bytes float64) {
+	for _, line := range v.since(t) {
+		if line.Play != nil {
+			bytes += float64(line.Play.Bytes)
+		}
+	}
+	return bytes
+}
+
+// crossed returns the bytes that have come in by the line and gone out, as the kernel has counted them.
+func (o *office) crossed() (in, out float64) {
+	var links []struct {
+		Stats64 struct{ Rx, Tx struct{ Bytes float64 } }
+	}
+	if err := json.Unmarshal(shell(o.t, o.router, "ip -s -j link show dev wan"), &links); err != nil {
+		o.t.Fatal(err)
+	}
+	return links[0].Stats64.Rx.Bytes, links[0].Stats64.Tx.Bytes
+}
+
+func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
+	const (
+		mostCopies    = 2.5
+		settling      = 25 * time.Second
+		measuring     = 30 * time.Second
+		top           = "3"
+		importerBytes = 500_000 // a third of the base, in that time
+	)
+	startInternet(t)
+	data, page := t.TempDir(), t.TempDir()
+	shell(t, nil, "%s player %s", builtProgram, page)
+	b := newBroadcast(t, nil, 0)
+	b.filmed, b.command = true, []string{builtProgram, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", "20"}
+	b.env = []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS=" + serverIP, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)}
+	b.start()
+	start(t, nil, builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir(),
+		"--size", "384x216", "--layers-kbps", "400,1200,2400", "--allow-any-sender", camera, "--", "-f", "lavfi")
+	for i := range *officeOutside {
+		b.watch(newHome(t, 1+i, 6000, 15*time.Millisecond, false).computer)
+	}
+
+	o := newOffice(t)
+	var staff []*viewer
+	desks := map[*viewer]*home{}
+	hire := func(open func(*home) *viewer) {
+		desk := o.desk()
+		v := open(desk)
+		staff, desks[v] = append(staff, v), desk
+	}
+	arrivals := []func(){
+		func() {
+			for range *officeWatchers {
+				hire(func(desk *home) *viewer { return b.watch(desk.computer) })
+			}
+		},
+		func() {
+			for range *officeBrowsers {
+				hire(func(desk *home) *viewer { return &desk.browse(b.link, time.Now()).viewer })
+			}
+		},
+	}
+	if *browsersFirst {
+		slices.Reverse(arrivals)
+	}
+	for _, arrive := range arrivals {
+		arrive()
+		b.await(staff, "[1-3]", "after joining")
+	}
+	time.Sleep(settling)
+	hired := slices.Clone(staff)
+	for _, desk := range desks {
+		desk.countImports()
+	}
+
+	// measure holds the office to its promises for a while, in which something may be done to it.
+	measure := func(when string, leastAtTop float64, meanwhile func()) {
+		began := time.Now()
+		inBefore, outBefore := o.crossed()
+		meanwhile()
+		time.Sleep(measuring)
+		in, out := o.crossed()
+		var all string
+		var oneCopy float64
+		for i, v := range staff {
+			layers := v.layers(began)
+			if all, oneCopy = all+layers, max(oneCopy, v.bytesPlayed(began)); strings.Contains(layers, "0") || len(layers) < int(measuring.Seconds())-2 {
+				t.Errorf("%s, viewer %d lost some of the base: %s", when, i, layers)
+			}
+			if strings.Trim(layers, top) != "" {
+				t.Logf("    viewer %d played %s", i, layers)
+			}
+		}
+		in, out = (in-inBefore)/oneCopy, (out-outBefore)/oneCopy
+		atTop := float64(strings.Count(all, top)) / float64(len(all))
+		t.Logf("%s: %d viewers drew %.2f copies of %.1f Mbps in and sent %.2f out, and played %.1f%% at the top layer", when, len(staff), in, oneCopy*8e-6/measuring.Seconds(), out, 100*atTop)
+		if in > mostCopies || out > mostCopies || atTop < leastAtTop {
+			t.Errorf("%s, that is over %v copies, or under %v at the top", when, mostCopies, leastAtTop)
+		}
+	}
+	measure("in calm", 0.98, func() {})
+	measure("as the importers crash", 0.7, func() {
+		before := len(staff)
+		staff = slices.DeleteFunc(staff, func(v *viewer) bool {
+			imports := desks[v].imported() > importerBytes
+			if imports {
+				t.Logf("    killing viewer %d of %d", slices.Index(hired, v), len(hired))
+				v.kill()
+			}
+			return imports
+		})
+		if len(staff) == before {
+			t.Fatal("nobody was fetching from outside")
+		}
+	})
+	measure("afterwards", 0.98, func() {})
+}
