@@ -28,6 +28,7 @@ func (p *Peer) serveFiles(now mesh.Time) {
 	if p.cfg.Files != nil {
 		p.shelf.Round(now, files.Viewer{
 			Fed: p.parents.Alive(now) > 0 && p.aim() > 0, Shares: len(p.server.Children()) > 1, Upstream: p.parents.Has(mesh.Origin), Tide: p.tide.Level(),
+			Leads: p.site.Leads(),
 		})
 	}
 }

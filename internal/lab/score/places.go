@@ -32,6 +32,12 @@ func (s *scorer) summarisePlaces() {
 			s.countIn(outerSites.at(v.Site, len(s.Segments)), v)
 		}
 	}
+	if len(sites) == 0 {
+		s.Moot = append(s.Moot, "site_copies", "site_copies_out")
+	}
+	if len(sites)+len(providers) == 0 {
+		s.Moot = append(s.Moot, "crossing_share")
+	}
 	var played, needless, in, out float64
 	for _, p := range append(providers, outerSites...) {
 		played += p.played

@@ -11,6 +11,8 @@ import (
 	"net/netip"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/fair"
 )
@@ -74,6 +76,6 @@ func (m *Map) Of(ip netip.Addr) (p mesh.Place) {
 
 // keyOf returns the key of a name, whatever its case and spacing. It is the same on every tracker, and is never that of a source.
 func keyOf(name string) uint64 {
-	sum := sha256.Sum256([]byte(strings.ToLower(strings.Join(strings.Fields(name), " "))))
+	sum := sha256.Sum256([]byte(strings.ToLower(strings.Join(strings.Fields(strings.TrimRight(norm.NFKC.String(name), ".")), " "))))
 	return binary.BigEndian.Uint64(sum[:]) | 1<<63
 }

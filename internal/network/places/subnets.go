@@ -104,8 +104,9 @@ func split(text []byte, comma rune) (rows []row, err error) {
 // The headings of the columns, in order of preference.
 var (
 	siteHeadings = []*regexp.Regexp{regexp.MustCompile(`(?i)site`), regexp.MustCompile(`(?i)office|building|campus|location|group`), regexp.MustCompile(`(?i)name`)}
+	anyHeading   = regexp.MustCompile(`(?i)^(\w+ )?(subnet|network|cidr|prefix|range|ip|address|site|office|building|campus|location|group|name)`)
 	maskHeading  = regexp.MustCompile(`(?i)mask|range|bits|length|prefix|cidr`)
-	addressLike  = regexp.MustCompile(`\d[.:]+[\da-fA-F]*[.:/]`)
+	addressLike  = regexp.MustCompile(`^(\d+\.\d+[./]|[\da-fA-F]*:[\da-fA-F]*:)`)
 )
 
 // columns is where the rows have what, or -1.
@@ -127,11 +128,12 @@ func columnsOf(heading, first row) (columns, error) {
 	}
 	for _, pattern := range siteHeadings {
 		if k := slices.IndexFunc(others, func(i int) bool { return pattern.MatchString(heading.cell(i)) }); k >= 0 {
-			others = others[k : k+1]
+			c.site = others[k]
+			return c, nil
 		}
 	}
-	if len(others) > 1 {
-		return c, fmt.Errorf("line %d has several columns that could name its site; head the right one with the word Site", first.line)
+	if len(others) > 1 || len(others) == 1 && heading.cell(others[0]) != "" {
+		return c, fmt.Errorf("it is not clear which column of line %d names its site; head that one with the word Site", first.line)
 	} else if len(others) == 1 {
 		c.site = others[0]
 	}
@@ -176,8 +178,10 @@ func readSubnets(path string) (subnets, error) {
 		return subnets{}, err
 	}
 	var heading row
-	if first > 0 {
-		heading = rows[first-1]
+	for _, r := range rows[:first] {
+		if len(r.cells) > 1 && slices.ContainsFunc(r.cells, anyHeading.MatchString) {
+			heading = r
+		}
 	}
 	c, err := columnsOf(heading, rows[first])
 	s, lines := subnets{sites: map[netip.Prefix]uint64{}}, map[netip.Prefix]int{}
@@ -193,7 +197,7 @@ func readSubnets(path string) (subnets, error) {
 func (s *subnets) add(r row, c columns, lines map[netip.Prefix]int) error {
 	cell, name := r.cell(c.subnet), r.cell(c.site)
 	switch {
-	case r.subnetColumn() < 0 && (!addressLike.MatchString(cell) || name == "" && c.site >= 0):
+	case r.subnetColumn() < 0 && !addressLike.MatchString(cell):
 		return nil
 	case c.site >= 0 && name == "":
 		return fmt.Errorf("line %d names no site; give one in every row", r.line)

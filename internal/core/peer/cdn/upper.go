@@ -121,7 +121,7 @@ func (p *Parent) fitting(v Viewer, slot *serving.Slot, blocks stream.Set) (fits 
 func (p *Parent) ripe(now mesh.Time, v Viewer, slot *serving.Slot) stream.Set {
 	age, aim := p.Clock.Age(now, slot.Manifest), p.aim(v, slot.Seq)
 	switch {
-	case age >= upperAge:
+	case age >= v.upperAge():
 		return ^slot.Upto(1)
 	case age >= beyondAge || v.Alone:
 		return ^slot.Upto(aim)

@@ -21,6 +21,9 @@ const (
 	silence = 1.5
 	// The player may hear of a file before the mesh does, by up to manifestWait.
 	manifestWait = 2 * time.Second
+	// One that fetches for a site buys leadAhead sooner, and by leadAge, so that its mates can have the rest from it.
+	leadAhead = 1500 * time.Millisecond
+	leadAge   = 0.4
 	// The aim for a segment has settled by settledAge.
 	settledAge = 0.3
 )
@@ -32,6 +35,7 @@ func (s *Shelf) NextWake() mesh.Time { return s.wake }
 type Viewer struct {
 	Fed      bool    // it has parents and a place
 	Shares   bool    // it has children to pass blocks on to
+	Leads    bool    // it fetches for a site, whose other viewers would each buy what it lacks
 	Upstream bool    // it is a child of the origin, whose blocks have no other way into the mesh
 	Tide     float64 // what the mesh can give each viewer, in bytes a second
 }
@@ -88,6 +92,9 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	shut := w.blocks()
 	if waits && s.expects(now, w, missing) {
 		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)
+		if v.Leads {
+			at = min(at-leadAhead, s.Clock.PlayTime(w.Due)-time.Duration((1-leadAge)*float64(w.Format.Delay)))
+		}
 		if !s.come(now, at-drain) {
 			shut = w.bought | w.end()
 		}

@@ -175,9 +175,16 @@ function showTiles(state, now) {
   tile("#saved", {
     figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved && Math.max(p.saved, 0),
     note: list(Number(now.saved) < 0 && loss, as_is?.known === false && "not known while viewers are being counted",
-      `${balance((as_is ?? state).saved_bytes)} so far`, uncounted && `${count(uncounted)} s were not counted`),
+      `${balance((as_is ?? state).saved_bytes)} so far`, uncounted && `${count(uncounted)} s were not counted`, kept(now)),
     tone: Number(now.saved) < 0 ? "warn" : "",
   });
+}
+
+/** @param {Point} now */
+function kept({ in_site, in_provider }) {
+  if (!in_provider) return false;
+  const inSites = `${percent(Number(in_site), 0).join("")} stays inside sites`;
+  return in_provider === in_site ? inSites : `${inSites}, ${percent(in_provider, 0).join("")} inside providers`;
 }
 
 /**
