@@ -86,16 +86,15 @@ func (p *Peer) follow(now mesh.Time) {
 	}
 }
 
-// chooseLayers follows the tide. But a site's picture stays as it was until a new lead knows better, and what that lead then tries is not held against it.
+// chooseLayers follows the tide. But a site's picture gets no worse until a new lead knows better, and what that lead then tries is not held against it.
 func (p *Peer) chooseLayers(now mesh.Time, means quality.Means) {
 	if p.site.Followed(now - leadSettles) {
 		p.plan.Undamp()
 	}
 	if p.newLead(now) {
-		p.plan.Set(now, p.forQuality(now), means, p.plan.Layers())
-	} else {
-		p.plan.Follow(now, p.forQuality(now), means)
+		means.Tide = max(means.Tide, p.window.Format().Rate(p.plan.Layers()))
 	}
+	p.plan.Follow(now, p.forQuality(now), means)
 }
 
 // amongMates is what a viewer that follows goes by, to keep its place. It costs the mesh nothing.

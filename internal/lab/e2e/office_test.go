@@ -97,8 +97,8 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 	startInternet(t)
 	data, page := t.TempDir(), t.TempDir()
 	shell(t, nil, "%s player %s", builtProgram, page)
-	b := newBroadcast(t, nil, 0)
-	b.filmed, b.command = true, []string{builtProgram, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", "20"}
+	b := newBroadcast(t, []int{400, 1200, 2400}, 5)
+	b.filmed, b.command = true, []string{builtProgram, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", b.mbps(5)}
 	b.env = []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS=" + serverIP, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)}
 	b.start()
 	start(t, nil, builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir(),

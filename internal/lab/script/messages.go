@@ -48,6 +48,10 @@ func Decode(f mesh.Frame) (Message, error) {
 		m = &wire.Notice{}
 	case wire.KindBulletin:
 		m = &wire.Bulletin{}
+	case wire.KindBadge:
+		m = &wire.Badge{}
+	case wire.KindMate:
+		m = &wire.Mate{}
 	case wire.KindTally:
 		m = &wire.Tally{}
 	default:

@@ -132,7 +132,7 @@ func (s *Site) Played(now mesh.Time, had, allowed int) {
 		allowed = 1
 	}
 	if s.lead.judge(now, had, allowed, s.viewer.Format.Delay) {
-		s.Leave(now, s.lead.depart())
+		s.depart(now)
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	// One that has carried less than the stream, and less than localRate, for slowFor is not local. The viewer then leaves its mates.
 	localRate = 5 * mesh.Mbps
 	slowFor   = 2 * time.Second
+	// So it does once mostSlow of them have found that, and none has proved fast.
+	mostSlow = 2
 	// A viewer with mates that has set a limit gives them insideShare of it, and others outsideShare. The rest is for headers.
 	insideShare, outsideShare = 0.6, 0.3
 	// With crowd mates or more, a lead sends outsiders no more than exportCopies of the stream. That pays for what the site takes, with a margin.
@@ -66,11 +68,12 @@ type Site struct {
 	mates  mates
 	lead   election
 
-	uplink *serving.Uplink // nil until there has been a mate, as is server
-	server *serving.Server
-	limit  float64   // of that uplink
-	quick  mesh.Time // when that last seemed to be a local network
-	buffer []byte
+	uplink    *serving.Uplink // nil until there has been a mate, as is server
+	server    *serving.Server
+	limit     float64   // of that uplink
+	quick     mesh.Time // when that last seemed to be a local network
+	slowMates int       // that have gone, since any was known to be fast
+	buffer    []byte
 }
 
 // New returns that of a viewer which has just arrived.
@@ -120,20 +123,42 @@ func (s *Site) tend(now mesh.Time) {
 		s.server.Review(now, func(mesh.Addr) {})
 	}
 	if s.slow(now) {
-		s.Leave(now, s.lead.depart())
+		s.depart(now)
 	}
 	rate := s.uplink.Goodput()
 	s.server.SetReport(wire.Report{Upload: rate, Share: rate / float64(max(s.server.Taking(), 1)), Aim: max(s.viewer.Layers, 1)})
 	s.server.Advertise(now)
 }
 
-// slow reports whether the way to the mates has proved to be no local network, but the viewer's own uplink.
+// slow reports whether the way to the mates has proved to be no local network, but the viewer's own uplink, or those of several mates.
 func (s *Site) slow(now mesh.Time) bool {
 	rate := s.uplink.Rate()
-	if len(s.mates.all) == 0 || rate >= min(localRate, s.viewer.Format.Rate(stream.MaxLayers)) || s.limit > 0 && rate >= s.limit/2 {
+	if len(s.mates.all) == 0 || s.isLocal(rate) || s.limit > 0 && rate >= s.limit/2 {
 		s.quick = now
 	}
-	return now-s.quick > slowFor
+	for i := range s.cfg.Parents.Mates().All() {
+		if s.cfg.Parents.At(i).Report().Upload > firstRate {
+			s.slowMates = 0
+		}
+	}
+	return now-s.quick > slowFor || s.slowMates >= mostSlow
+}
+
+func (s *Site) isLocal(rate float64) bool {
+	return rate >= min(localRate, s.viewer.Format.Rate(stream.MaxLayers))
+}
+
+// lose notes what a mate that has gone last said of its way to the others.
+func (s *Site) lose(q *parents.Parent) {
+	if upload := q.Report().Upload; upload > 0 && !s.isLocal(upload) {
+		s.slowMates++
+	}
+}
+
+// depart leaves mates that have failed the viewer.
+func (s *Site) depart(now mesh.Time) {
+	s.Leave(now, s.lead.depart())
+	s.slowMates = 0
 }
 
 // open readies the server, and forgets what earlier mates showed of the way to them.

@@ -1,0 +1,203 @@
+package site_test
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/parents"
+	"layermesh/internal/core/peer/site"
+	"layermesh/internal/core/serving"
+	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/script"
+)
+
+const (
+	ann, bob, cat = script.Ann, script.Bob, script.Cat
+
+	label wire.Label = 42
+	tick             = 125 * time.Millisecond
+)
+
+var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: []int{400, 1200, 2400}}
+
+// floor is some viewers who can all reach each other.
+type floor struct {
+	t       *testing.T
+	now     mesh.Time
+	way     time.Duration // between any two
+	desks   map[mesh.Addr]*desk
+	pending []event // in order
+}
+
+type event struct {
+	at mesh.Time
+	to mesh.Addr
+	do func(*desk)
+}
+
+// desk is one viewer, and its network.
+type desk struct {
+	*site.Site
+	*floor
+	self    mesh.Addr
+	viewer  site.Viewer
+	parents *parents.Table
+}
+
+func newFloor(t *testing.T, way time.Duration) *floor {
+	return &floor{t: t, now: script.Start, way: way, desks: map[mesh.Addr]*desk{}}
+}
+
+func (f *floor) later(to mesh.Addr, do func(*desk)) {
+	f.pending = append(f.pending, event{f.now + f.way, to, do})
+}
+
+func (d *desk) Dial(to, _ mesh.Addr) { d.later(d.self, func(*desk) { d.Connected(d.now, to) }) }
+func (d *desk) Hangup(to mesh.Addr)  { d.later(to, func(other *desk) { other.Closed(d.now, d.self) }) }
+
+func (d *desk) Send(to mesh.Addr, f mesh.Frame) {
+	f.Head = bytes.Clone(f.Head)
+	d.later(to, func(other *desk) {
+		if _, err := other.Receive(d.now, d.self, f); err != nil {
+			d.t.Errorf("%d sent %x: %v", d.self, f.Head, err)
+		}
+	})
+}
+
+// tick also says what a fetcher would, to show that the viewer lives.
+func (d *desk) tick() {
+	if d.Tick(d.now, d.viewer); d.now%time.Second == 0 {
+		for _, q := range d.parents.All() {
+			d.Send(q.Addr(), mesh.Frame{Head: (&wire.Request{}).Append(nil)})
+		}
+	}
+}
+
+// arrive adds a viewer whom a tracker has given a label and a mate, and gives it a second.
+func (f *floor) arrive(self, mate mesh.Addr, label wire.Label, v site.Viewer) *desk {
+	v.Format, v.Since, v.Layers = format, f.now, len(format.Ladder)
+	d := &desk{floor: f, self: self, viewer: v, parents: parents.New()}
+	d.Site = site.New(site.Config{
+		Self: self, Rand: script.Rand(1, uint64(self)), Network: d, Parents: d.parents, Outside: serving.NewServer(serving.NewUplink(f.now, d, nil, 0)),
+		Subscribe: func(mesh.Time, int) {}, Forget: func(int) {}, Claim: func(mesh.Time, mesh.Addr) {}, Release: d.Hangup,
+	})
+	f.desks[self] = d
+	d.Locate(f.now, mesh.Tracker(0), wire.Whereabouts{Site: label, Mate: mate})
+	f.run(time.Second)
+	return d
+}
+
+func (f *floor) run(d time.Duration) {
+	for end := f.now + d; f.now < end; f.now += time.Millisecond {
+		for len(f.pending) > 0 && f.pending[0].at <= f.now {
+			e := f.pending[0]
+			if f.pending = f.pending[1:]; f.desks[e.to] != nil {
+				e.do(f.desks[e.to])
+			}
+		}
+		if f.now%tick == 0 {
+			for _, addr := range slices.Sorted(maps.Keys(f.desks)) {
+				f.desks[addr].tick()
+			}
+		}
+	}
+}
+
+func (f *floor) wantImporters(when string, want ...mesh.Addr) {
+	f.t.Helper()
+	got := slices.DeleteFunc(slices.Sorted(maps.Keys(f.desks)), func(a mesh.Addr) bool { return f.desks[a].Follows() })
+	if !slices.Equal(got, want) {
+		f.t.Errorf("%s, %v fetch from outside, want %v", when, got, want)
+	}
+}
+
+func TestAnOfficeOfAnySizeHasOneLeadAndSoonHasAnother(t *testing.T) {
+	f := newFloor(t, 2*time.Millisecond)
+	const first = script.Crowd + 100
+	for i := range mesh.Addr(100) { // each has a lower address than the last, and knows only the first
+		f.arrive(first-i, first*min(i, 1), label, site.Viewer{})
+	}
+	f.wantImporters("at first", first)
+	if limit := f.desks[first].OutsideLimit(); limit == 0 || limit > 2*format.Rate(stream.MaxLayers) {
+		t.Errorf("the lead may send outsiders %v", limit)
+	}
+	delete(f.desks, first)
+	for range 2 * time.Second / tick {
+		if f.run(tick); slices.ContainsFunc(slices.Collect(maps.Values(f.desks)), func(d *desk) bool { return !d.Follows() && d.self != first-1 }) {
+			t.Fatal("others went outside while the next was being chosen")
+		}
+	}
+	f.wantImporters("when the first has vanished", first-1)
+}
+
+func TestOnlyThoseWithTheLabelAndAShortRoundTripAreMates(t *testing.T) {
+	carrier := newFloor(t, 20*time.Millisecond)
+	carrier.arrive(ann, 0, label, site.Viewer{})
+	carrier.arrive(bob, ann, label, site.Viewer{})
+	if carrier.run(5 * time.Second); carrier.desks[bob].Has(ann) {
+		t.Error("he is still calling")
+	}
+	carrier.wantImporters("behind a carrier's NAT", ann, bob)
+
+	office := newFloor(t, time.Millisecond)
+	office.arrive(ann, 0, label, site.Viewer{})
+	office.arrive(bob, ann, label+2, site.Viewer{})
+	office.wantImporters("with two labels", ann, bob)
+}
+
+func TestOneThatHoldsBackDoesNotLeadOthers(t *testing.T) {
+	for name, v := range map[string]site.Viewer{"shares nothing": {Limit: -1}, "has a small limit": {Limit: mesh.Mbps}, "has capped its picture": {Capped: true}} {
+		f := newFloor(t, time.Millisecond)
+		f.arrive(ann, 0, label, v)
+		f.arrive(bob, ann, label, site.Viewer{})
+		f.run(2 * time.Second)
+		f.wantImporters("where the first "+name, bob)
+	}
+}
+
+func TestALeadIsJudgedByWhatReachesTheViewer(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	for _, addr := range []mesh.Addr{ann, bob, cat} {
+		f.arrive(addr, ann, label, site.Viewer{})
+	}
+	play := func(segments, lead, others int) {
+		for range segments {
+			f.desks[ann].Played(f.now, lead, 3)
+			f.desks[bob].Played(f.now, others, 3)
+			f.desks[cat].Played(f.now, others, 3)
+			f.run(time.Second)
+		}
+	}
+	play(20, 1, 1)
+	f.wantImporters("where the lead has no more than the rest", ann)
+	play(6, 3, 1)
+	f.wantImporters("where it keeps layers back", ann, bob)
+}
+
+func TestMatesThatProveSlowAreLeft(t *testing.T) {
+	for _, fast := range []bool{false, true} {
+		f := newFloor(t, time.Millisecond)
+		for _, addr := range []mesh.Addr{ann, bob, cat, script.Dan} {
+			f.arrive(addr, ann, label, site.Viewer{})
+		}
+		dan := f.desks[script.Dan]
+		says := func(mate mesh.Addr, upload float64) {
+			dan.parents.Find(mate).Advertised(f.now, &wire.Advert{HasReport: true, Report: wire.Report{Upload: upload}})
+		}
+		if fast {
+			says(cat, 50*mesh.Mbps)
+		}
+		for _, mate := range []mesh.Addr{ann, bob} {
+			says(mate, mesh.Mbps)
+			f.desks[mate].Leave(f.now, time.Hour)
+		}
+		if f.run(time.Second); dan.Has(cat) != fast {
+			t.Errorf("with a mate that is known to be fast (%v), he has it: %v", fast, !fast)
+		}
+	}
+}
