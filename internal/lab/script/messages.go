@@ -13,51 +13,42 @@ type Message interface{ Append([]byte) []byte }
 
 // Decode reads a frame of any kind.
 func Decode(f mesh.Frame) (Message, error) {
-	var m interface {
-		Message
-		Decode(mesh.Frame) error
-	}
-	switch kind := wire.KindOf(f); kind {
+	kind := wire.KindOf(f)
+	switch kind {
 	case wire.KindUnsubscribe, wire.KindDismiss, wire.KindAskContacts, wire.KindKnock:
 		return kind, nil
-	case wire.KindPiece:
-		m = &wire.Piece{}
-	case wire.KindAdvert:
-		m = &wire.Advert{}
-	case wire.KindRequest:
-		m = &wire.Request{}
-	case wire.KindRefusal:
-		m = &wire.Refusal{}
-	case wire.KindSubscribe:
-		m = &wire.Subscribe{}
-	case wire.KindInvite:
-		m = &wire.Invite{}
-	case wire.KindContacts:
-		m = &wire.Contacts{}
-	case wire.KindHello:
-		m = &wire.Hello{}
-	case wire.KindIntroduction:
-		m = &wire.Introduction{}
-	case wire.KindPanel:
-		m = &wire.Panel{}
-	case wire.KindNeeds:
-		m = &wire.Needs{}
-	case wire.KindCredential:
-		m = &wire.Credential{}
-	case wire.KindNotice:
-		m = &wire.Notice{}
-	case wire.KindBulletin:
-		m = &wire.Bulletin{}
-	case wire.KindBadge:
-		m = &wire.Badge{}
-	case wire.KindMate:
-		m = &wire.Mate{}
-	case wire.KindTally:
-		m = &wire.Tally{}
-	default:
+	}
+	if blanks[kind] == nil {
 		return nil, wire.ErrMalformed
 	}
+	m := blanks[kind]()
 	return m, m.Decode(f)
+}
+
+type decoder interface {
+	Message
+	Decode(mesh.Frame) error
+}
+
+// blanks makes an empty message of each kind that has more than its kind.
+var blanks = map[wire.Kind]func() decoder{
+	wire.KindPiece:        func() decoder { return new(wire.Piece) },
+	wire.KindAdvert:       func() decoder { return new(wire.Advert) },
+	wire.KindRequest:      func() decoder { return new(wire.Request) },
+	wire.KindRefusal:      func() decoder { return new(wire.Refusal) },
+	wire.KindSubscribe:    func() decoder { return new(wire.Subscribe) },
+	wire.KindInvite:       func() decoder { return new(wire.Invite) },
+	wire.KindContacts:     func() decoder { return new(wire.Contacts) },
+	wire.KindHello:        func() decoder { return new(wire.Hello) },
+	wire.KindIntroduction: func() decoder { return new(wire.Introduction) },
+	wire.KindPanel:        func() decoder { return new(wire.Panel) },
+	wire.KindNeeds:        func() decoder { return new(wire.Needs) },
+	wire.KindCredential:   func() decoder { return new(wire.Credential) },
+	wire.KindNotice:       func() decoder { return new(wire.Notice) },
+	wire.KindBulletin:     func() decoder { return new(wire.Bulletin) },
+	wire.KindBadge:        func() decoder { return new(wire.Badge) },
+	wire.KindMate:         func() decoder { return new(wire.Mate) },
+	wire.KindTally:        func() decoder { return new(wire.Tally) },
 }
 
 // Message returns what the frame says.
