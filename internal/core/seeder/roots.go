@@ -50,6 +50,7 @@ func (s *Seeder) chooseRoots(now mesh.Time) {
 	for _, c := range s.server.Children() {
 		c.Roots &= m.Stripes()
 	}
+	defer s.zz(now)() //ZZ
 	for k := range m.Stripes().All() {
 		s.root(now, m, k)
 		s.server.OfferStripe(k, rootAge)
@@ -69,7 +70,7 @@ func (s *Seeder) countCopies(f stream.Format) {
 	for layer := 1; layer < s.line.layers(); layer++ {
 		upper += (f.Rate(layer+1) - f.Rate(layer)) * min(2*s.wanting[layer]/max(s.wanting[0], 1), 1)
 	}
-	ideal := laneShare * s.line.upload / (f.Rate(1) + upper/baseFavour)
+	ideal := kLSH * s.line.upload / (f.Rate(1) + upper/baseFavour)
 	r.ideal += copiesGain * (ideal - r.ideal)
 	if r.copies == 0 || r.ideal > 2*ideal {
 		r.ideal = ideal
@@ -133,7 +134,7 @@ func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, 
 		claim *= 1 + float64(c.Reach(stripe)*c.Reach(stripe))
 	}
 	if rooted {
-		claim *= incumbency
+		claim *= incumbency + kROOT*float64(c.Reach(stripe)*c.Reach(stripe))/8
 	}
 	return claim
 }

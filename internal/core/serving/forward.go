@@ -70,8 +70,11 @@ func (r *request) lead() float64 {
 func (r *request) base() bool { return r.held() && r.slot.LayerOf(r.Piece) == 0 }
 
 // turn orders the blocks of the base, lowest first: the oldest, but those that have further to go before those that end at the child.
-func (r *request) turn() float64 {
-	turn := float64(r.Seq) - baseLead*r.lead()
+func (r *request) turn(now mesh.Time) float64 {
+	turn := float64(r.Seq) - kLEAD*r.lead()
+	if kAGED > 0 && float64(now-r.slot.Came) > kAGED*float64(r.slot.Format.Delay) && r.slot.Came != 0 && r.child.srv.grants.repairs > 0 {
+		turn -= kLEAD
+	}
 	if r.sent > 0 {
 		turn -= begunTurn
 	}
@@ -81,7 +84,7 @@ func (r *request) turn() float64 {
 // lanesFirst returns the request to serve, given the most valuable. While any lane has a block waiting, the base goes by turns,
 // and repairs take theirs only as far as there is upload to spare. The other layers' first copies may pass it for a moment.
 func (s *Server) lanesFirst(now mesh.Time, best int) int {
-	if s.grants.reviewed == 0 || !s.queue[best].base() && s.baseBacklog(now) < passFor {
+	if s.grants.reviewed == 0 || !s.queue[best].base() && s.baseBacklog(now) < kPASS {
 		return best
 	}
 	if s.earliest(now, func(r *request) bool { return r.lane }) < 0 {
@@ -97,8 +100,8 @@ func (s *Server) earliest(now mesh.Time, among func(*request) bool) int {
 	first, turn := -1, 0.0
 	for i := range s.queue {
 		r := &s.queue[i]
-		if r.child.ready <= now && among(r) && r.base() && (first < 0 || r.turn() < turn) {
-			first, turn = i, r.turn()
+		if r.child.ready <= now && among(r) && r.base() && (first < 0 || r.turn(now) < turn) {
+			first, turn = i, r.turn(now)
 		}
 	}
 	return first

@@ -68,7 +68,7 @@ func (s *Server) OfferStripe(stripe int, age float64) {
 // It is to be called several times a second, if the cache is not empty.
 func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 	g, f := &s.grants, s.newest.Format
-	goodput *= grantShare
+	goodput *= kGSH
 	span := min(now-g.reviewed, time.Second)
 	g.reviewed = now
 	if g.upload == 0 || goodput == 0 {
@@ -83,10 +83,10 @@ func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 
 	granted, _ := s.Granted()
 	stripe, backlog := s.newest.StripeRate(), s.baseBacklog(now)
-	g.repairs += (max(g.upload-granted, 0) + repairShare*g.upload) * span.Seconds()
-	g.repairs = min(g.repairs, repairBlocks*stripe*f.Segment.Seconds())
+	g.repairs += (max(g.upload-granted, 0) + kRSH*g.upload) * span.Seconds()
+	g.repairs = min(g.repairs, kRBL*stripe*f.Segment.Seconds())
 	g.backlog += min(float64(span)/float64(2*f.Segment), 1) * (backlog - g.backlog)
-	if granted > g.upload+stripe/2 && backlog > shedAfter && now-g.shedAt > f.Segment/2 {
+	if granted > g.upload+stripe/2 && backlog > kSHED && now-g.shedAt > f.Segment/2 {
 		g.shedAt = now
 		s.shed(now)
 	}
@@ -142,6 +142,9 @@ func (s *Server) grant(now mesh.Time, c *Child, m *wire.Lanes) {
 	for k := range (wanted & s.offers(c)).All() {
 		if added.Len() < room {
 			added |= stream.Stripe(k)
+		} else if granted, upload := s.Granted(); kOVER > 0 && float64(m.Reach[k]) >= kOVER && c.Offered == nil && added.Len() == room && granted < upload*1.05 {
+			added |= stream.Stripe(k)
+			defer s.shed(now)
 		}
 	}
 	s.open(now, c, added, from)

@@ -53,7 +53,7 @@ func Check(r *record.Record) (v Verdict) {
 	missed := func(kind score.Kind, s *score.Score) {
 		short, worst := 0, 0
 		for i, o := range s.Outcomes {
-			if len(o.Misses) > forgivenOf(o.Owed) {
+			if len(o.Misses) > 0 && o.Missed > forgivenOf(o.Owed) { // those that are excused use up what is forgiven
 				short++
 			}
 			if len(o.Misses) > len(s.Outcomes[worst].Misses) {
@@ -74,7 +74,7 @@ func Check(r *record.Record) (v Verdict) {
 	queued := whole.Figures["queued_share"] > 0
 	plan, short := r.Scenario.Plan(), whole.Figures["viewers_under_99"] > 0
 	if v.Excused = (queued || short) && impossible(plan); !v.Excused {
-		v.Queued, v.Excused = queued, short && excuse(whole, lostBacklogs(plan))
+		v.Queued, v.Excused = queued, short && excuse(whole, lostBacklogs(plan, recorded(plan, r.Segments)))
 		missed(BaseMissed, whole)
 	}
 

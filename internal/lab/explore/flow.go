@@ -12,6 +12,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/link"
+	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 )
@@ -38,13 +39,14 @@ type stretch struct {
 }
 
 // impossible reports whether no system could have given every live viewer the base. It could not if, for some stretch, the
-// maximum flow over the pairs that can connect is less than what is owed. Delay, loss and requests are taken to cost nothing.
+// maximum flow over the pairs that can connect is less than what is owed. Loss and requests are taken to cost nothing.
 func impossible(plan *scenario.Plan) bool {
 	var all []stretch
-	delay := plan.Format().Delay
+	format := plan.Format()
+	delay, forgiven := format.Delay, forgivenOf(int((plan.DurationS-plan.ScoreFromS)/format.Segment.Seconds()))
 	for first := time.Duration(plan.ScoreFromS * float64(time.Second)); first < plan.Duration(); first += stretchStep {
 		for last := first + stretchStep; last <= plan.Duration(); last += stretchStep {
-			all = append(all, stretchOf(plan, first-delay, scenario.Span{From: first - delay, To: last}))
+			all = append(all, stretchOf(plan, nominal(plan), forgiven, first-delay, scenario.Span{From: first - delay, To: last}))
 		}
 	}
 	slices.SortStableFunc(all, func(a, b stretch) int { return cmp.Compare(b.load(), a.load()) })
@@ -53,14 +55,14 @@ func impossible(plan *scenario.Plan) bool {
 
 // lostBacklogs returns when the segments were made that an outage held back for too long. Nothing can leave the origin until it has
 // restarted and a viewer has connected. Only so many of the oldest are lost that a flow could deliver the rest by their deadlines.
-func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
+func lostBacklogs(plan *scenario.Plan, size sizes) (lost []scenario.Span) {
 	format := plan.Format()
 	for _, held := range plan.Outages() {
 		held.To += reconnection(plan, held.To-held.From)
 		until := held.From
 		for made := madeFrom(plan, held.From); made < held.To; made += format.Segment {
 			due := made + format.Delay
-			for until <= made && stretchOf(plan, until, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
+			for until <= made && stretchOf(plan, size, 0, until, scenario.Span{From: min(held.To, due), To: due}).short(plan) {
 				until = min(madeFrom(plan, until)+format.Segment, held.To)
 			}
 		}
@@ -73,8 +75,7 @@ func lostBacklogs(plan *scenario.Plan) (lost []scenario.Span) {
 
 // reconnection returns how long the nearest viewer takes to connect to the origin after an outage.
 func reconnection(plan *scenario.Plan, outage time.Duration) time.Duration {
-	nearest := slices.MinFunc(plan.Audience, func(a, b scenario.Viewer) int { return cmp.Compare(a.RTT, b.RTT) })
-	trip := (nearest.RTT + plan.OriginRTT) / 2
+	trip := (nearest(plan) + plan.OriginRTT) / 2
 	switch {
 	case plan.Network.Wire != scenario.WebRTC:
 		return plainTrips * trip
@@ -84,6 +85,30 @@ func reconnection(plan *scenario.Plan, outage time.Duration) time.Duration {
 	return webRTCTrips * trip
 }
 
+// nearest returns the least round trip that any viewer drew. Two nodes are the mean of their draws apart.
+func nearest(plan *scenario.Plan) time.Duration {
+	return slices.MinFunc(plan.Audience, func(a, b scenario.Viewer) int { return cmp.Compare(a.RTT, b.RTT) }).RTT
+}
+
+// sizes returns the bytes of the base that was made at some time.
+type sizes func(made time.Duration) float64
+
+// nominal will do for a long stretch.
+func nominal(plan *scenario.Plan) sizes {
+	format := plan.Format()
+	return func(time.Duration) float64 { return format.Rate(1) * format.Segment.Seconds() }
+}
+
+// recorded returns the true ones, which a backlog needs.
+func recorded(plan *scenario.Plan, segments []record.Segment) sizes {
+	return func(made time.Duration) float64 {
+		if n := int((made - plan.FirstSegment()) / plan.Format().Segment); n < len(segments) {
+			return float64(segments[n].Bytes[0])
+		}
+		return 0
+	}
+}
+
 // madeFrom returns the first time, from some time on, at which a segment is made.
 func madeFrom(plan *scenario.Plan, from time.Duration) time.Duration {
 	first, segment := plan.FirstSegment(), plan.Format().Segment
@@ -91,24 +116,28 @@ func madeFrom(plan *scenario.Plan, from time.Duration) time.Duration {
 }
 
 // stretchOf returns the segments that are made from some time on and fall due within a span, in which they must be sent.
-func stretchOf(plan *scenario.Plan, from time.Duration, span scenario.Span) stretch {
+// Each viewer may go without some. Nothing reaches one sooner than it could from the origin, and what it sends must have time to arrive.
+func stretchOf(plan *scenario.Plan, size sizes, forgiven int, from time.Duration, span scenario.Span) stretch {
 	format, cost := plan.Format(), plainCost
 	if plan.Network.Wire == scenario.WebRTC {
 		cost = webRTCCost
 	}
-	outages, forgiven := plan.Outages(), forgivenOf(int((plan.DurationS-plan.ScoreFromS)/format.Segment.Seconds()))
-	s := stretch{origin: plan.OriginUpload() * outside(span, outages).Seconds() / cost}
+	outages, near := plan.Outages(), nearest(plan)
+	sending := func(from, rtt time.Duration) scenario.Span {
+		return within(span, scenario.Span{From: from, To: span.To - (rtt+near)/4})
+	}
+	s := stretch{origin: plan.OriginUpload() * outside(sending(span.From, plan.OriginRTT), outages).Seconds() / cost}
 	for i := range plan.Audience {
-		v, owed := &plan.Audience[i], 0
-		stay, cutOff := within(span, scenario.Span{From: v.Join, To: v.Leave}), v.CutOff()
+		v, owed := &plan.Audience[i], -float64(forgiven)*format.Rate(1)*format.Segment.Seconds()
+		stay, cutOff := within(span, scenario.Span{From: max(v.Join, span.From+(plan.OriginRTT+v.RTT)/4), To: v.Leave}), v.CutOff()
 		for made := madeFrom(plan, max(from, v.Join)); made+format.Delay <= min(span.To, v.Leave); made += format.Segment {
 			flight := scenario.Span{From: made, To: made + format.Delay}
 			if outside(flight, cutOff) == format.Delay && score.Owes(format.Rate(1), v.RateAt(made).Download, format.Delay-outside(flight, outages)) {
-				owed++
+				owed += size(made)
 			}
 		}
-		s.need = append(s.need, float64(max(owed-forgiven, 0))*format.Rate(1)*format.Segment.Seconds())
-		s.give = append(s.give, canSend(v, stay)/cost)
+		s.need = append(s.need, max(owed, 0))
+		s.give = append(s.give, canSend(v, within(stay, sending(stay.From, v.RTT)))/cost)
 		s.take = append(s.take, v.Rates[0].Download*(stay.To-stay.From).Seconds()/cost) // no event widens a download
 	}
 	return s
@@ -117,10 +146,10 @@ func stretchOf(plan *scenario.Plan, from time.Duration, span scenario.Span) stre
 // forgivenOf returns how many of the segments that a viewer is owed it may miss.
 func forgivenOf(owed int) int { return max(owed/100, 1) }
 
-// short reports whether some of what is owed cannot be delivered.
+// short reports whether some of what is owed cannot be delivered. Whoever passes it on, all that one viewer needs must leave the origin.
 func (s stretch) short(plan *scenario.Plan) bool {
 	owed := sum(s.need) - 1
-	return s.origin+sum(s.give) < owed || s.flow(plan) < owed
+	return s.origin+sum(s.give) < owed || s.origin < slices.Max(s.need) || s.flow(plan) < owed
 }
 
 // canSend returns the bytes that a viewer is able and willing to send in some part of its stay.

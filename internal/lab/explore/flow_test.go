@@ -63,15 +63,26 @@ func TestABacklogIsExcusedOnlyIfNoFlowServesItInTheTimeLeft(t *testing.T) {
 		lost                         bool
 	}{
 		"five seconds are left":                        {8000, 3, 5, false},
-		"only the one forgiven segment falls due":      {3000, 3, 5, false},
+		"half a second is left, and upload for that":   {3000, 2.5, 5, false},
+		"one falls due as the origin comes back":       {3000, 3, 5, true},
 		"several fall due while the origin is away":    {3000, 6, 5, true},
 		"a long outage, of which nothing more is owed": {8000, 20, 5, false},
-		"too little upload for the time that is left":  {3000, 3, 0.35, true},
+		"too little upload for the time that is left":  {3000, 2.5, 0.35, true},
 	} {
 		s := halves(scenario.OpenNAT, c.uploadMbps, c.uploadMbps)
 		s.Stream.DelayMs, s.Events = c.delayMs, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: c.outageS}}
-		if lost := lostBacklogs(s.Plan()); (len(lost) > 0) != c.lost {
+		if lost := lostBacklogs(s.Plan(), nominal(s.Plan())); (len(lost) > 0) != c.lost {
 			t.Errorf("%s: lost %v", name, lost)
+		}
+	}
+}
+
+func TestABacklogMustLeaveTheOriginOnceHoweverFastTheViewersAre(t *testing.T) {
+	for mbps, want := range map[float64]bool{0.6: true, 1.2: false} { // 50 kB take 0.7 and 0.35 s
+		s := halves(scenario.OpenNAT, 50, 50)
+		s.Origin.UploadMbps, s.Stream.DelayMs, s.Events = mbps, 3000, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: 2.5}}
+		if lost := lostBacklogs(s.Plan(), nominal(s.Plan())); (len(lost) > 0) != want {
+			t.Errorf("at %v Mbps, lost %v", mbps, lost)
 		}
 	}
 }
@@ -79,7 +90,7 @@ func TestABacklogIsExcusedOnlyIfNoFlowServesItInTheTimeLeft(t *testing.T) {
 func TestSegmentsThatCannotArriveExcuseNoneThatCould(t *testing.T) {
 	s := halves(scenario.OpenNAT, 0.5, 0.5)
 	s.Stream.SegmentMs, s.Stream.DelayMs, s.Events = 250, 2000, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: 6}}
-	if lost := lostBacklogs(s.Plan()); len(lost) != 1 || lost[0].To < 23*time.Second || lost[0].To > 25*time.Second {
+	if lost := lostBacklogs(s.Plan(), nominal(s.Plan())); len(lost) != 1 || lost[0].To < 23*time.Second || lost[0].To > 25*time.Second {
 		t.Errorf("lost %v", lost)
 	}
 }

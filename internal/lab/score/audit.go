@@ -61,12 +61,13 @@ func (s *scorer) auditOrigin() {
 			s.Violations.add(Numbering, "segment %d stands where %d should", segment.Seq, want)
 		}
 		drift := segment.HandedMs - first.HandedMs - float64(i)*run.Stream.SegmentMs
-		if math.Abs(drift) > playSlackMs || math.Abs(flight(&segment).length()-run.Stream.DelayMs) > 1 {
-			s.Violations.add(Timetable, "segment %d was handed over at %.0f ms, to be due at %.0f", segment.Seq, segment.HandedMs, segment.DueMs)
-		}
-		wait, allowed := window{segment.HandedMs, segment.AnnouncedMs}, float64(announceSlackMs)
+		wait, allowed, slew := window{segment.HandedMs, segment.AnnouncedMs}, float64(announceSlackMs), 1.0
 		if s.lostLeader(window{wait.from - failoverMs, wait.to}) {
-			allowed = failoverMs
+			// Until a new leader is sure of the time, it cannot allow for a follower's forwarding. The ingest's 0.2% then bounds the error.
+			allowed, slew = failoverMs, max(slew, run.Stream.SegmentMs/500)
+		}
+		if late := flight(&segment).length() - run.Stream.DelayMs; math.Abs(drift) > playSlackMs || late < -1 || late > slew {
+			s.Violations.add(Timetable, "segment %d was handed over at %.0f ms, to be due at %.0f", segment.Seq, segment.HandedMs, segment.DueMs)
 		}
 		if held := wait.length() - s.downtime(wait); held > allowed {
 			s.Violations.add(LateAnnouncement, "the origin held segment %d for %.0f ms", segment.Seq, held)

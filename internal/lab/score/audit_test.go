@@ -130,6 +130,7 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 		"a gap in numbering":  {Numbering, func(r *run) { r.Segments = slices.Delete(r.Segments, 30, 31) }},
 		"a number used again": {Numbering, func(r *run) { r.Segments[30].Seq-- }},
 		"a moved due time":    {Timetable, func(r *run) { r.Segments[30].DueMs += 50 }},
+		"one moved by 2 ms":   {Timetable, func(r *run) { r.Segments[30].DueMs += 2 }},
 		"a stream cut short":  {Timetable, func(r *run) { r.Segments = r.Segments[:100] }},
 		"nothing to score":    {Timetable, func(r *run) { r.Scenario.ScoreFromS = 115 }},
 		"a held segment":      {LateAnnouncement, func(r *run) { r.Segments[119].AnnouncedMs += 1001 }},
@@ -141,6 +142,8 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 		"announced while down":         {Malformed, addEvent(scenario.Event{Do: scenario.OriginCrash, AtS: 50.5, ForS: 1})},
 		"a total that falls":           {Malformed, func(r *run) { r.Segments[119].SentBytes = 0 }},
 		"held by a failover":           {allowed, loseMember(scenario.PickLeader, 1500, 1, 2)},
+		"slewed by a failover":         {allowed, slewed(2)},
+		"slewed by more":               {Timetable, slewed(3)},
 		"held for longer":              {LateAnnouncement, loseMember(scenario.PickLeader, 1501, 1, 2)},
 		"a follower lost":              {allowed, loseMember(scenario.PickFollower, 1000, 0, 2)},
 		"held by a follower's loss":    {LateAnnouncement, loseMember(scenario.PickFollower, 1001, 0, 2)},
@@ -184,5 +187,13 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 		if passed := s.Check() == nil; passed != (c.want == allowed) || !passed && !caught {
 			t.Errorf("%s: want %q, got %v", name, c.want, s.Violations)
 		}
+	}
+}
+
+// slewed has the segment that follows a leader's loss fall due late.
+func slewed(ms float64) func(*run) {
+	return func(r *run) {
+		loseMember(scenario.PickLeader, 300, 1, 2)(r)
+		r.Segments[slices.IndexFunc(r.Segments, func(s record.Segment) bool { return s.HandedMs > 50_000 })].DueMs += ms
 	}
 }

@@ -91,8 +91,8 @@ func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 
 // TimedOut weighs a request for a block that is overdue. It is a witness too if its parent
 // has served the viewer and lived to get it, and nothing sent since has been answered either.
-func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time) {
-	if asked > d.through && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
+func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time, begun bool, unheard bool) {
+	if (asked > d.through || kCL > 0 && asked > d.clear && (kCL < 2 || !begun) && (kCL < 3 || unheard)) && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
 		d.heldUp(now, q.Addr())
 	}
 }

@@ -38,8 +38,9 @@ func (f *Fetcher) awaitLanes(now mesh.Time) {
 	for slot := range f.Window.All() {
 		age, travelled := f.Clock.Age(now, slot.Manifest), f.travelled(now-f.queue, slot)
 		for piece := range (slot.Base() &^ slot.Have &^ f.Window.OffLanes(slot.Seq)).All() {
-			if i := f.Lanes.Carrier(slot, piece); i != lanes.None && !f.Parents.At(i).Quiet(now) {
+			if i := f.Lanes.Carrier(slot, piece); i != lanes.None && !f.Parents.At(i).Quiet(now) && !(kSIL > 0 && now-f.Parents.At(i).Heard() > time.Duration(kSIL)*time.Millisecond && f.Lanes.Awaits(slot, piece, age, travelled, false) != lanes.OnTime) {
 				f.awaitLane(i, slot, piece, age, travelled)
+				if !f.outlook.at(slot.Seq).expected.Has(piece) { f.Lanes.Late(now, slot.StripeOf(piece)) }
 			}
 		}
 	}
@@ -56,7 +57,7 @@ func (f *Fetcher) awaitLane(i int, slot *serving.Slot, piece int, age, travelled
 		if !q.Unreliable() {
 			q.TimeOut()
 		}
-	case wait == lanes.Late, held && age < queuedLimit:
+	case wait == lanes.Late, held && age < kQL:
 		f.outlook.delay(ref)
 	}
 }

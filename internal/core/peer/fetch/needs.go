@@ -24,7 +24,7 @@ const (
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 	origin := f.Parents.Index(mesh.Origin)
-	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*needsEvery {
+	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*time.Duration(kNEEDEV)*time.Millisecond {
 		return
 	}
 	var serving parents.Set
@@ -41,8 +41,10 @@ func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 			continue // it would not take the offer
 		}
 		var needed stream.Set
-		for piece := range (slot.Upto(f.Window.Aim(slot.Seq)) &^ slot.Have &^ f.outlook.at(slot.Seq).laned).All() {
-			if f.Window.Holders(slot.Seq, piece)&serving == 0 || schedule.LateBase(slot.LayerOf(piece), age) {
+		laned := f.outlook.at(slot.Seq).laned
+		if kNEED > 0 { laned &^= f.outlook.at(slot.Seq).late }
+		for piece := range (slot.Upto(f.Window.Aim(slot.Seq)) &^ slot.Have &^ laned).All() {
+			if f.Window.Holders(slot.Seq, piece)&serving == 0 || schedule.LateBase(slot.LayerOf(piece), age) || kNEED > 1 && f.outlook.at(slot.Seq).late.Has(piece) {
 				needed |= stream.Only(piece)
 			}
 		}

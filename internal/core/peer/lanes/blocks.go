@@ -76,8 +76,8 @@ func (r *Router) Owed(slot *serving.Slot) stream.Set {
 func (r *Router) Awaits(slot *serving.Slot, piece int, age, travelled float64, begun bool) Wait {
 	k := slot.StripeOf(piece)
 	l := &r.lanes[k]
-	usual, leaf := max(l.age, l.reckoned), min(leafAge+r.part(leafTime), finalAge)
-	overdue := usual + max((leaf-usual)/math.Sqrt(1+float64(r.claim(k))), margin)
+	usual, leaf := max(l.age, l.reckoned), min(kLEAF+r.part(leafTime), finalAge)
+	overdue := usual + max((leaf-usual)/math.Sqrt(1+float64(r.claim(k))), kMARG)
 	late := l.reckoned + lateAge + r.part(lateTime)
 	if !r.parents.At(r.Carrier(slot, piece)).Proven() {
 		overdue = late

@@ -32,6 +32,7 @@ type lane struct {
 	from   uint32 // its first segment
 	past   history
 	moved  mesh.Time
+	overdue mesh.Time
 
 	asked     int // that has yet to answer
 	askedFrom uint32
@@ -71,6 +72,7 @@ type link struct {
 	offered stream.Stripes // in that
 	ever    stream.Stripes // that it has been asked for
 	misses  float64        // the part of its lanes' blocks that others have lately had to bring
+	refused mesh.Time
 	retired mesh.Time      // until when its lanes are to move elsewhere
 }
 
@@ -105,6 +107,8 @@ func (r *Router) begin() {
 
 // Active reports whether the stream has used lanes.
 func (r *Router) Active() bool { return r.lanes != nil }
+
+func (r *Router) Late(now mesh.Time, k int) { r.lanes[k].overdue = now }
 
 // Takes reports whether the viewer takes its base on them.
 func (r *Router) Takes() bool { return r.viewer.Takes }
@@ -194,6 +198,7 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 			l.asked, l.moved = None, now
 			l.age = r.promise(i, k) + max(l.age-l.reckoned, 0)
 		case l.asked == i:
+			link.refused = now + time.Second
 			l.asked = None
 		case l.parent == i && !g.Stripes.Has(k):
 			r.handOver(k, r.window.Newest().Seq+1, None)

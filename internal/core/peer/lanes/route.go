@@ -68,14 +68,14 @@ func (r *Router) Review(now mesh.Time, v Viewer) {
 	for k := range r.lanes {
 		r.tend(now, k)
 		r.offer(now, k)
-		if l := &r.lanes[k]; l.parent == None && l.asked == None {
+		if l := &r.lanes[k]; (l.parent == None || r.broken(now, k)) && l.asked == None {
 			lacking |= stream.Stripe(k)
 		}
 	}
 	r.server.ReviewGrants(now, v.Goodput)
 	r.seek(now, lacking&r.wanted)
 	if now >= r.next {
-		r.next = now + time.Duration((0.5+r.rng.Float64())*float64(improveEvery))
+		r.next = now + time.Duration((0.5+r.rng.Float64())*kIMP*1e6)
 		r.improve(now)
 		for i := range r.parents.All() {
 			r.links[i].misses *= missMemory
@@ -125,11 +125,16 @@ func (r *Router) tend(now mesh.Time, k int) {
 	}
 	q, link := r.parents.At(l.parent), &r.links[l.parent]
 	switch {
-	case !r.wanted.Has(k) || q.Quiet(now) || !q.Proven() && q.Unreliable():
+	case !r.wanted.Has(k) || q.Quiet(now) || kGONE > 0 && now-q.Heard() > time.Duration(kGONE)*time.Millisecond || !q.Proven() && q.Unreliable():
 		r.leave(k, next)
 	case r.claim(k) > 2*int(link.told.Reach[k])+1:
 		r.change(l.parent, next)
 	}
+}
+
+func (r *Router) broken(now mesh.Time, k int) bool {
+	l := &r.lanes[k]
+	return kEARLY > 0 && l.parent != None && l.overdue > r.parents.At(l.parent).Heard()+time.Duration(kEARLY)*time.Millisecond
 }
 
 // offer reckons a stripe's age, and offers it to the children if it has a lane. One that feeds them stays on offer while it looks for one.
@@ -140,7 +145,7 @@ func (r *Router) offer(now mesh.Time, k int) {
 	} else {
 		l.reckoned = max(l.reckoned, l.age)
 	}
-	l.floor = min(l.floor+r.part(floorStep), l.reckoned)
+	l.floor = min(l.floor+r.part(time.Duration(kFLOOR)*time.Millisecond), l.reckoned)
 	if !fed && l.parent != None {
 		l.floor = l.reckoned
 	}
@@ -164,8 +169,10 @@ func (r *Router) suits(now mesh.Time, i, k int) bool {
 		return false
 	case !q.Proven():
 		return !fed && link.told.Stripes == 0 && !link.changed // it is tried with one lane, on which nobody else depends
-	case fed && l.parent == None:
-		return r.ahead(i, k) && r.offered(i, k) <= l.floor
+	case i == l.parent:
+		return false
+	case fed && (l.parent == None || r.broken(now, k)):
+		return r.offered(i, k) <= l.floor && (kEARLY > 0 || r.ahead(i, k)) || r.offered(i, k) <= l.floor+kFWID && r.ahead(i, k)
 	}
 	// Whoever has it later than the viewer may be having it from the viewer.
 	return r.offered(i, k) <= oldestAge && (!fed || r.offered(i, k) <= l.floor)
@@ -210,7 +217,8 @@ func (r *Router) seek(now mesh.Time, lacking stream.Stripes) {
 		parent, stripe, least := None, 0, math.Inf(1)
 		for i := range r.parents.All() {
 			link := &r.links[i]
-			for k := range (r.open(i) & lacking).All() {
+			for k := range (link.offered & lacking).All() {
+				if link.grant.Room == 0 && !(kOVER > 0 && float64(r.server.Reach(k)) >= kOVER && link.grant.Load < 1.05 && !link.changed && link.grant.Turn == link.told.Turn && now > link.refused && !r.parents.At(i).IsOrigin()) { continue }
 				if !r.suits(now, i, k) || link.changed && link.from < r.firstAwaited(k) {
 					continue
 				}

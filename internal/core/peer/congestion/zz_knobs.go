@@ -1,0 +1,3 @@
+package congestion
+import "layermesh/internal/core/knob"
+var kCL = knob.F("CL", 0)

@@ -1,0 +1,3 @@
+package neighbours
+import "layermesh/internal/core/knob"
+var kTHINP = knob.F("THINP", 0)
