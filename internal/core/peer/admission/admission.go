@@ -67,6 +67,10 @@ const (
 	leastRank = 0.1
 	seniority = 4
 	safeHand  = 0.4
+	// Lateness rises everywhere at once, and falls only seconds after viewers have gone. It would put out nearly all, and they would all
+	// come back together. So no more go than shedShare of what the cover lacks of paysItsWay, besides those who are down to lastHand.
+	shedShare = 0.5
+	lastHand  = 0.1
 	// A skip in a full mesh also costs a place. But a crowd on standby takes a while to leave, so one
 	// that has long been watching waits out forbearance of a shortfall.
 	forbearance = 0.7
@@ -237,7 +241,11 @@ func (g *Gate) pressure(r Reading) float64 {
 	if !g.full || !r.Watching || r.Lonely || r.Backlog || g.inHand >= safeHand {
 		return 0
 	}
-	return (paysItsWay - g.brings) * shedRate * (g.lateness - tooLate - relief*max(r.Cover-evenCover, 0))
+	pressure := (paysItsWay - g.brings) * shedRate * (g.lateness - tooLate - relief*max(r.Cover-evenCover, 0))
+	if r.InHand < lastHand {
+		return pressure
+	}
+	return min(pressure, leastRank+shedShare*(paysItsWay-r.Cover))
 }
 
 // next holds every change of state. Tried is the time since [Gate.Since].

@@ -157,6 +157,19 @@ func TestASteadyShortageTakesTheSameFewPlacesHoweverLongItLasts(t *testing.T) {
 	}
 }
 
+func TestHoweverLateAMeshIsNoMoreGiveWayThanItLacksUntilTheyRunOut(t *testing.T) {
+	with := func(inHand float64) float64 {
+		return share(0.7, func(v *viewer) bool {
+			v.watch(5 * time.Minute)
+			v.InHand, v.Lateness = inHand, 0.9
+			return v.read(10*time.Second, 0.8) > 0
+		})
+	}
+	if early, last := with(0.3), with(0.05); early < 0.1 || early > 0.25 || last < 0.9 {
+		t.Errorf("%.0f%% gave way with time in hand, and %.0f%% with none", 100*early, 100*last)
+	}
+}
+
 func TestThoseWhoLackMostJoinTheQueueFirstAndLeaveItLast(t *testing.T) {
 	joins := func(v *viewer) bool { return v.read(5*time.Second, full) > 0 }
 	if poor, nearly := share(light, joins), share(1, joins); poor < 2*nearly {
