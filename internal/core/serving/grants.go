@@ -32,7 +32,6 @@ type grants struct {
 	lanes    int32
 	fed      [stream.MaxStripes]int32 // children
 	reach    [stream.MaxStripes]int32 // those, and all who have it by way of them
-	backlog  float64                  // how long those usually have a block waiting, in segments
 	reviewed mesh.Time
 	shedAt   mesh.Time
 }
@@ -81,9 +80,7 @@ func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 	s.dropLanes(func(r *request) bool { return !r.held() })
 
 	granted, _ := s.Granted()
-	stripe, backlog := s.newest.StripeRate(), s.baseBacklog(now)
-	g.backlog += min(float64(span)/float64(2*f.Segment), 1) * (backlog - g.backlog)
-	if granted > g.upload+stripe/2 && backlog > shedAfter && now-g.shedAt > f.Segment/2 {
+	if granted > g.upload+s.newest.StripeRate()/2 && s.baseBacklog(now) > shedAfter && now-g.shedAt > f.Segment/2 {
 		g.shedAt = now
 		s.shed(now, math.MaxInt, nil)
 	}
@@ -245,7 +242,7 @@ func (s *Server) grantFor(c *Child) wire.Grant {
 }
 
 // leavesAt returns how old a stripe's block would be when it had left for a child. The more that the child reaches, the less it waits
-// for the stripe's other lanes, and for any backlog. Half a block of some other stripe is usually under way.
+// for the stripe's other lanes. Half a block of some other stripe is usually under way.
 func (s *Server) leavesAt(c *Child, stripe int) float64 {
 	g, f := &s.grants, s.newest.Format
 	others, reach := float64(g.fed[stripe]), 1+float64(c.lanes.reach[stripe])
@@ -253,6 +250,6 @@ func (s *Server) leavesAt(c *Child, stripe int) float64 {
 		others--
 	}
 	blocks := 1.5 + aheadShare*others/math.Sqrt(reach)
-	segments := blocks*s.newest.StripeRate()/g.upload + g.backlog/2/reach
+	segments := blocks * s.newest.StripeRate() / g.upload
 	return float64(g.ages[stripe]) + segments*float64(f.Segment)/float64(f.Delay)
 }

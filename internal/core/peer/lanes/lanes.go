@@ -37,11 +37,10 @@ type lane struct {
 	askedFrom uint32
 	askedAt   mesh.Time
 
-	age      float64   // at which its blocks have been coming, by whatever way
-	reckoned float64   // the age that its way implies, which is steadier, and follows a change at once
-	floor    float64   // the least that that has lately been
-	heldDown mesh.Time // until when it is not offered, since children may have heard of an earlier age
-	fedFrom  uint32    // the first segment for which children count on it
+	age      float64 // at which its blocks have been coming, by whatever way
+	reckoned float64 // the age that its way implies, which is steadier, and follows a change at once
+	floor    float64 // the least that that has lately been
+	fedFrom  uint32  // the first segment for which children count on it
 }
 
 // handover says who brings a stripe from a segment on, if anyone.
@@ -226,18 +225,11 @@ func (r *Router) leave(k int, from uint32) {
 func (r *Router) ask(now mesh.Time, i, k int, from uint32) {
 	l, link := &r.lanes[k], &r.links[i]
 	l.asked, l.askedFrom, l.askedAt = i, r.change(i, from), now
-	if r.server.Fed(k) == 0 && l.floor > 0 && r.offered(i, k) > l.floor {
-		l.heldDown = now + holdDown
-		r.server.OfferStripe(k, 0)
-	}
 	link.ever |= stream.Stripe(k)
 	if link.grant.Room > 0 {
 		link.grant.Room--
 	}
 }
-
-// holdDown is how long an age takes to reach the children.
-const holdDown = time.Second
 
 // change notes that a parent is to be told. One message has one first segment for all its changes, which it returns.
 func (r *Router) change(i int, from uint32) uint32 {

@@ -21,10 +21,8 @@ const (
 	improveEvery = 500 * time.Millisecond
 	settling     = 2 * time.Second
 	leastGain    = 0.08
-	// A stripe's age counts for more by the power reachWeight of the viewers that it reaches, and steepness times more beyond kneeAge.
+	// A stripe's age counts for more by the power reachWeight of the viewers that it reaches.
 	reachWeight = 0.6
-	kneeAge     = 0.4
-	steepness   = 2
 	// A parent costs up to missCost for its misses, which keep missMemory of their weight at each look, and retireCost if it is to go.
 	missCost   = 0.5
 	missMemory = 0.95
@@ -149,7 +147,7 @@ func (r *Router) offer(now mesh.Time, k int) {
 	if !fed && l.parent != None {
 		l.floor = l.reckoned
 	}
-	if r.wanted.Has(k) && (fed || l.parent != None && now >= l.heldDown) {
+	if r.wanted.Has(k) && (fed || l.parent != None) {
 		r.server.OfferStripe(k, l.reckoned)
 	} else {
 		r.server.OfferStripe(k, 0)
@@ -180,8 +178,8 @@ func (r *Router) weight(k int) float64 { return math.Pow(1+float64(r.claim(k)), 
 
 // cost returns what it costs to have a stripe from a parent.
 func (r *Router) cost(now mesh.Time, i, k int) float64 {
-	link, age := &r.links[i], r.promise(i, k)
-	cost := age*r.weight(k) + steepness*max(age-kneeAge, 0) + missCost*link.misses*link.misses
+	link := &r.links[i]
+	cost := r.promise(i, k)*r.weight(k) + missCost*link.misses*link.misses
 	if r.parents.At(i).IsOrigin() {
 		return cost - originGain*r.weight(k)
 	}
