@@ -262,3 +262,20 @@ func TestWhateverParentsSayOfLanesTheBaseCanStillBeAskedFor(t *testing.T) {
 		t.Errorf("it has %b", v.have())
 	}
 }
+
+func TestANewcomerAsksOnStandbyForABlockThatItCouldNotPassOnInTime(t *testing.T) {
+	for _, c := range []struct {
+		age              float64
+		started, standby bool
+	}{{0.2, false, false}, {0.5, false, true}, {0.5, true, false}} {
+		v := newLaned(t)
+		v.Room, v.Started = 1.2, c.started
+		v.nextSegment()
+		v.ageTo(c.age)
+		v.offer(bob, base)
+		v.round()
+		if m := script.Heard[*wire.Request](v.Scene, bob); len(m) != 1 || len(m[0].Wants) == 0 || m[0].Wants[0].Standby != c.standby {
+			t.Errorf("%+v: it said %+v", c, m)
+		}
+	}
+}

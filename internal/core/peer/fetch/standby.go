@@ -26,6 +26,9 @@ func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set,
 	if p.Waited > 0 && age > p.Waited {
 		return true // it was made before the viewer came, and would only bring the first picture forward
 	}
+	if !p.Started && !p.Room.Roomy() && slot.Format.Hurried() && age > seedAge {
+		return true // it has no picture to lose, and could not pass the block on in time
+	}
 	base := slot.Base()
 	return p.Standby && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
 }
