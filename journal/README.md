@@ -114,6 +114,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [non-sharing-viewers](non-sharing-viewers.md) | Their handshakes have an allowance. |
 | [a-base-with-little-time](a-base-with-little-time.md) | A base with little time. |
 | [a-sudden-crowd](a-sudden-crowd.md) | A sudden crowd takes no places that it would lose. |
+| [what-a-host-and-a-mesh-can-take](what-a-host-and-a-mesh-can-take.md) | The door measures its CPU, and a newcomer to a tight rush gives before it takes. How arrivals stand against their targets. |
 | [lateness-and-places](lateness-and-places.md) | Lateness and places. |
 | [shown-capacity](shown-capacity.md) | Capacity that has been shown. |
 

@@ -16,8 +16,11 @@ const (
 	heldUp     = 100 * time.Millisecond
 	longestGap = 60 * time.Millisecond
 	// The door counts on sureCPU of what was measured, and on regainCPU more for each second that nobody is held up.
-	sureCPU   = 0.85
-	regainCPU = 0.03
+	// After lastingShortage of that, the shortage is taken to be over, and it regains recoverCPU a second.
+	sureCPU         = 0.85
+	regainCPU       = 0.03
+	lastingShortage = 7 * time.Second
+	recoverCPU      = 0.5
 )
 
 // cpu is how many cores the visits really get.
@@ -25,6 +28,7 @@ type cpu struct {
 	most, cores float64
 	last        mesh.Time     // when a visit began
 	work, time  float64       // fading sums of the visits' costs, and of the time that the host took for them
+	well        time.Duration // since the estimate was last measured
 	held        time.Duration // of that time, before those who were held up, since the last review
 }
 
@@ -48,9 +52,11 @@ func (c *cpu) begin(now mesh.Time, waited, cost time.Duration) {
 // review renews the estimate after a span of time, which keeps a part of the sums.
 func (c *cpu) review(span time.Duration, keep float64, uploadToSpare bool) {
 	if c.held > span/2 && uploadToSpare {
-		c.cores = sureCPU * c.work / c.time
+		c.cores, c.well = sureCPU*c.work/c.time, 0
+	} else if c.well += span; c.well < lastingShortage {
+		c.cores *= math.Exp(regainCPU * span.Seconds())
 	} else {
-		c.cores *= math.Exp(regainCPU * min(span, time.Hour).Seconds())
+		c.cores *= math.Exp(recoverCPU * span.Seconds())
 	}
 	c.cores, c.work, c.time, c.held = min(c.cores, c.most), c.work*keep, c.time*keep, 0
 }

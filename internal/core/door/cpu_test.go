@@ -41,3 +41,23 @@ func TestHandshakesThatOnlyTellATurnHaveAShareOfTheCPU(t *testing.T) {
 		t.Errorf("%d were told", told)
 	}
 }
+
+func TestAShortageThatPassesLeavesNoLongTurnsAndNoLowRate(t *testing.T) {
+	d := New(0, Config{Upload: upload, Cores: 8, Patience: UsualPatience})
+	for now := mesh.Time(0); now < 5*s; now += longestGap {
+		d.Began(now, s, Direct)
+	}
+	const crowd = 20_000
+	for i := range mesh.Source(crowd) {
+		d.Reserve(5*s, i, 5*s+d.Wait(5*s))
+	}
+	if short, wait := d.Work(Direct), d.Wait(5*s); short < longestGap || wait > farAhead+3*crowd*directBytes*s/upload {
+		t.Errorf("with a visit in %v, the queue is %v long", short, wait)
+	}
+	for now := 5 * s; now < 25*s; now += s / 10 {
+		d.Began(now, 0, Direct)
+	}
+	if d.Work(Direct) > 2*directCPU/8 {
+		t.Errorf("20 s later, a visit is taken to need %v", d.Work(Direct))
+	}
+}

@@ -217,8 +217,11 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 		s.late++
 		return d.book.late.give(max(now, d.book.late.next), d.pace.each(), from, s)
 	}
-	return d.book.add(now, d.firstFree(now), from, s, d.pace.each())
+	return d.book.add(now, d.firstFree(now), from, s, d.spacing(now))
 }
+
+// spacing returns the time from one turn to the next, at the end of the queue.
+func (d *Door) spacing(now mesh.Time) time.Duration { return d.pace.booking(d.Wait(now)) }
 
 // firstFree returns the earliest that a turn can be, if none is booked.
 func (d *Door) firstFree(now mesh.Time) mesh.Time { return max(now, d.busy, d.book.late.next) }

@@ -43,6 +43,9 @@ const (
 	memory      = 2 * time.Second
 	// With under fullUse of the upload taken, visits are not waiting for that.
 	fullUse = 0.8
+	// A turn cannot be brought forward, but it can be put off. So a shortage of CPU, which may pass, slows those beyond farAhead by mostSlowed at most.
+	farAhead   = 2 * time.Minute
+	mostSlowed = 2
 )
 
 // pace is how many visits a second the host can finish.
@@ -101,9 +104,19 @@ func (p *pace) lasting(refusing float64) float64 {
 }
 
 // each returns the time from one visit to the next.
-func (p *pace) each() time.Duration {
+func (p *pace) each() time.Duration { return max(p.byUpload(), p.cpu.span(p.usual.cpu)) }
+
+// booking is each for a turn that is so far ahead.
+func (p *pace) booking(ahead time.Duration) time.Duration {
+	if ahead > farAhead {
+		return min(p.each(), mostSlowed*max(p.byUpload(), time.Duration(float64(p.usual.cpu)/p.cpu.most)))
+	}
+	return p.each()
+}
+
+func (p *pace) byUpload() time.Duration {
 	other := min(max(p.other/p.upload, leastOther)+p.refusing/p.upload, mostOther)
-	return max(p.span(p.usual.bytes/(fill-other)), p.cpu.span(p.usual.cpu))
+	return p.span(p.usual.bytes / (fill - other))
 }
 
 // telling returns the time from one handshake that only tells a turn to the next, if those have a share of the host.

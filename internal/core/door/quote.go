@@ -38,7 +38,7 @@ func (d *Door) Quote(now mesh.Time, from mesh.Source) time.Duration {
 	}
 	d.counts.Quoted++
 	d.pace.refusals += float64(quoteBytes) / refusalBytes
-	_, at, step := d.book.place(now, d.firstFree(now), s, d.pace.each())
+	_, at, step := d.book.place(now, d.firstFree(now), s, d.spacing(now))
 	q := &d.quotes
 	q.held = time.Duration(float64(q.held) * math.Exp(-float64(now-q.at)/float64(quoteFade)))
 	wait := at + q.held - now
@@ -67,7 +67,7 @@ func (d *Door) invites(now mesh.Time, s *source) bool {
 func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	d.forget(now)
 	s := d.note(now, from)
-	each := d.pace.each()
+	each := d.spacing(now)
 	l, free, step := d.book.place(now, d.firstFree(now), s, each)
 	if !d.book.hasRoom(now, free, s, each) {
 		return
