@@ -90,6 +90,8 @@ So the door slows down, but in the second case it wastes about a quarter of what
 
 ## What is left
 
+[A later entry](what-a-host-and-a-mesh-can-take.md) takes up the first two, and the shortage of CPU.
+
 - At 6 Mbps, fcbde109 admitted 332 of 333 and 312 of 1,000, and now it is 306 and 281. Each arrival of the first ten seconds costs about 2,400 bytes, with or without the change to the reader. The extra contacts of a crowd's founders are the suspect.
 - A lone arrival's first picture has not been timed on a slow path. Only the round trips have been counted.
 - The crowd's browsers have no video. One real peer takes the calls that real viewers make to them, so their pictures say nothing of a mesh that grows at this rate.

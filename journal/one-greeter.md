@@ -90,6 +90,8 @@ who had 22 children each after 8 s with one contact, and 33 with twelve.
 
 ## What is left
 
+[A later entry](what-a-host-and-a-mesh-can-take.md) takes up the first two.
+
 - The door follows upload and CPU, and not the mesh. A limit on growth did not help a mesh that starts from nothing. One for a settled, tight mesh has not been tried, and `rtc-crowd` suggests that it would help.
 - Turns are spaced by what visits have just cost. If those were a crowd's first, with three contacts each, a small tracker's queue then drains at about two thirds of its upload.
 - A crowd that says it is stranded, from as many sources, looks just like real newcomers. They share the few real viewers by lot.

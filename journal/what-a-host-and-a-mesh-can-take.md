@@ -1,0 +1,91 @@
+# What a host and a mesh can take
+
+**Decided.** Knocks are answered before visits begin, and the door spaces its turns by the rate that the host then reaches. The door does not follow the mesh: a newcomer to a tight rush
+gives before it takes. Only 600 of a crowd get three contacts. This extends [a visit by UDP](a-visit-by-udp.md) and [one greeter](one-greeter.md).
+
+## A host that is short of CPU
+
+A virtual machine may have 32 cores and get few of them. `make rush` stages that with `-rivals 1`, which has the origin share one core with a busy loop, and `-believed`, the cores that it thinks it has.
+Handshakes then stood ahead of knocks in the kernel's and Go's queues. A viewer that heard nothing for 0.3 s called by socket, and its second call cost a TLS handshake, which only the upload limited.
+
+Now each knock and check reports how long it waited. Beyond 40 ms, visits wait. Those that queue show how fast the host really is, and the door takes 85% of that, regaining 3% a second.
+This replaces a cut of a fifth whenever visits had lagged by 1.25 s. Handshakes that only tell a turn are now limited by CPU too.
+
+Real, offered 1,000 a second for 40 s, one run each. Half a core can finish about 240.
+
+| believes it has | | admitted a second | in the worst 5 s | sockets tried | three `watch` in the crowd | those watching |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 cores | before | 83 | 36 | 257,086 | Two had no picture. | lost it |
+| | after | 229 | 193 | 3,516 | All had one, the worst 4.1 s after its turn. | no skip |
+| 1 core | before | 209 | 165 | 19,199 | None had a picture. | no skip |
+| | after | 227 | 186 | 355 | All within 1.3 s of their turns. | no skip |
+
+The turns of the first second or two are given before anything has been measured, and may run late.
+
+At 60 Mbps, on 32 cores that the origin shares with its crowd, **two runs of six still collapsed**. In those, the virtual machine's cores waited 405 and 266 s for their host, against about 10 s in a good run.
+The origin had 50 ms of CPU in one span of 5 s, and the crowd's own reports fell behind, so the runs cannot say how much of the collapse fed itself. Up to 15,000 sockets a second were tried.
+They did show that a door which trusts its measure quotes turns 25 minutes away. Turns over two minutes ahead are now slowed by half at most, and after 7 s with nobody held up the rate regains half each second.
+That change has unit tests, and has not been run at 60 Mbps. A third run, whose cores waited 73 s, fell to about 2,000 a second for its last 10 s.
+
+## A tight mesh that grows fast
+
+In `rtc-small-door` the door has no queue, and the tracker takes a fifth of the origin's upload. The shortage is in the audience. At 15 s into the run, by each viewer's own count:
+
+| seconds since it came | 0 to 3 | 3 to 6 | 6 to 9 | 9 to 12 | 12 to 15 |
+| --- | --- | --- | --- | --- | --- |
+| its uplink in use | 14% | 33% | 62% | 80% | 90% |
+| its children | 3 | 8 | 9 | 11 | 11 |
+
+So a newcomer takes the whole base for about 6 s before it pays for it, and goes back for more. With a fifth to spare, such a mesh can grow by 3% a second. At 15 s it is growing by 7%.
+A door that kept to 3% would, by calculation, hold some for over 20 s, before their 8 s to a picture. That is why [one that followed the mesh](one-greeter.md#what-failed) failed.
+The deficit fell on the oldest viewers, whose parents are the most crowded. Their cover then read about 1.06, which queued newcomers who lacked little, for 20 to 40 s.
+
+Simulated, on the first 40 s of arrivals, seeds 2, 3 and 4:
+
+| change | watchers short | longest wait, s |
+| --- | --- | --- |
+| none | 277, 4, 42 | 35, 35, 53 |
+| standby until 0.9 of the delay | 0, 0, 24 | 34, 53, 49 |
+| twelve children for each newcomer | 22, 118, 65 | over 50 |
+| lanes | 16, 0, 1,353 | 13, 16, 24 |
+| only seeds for the first 1.5 s | 0 on seed 4 | 36 |
+| that, and lanes | 0, 0, 0 | 11, 11, 11 |
+| that, and no queue at all | 0, 0, 0 | 11, 11, 11 |
+| **that, and no queue for those who lack little** | 0, 0, 0 | 11, 11, 11 |
+
+Lanes seemed to be the cure, but they had only kept viewers out of the queue. Those three seeds also flattered the rule. Of twelve fresh ones, six met both targets, three left one to six watchers short, and three left 54 to 480.
+
+What is left is the first hundred arrivals. They are all that the tracker can name, so each has 16 to 19 children, and parents as crowded, who give it 0.6 to 0.8 of a base.
+The first dozen are not even told that there is a rush. None of these helped on six seeds: a cap of ten children, seeking more parents while short, refusing children sooner, or five or six contacts for the first few hundred.
+Taking every newcomer for part of a rush did, but it would cost any tight mesh 2 s of its first picture.
+
+**Costs**, on fresh seeds. In `rush/all-at-once`, switches rose from 0.9 to 2.0 a minute, which was not traced, and a first picture from 9.6 to 10.2 s. In `crowd/cover-1.1`, efficiency rose from 0.644 to 0.667.
+
+## Founders
+
+At 6 Mbps, 1,666 founders with three contacts each cost 900 arrivals, and the door spaced its turns by their cost. With 600 it admitted 332 of 333 a second, against 322. With none, `rtc-small-door` left 5 to 265 short on every seed.
+
+## Smaller mends
+
+- **Greeters were booked without limit.** A thousand false viewers, all saying that they were stranded, booked six real ones 90 s ahead. A newcomer then had no picture in 10 s, in five fresh sieges of five.
+  The suite mostly missed it, because earlier attacks had used up those sources' referrals. Bookings now stop at 5 s, and at half of that for a source that keeps asking. In four sieges, the picture came within 3.8 s.
+- **A viewer that stalled at its turn went to the back.** It was allowed one more call, but by UDP it knocks first, and the quote took no notice.
+- **Knocks over IPv6 drew 8% more than they took.** Leaving one in five unanswered suits only IPv4. The account is now in bytes. A lone knock must be answered, so it still draws up to 1.36 times its size.
+- **`worst_1pct 0`** came of a run cut to 28 scored segments, where the figure needs 30. Such figures are now `unmeasured`.
+
+Two back-offs stay beside the door, since it cannot reach their viewers: those who have no UDP and are reset untold, and those who are inside and can connect to nobody.
+
+## Against the targets
+
+| target | result |
+| --- | --- |
+| `rtc-small-door` | **Missed on four seeds of six** (41 to 46, at 2bbf1e69). Watchers short: 25, 1, 0, 0, 1 and 210. Longest wait: 18, 30, 11, 11, 19 and 14 s. Nobody was under 99%. The cause is the first hundred arrivals, as above. |
+| `rtc-stampede` | **Not run again.** It last left one watcher short, who has not been traced. |
+| `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and has not been simulated on this code. |
+| 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. |
+| 3,000 of 10,000 | **Held in two runs of three**, of 40 s. |
+| in proportion at 6 Mbps | Held at 333 a second, with and without tickets. **Not run again at 1,000**, where it last missed by 6%. |
+| a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, within 1.2 s of a turn. |
+| a lone arrival no slower than in 0.4 | **Missed by 0.3 to 0.4 s**, for a page hosted elsewhere. `BenchmarkFirstPicture` at 50 Mbps and a round trip of 70 ms gave medians of 1.98, 2.29 and 2.11 s, against 1.67, 1.89 and 1.77, in turn on a busy machine. The first parent connects 0.25 s later: the tracker's channel opens after five round trips, where that benchmark's WebSocket, with no TLS, takes two. To open both at once would cost a rush a refusal for each arrival. |
+| `make floods` | FLOODS |
+| bytes and CPU for an arrival | 1,660 to 1,760 bytes and 1.9 to 2.1 ms, against 4,730 and 3.2 by WebSocket, and [a floor](a-visit-by-udp.md#bytes-and-cpu) of about 1,350 and 0.8. |
