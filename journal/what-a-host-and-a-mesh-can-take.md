@@ -87,5 +87,5 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 | in proportion at 6 Mbps | Held at 333 a second, with and without tickets. **Not run again at 1,000**, where it last missed by 6%. |
 | a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, within 1.2 s of a turn. |
 | a lone arrival no slower than in 0.4 | **Missed by 0.3 to 0.4 s**, for a page hosted elsewhere. `BenchmarkFirstPicture` at 50 Mbps and a round trip of 70 ms gave medians of 1.98, 2.29 and 2.11 s, against 1.67, 1.89 and 1.77, in turn on a busy machine. The first parent connects 0.25 s later: the tracker's channel opens after five round trips, where that benchmark's WebSocket, with no TLS, takes two. To open both at once would cost a rush a refusal for each arrival. |
-| `make floods` | FLOODS |
+| `make floods` | Held at 2bbf1e69, from one address and from 100, on four cores. |
 | bytes and CPU for an arrival | 1,660 to 1,760 bytes and 1.9 to 2.1 ms, against 4,730 and 3.2 by WebSocket, and [a floor](a-visit-by-udp.md#bytes-and-cpu) of about 1,350 and 0.8. |

@@ -45,9 +45,8 @@ const (
 	lateShortfall = 0.5
 
 	// In a rush the cover reads low, and unevenly, since much of the audience has yet to measure its upload. So a newcomer
-	// that lacks under heavyLack has a place from rushCover, up to a lateness of rushLate. The queue would cost it 20 s, and spare the rest little.
-	rushCover = 0.8
-	rushLate  = 0.75
+	// that lacks under modestLack has a place from evenCover, until the mesh is tooLate. Any more trust lets a crowd of takers put the audience out.
+	modestLack = 0.45
 
 	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
 	leastTrial   = 0.4
@@ -226,9 +225,9 @@ func (g *Gate) yields(r Reading, lack float64) bool {
 	return newcomer && lack > heavyLack && r.Cover < doubtedCover && g.lateness > timely+borneSpread*(1-g.lot)
 }
 
-// trusted reports whether a newcomer is taken to fit: see rushCover.
+// trusted reports whether a newcomer is taken to fit: see modestLack.
 func (g *Gate) trusted(r Reading, lack float64) bool {
-	return r.Rushed && !g.seated && lack < heavyLack && g.cover > rushCover && g.lateness < rushLate
+	return r.Rushed && !g.seated && lack < modestLack && g.cover > evenCover && g.lateness < tooLate
 }
 
 // provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.

@@ -245,15 +245,15 @@ func TestANewcomerThatBringsHalfTakesNoPlaceOnAFallingCover(t *testing.T) {
 	})
 }
 
-func TestInARushOneThatLacksLittleIsNotQueuedByTheCoverAlone(t *testing.T) {
+func TestInARushOneThatLacksLittleHasAPlaceUnlessTheMeshIsOverfull(t *testing.T) {
 	for _, c := range []struct {
-		rushed           bool
-		brings, lateness float64
-		placed           bool
-	}{{true, 0.8, 0.5, true}, {false, 0.8, 0.5, false}, {true, light, 0.5, false}, {true, 0.8, 0.9, false}} {
+		rushed                  bool
+		brings, cover, lateness float64
+		placed                  bool
+	}{{true, 0.8, 1, 0.5, true}, {false, 0.8, 1, 0.5, false}, {true, 0.6, 1, 0.5, false}, {true, 0.8, full, 0.5, false}, {true, 0.8, 1, 0.7, false}} {
 		always(t, c.brings, func(v *viewer) bool {
 			v.Rushed, v.Lateness = c.rushed, c.lateness
-			v.read(8*time.Second, full)
+			v.read(8*time.Second, c.cover)
 			return (v.State() == Placed) == c.placed
 		})
 	}
