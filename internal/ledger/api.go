@@ -36,6 +36,7 @@ var (
 	ErrLost       = errors.New("waiting for a viewer or an encoder to show how far the broadcast had got")
 	ErrDoubt      = errors.New("the disk may have missed segments and orders, so nothing is going out")
 	ErrDisk       = errors.New("cannot save segments")
+	ErrOutdated   = errors.New("the group has begun to use what only a later release can follow; upgrade this member")
 	ErrRival      = errors.New("another origin is signing this broadcast; stop one of the two, then restart the other")
 )
 

@@ -86,7 +86,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	if i >= 0 {
 		old := s.Recent[i]
-		if old.Sum != r.record.Sum {
+		if !old.isRepeatedBy(r.record, h.Layers) {
 			return Receipt{}, nil, fmt.Errorf("segment %.80q: %w", h.Feed+"/"+h.Index, ErrConflict)
 		}
 		// A disk in doubt signs nothing that is overdue, and so cannot say that it has been announced.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,7 +17,7 @@ var ErrLeftOut = errors.New("this file is left to the CDN")
 // coversFile reports whether another encoder has had a file signed, or has gone past it.
 func (s *state) coversFile(f stream.Format, name []byte, other turn) bool {
 	signed := slices.ContainsFunc(s.Recent, func(r record) bool {
-		return bytes.Equal(r.Extras, name) && r.Due > other.Handed-furthestApart // a packager that starts again uses the same names
+		return stream.FileName(r.Extras) == stream.FileName(name) && r.Due > other.Handed-furthestApart // a packager that starts again uses the same names
 	})
 	return signed || other.Handed < s.Turn.Handed-f.Segment/2
 }

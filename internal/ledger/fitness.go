@@ -65,6 +65,16 @@ func (m *member) unfit(now mesh.Time, address string) (why error) {
 	return nil
 }
 
+// outdated reports whether a member that is in touch has a log that this one cannot follow.
+func (m *member) outdated(now mesh.Time) bool {
+	for address, p := range m.peers {
+		if p.Least > version && m.peers.inTouch(now, address) {
+			return true
+		}
+	}
+	return false
+}
+
 // able returns how many of some members, of whom this may be one, could help to commit an entry now.
 func (m *member) able(now mesh.Time, members []string) (n int) {
 	if slices.Contains(members, m.self) && m.raft != nil && m.diskFault(now) == nil {

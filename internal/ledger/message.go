@@ -9,6 +9,10 @@ import (
 	"layermesh/internal/core/mesh"
 )
 
+// version is that of the log and of these messages. A member passes over kinds and fields that it does not know, and may lose them.
+// If that would be unsafe, the entry and the state have a Least above the member's version, and it takes neither.
+const version = 0
+
 // A message between members is a kind, and then one of these. Members have proved themselves to each other.
 const (
 	kindRaft    byte = iota + 1 // the epoch, two tokens, and a message of raft's; see [consensus.send]
@@ -36,6 +40,7 @@ type beacon struct {
 	New     bool `json:",omitzero"`
 	OffAir  bool `json:",omitzero"`
 	Suspect bool `json:",omitzero"` // as in [member]
+	Least   int  `json:",omitzero"` // as in [state]
 	Term    uint64
 	Log     position
 	Members []string `json:",omitzero"` // as far as it has applied the log

@@ -19,6 +19,7 @@ type state struct {
 	// before either may hold a log that no majority of today's members has seen, so it yields to any of a later epoch.
 	Epoch   uint32
 	Lineage uint64 `json:",omitzero"` // see lineage.go
+	Least   int    `json:",omitzero"` // the earliest [version] that can follow this log
 	Members []string
 	Former  []string      `json:",omitzero"` // members that have been removed, or given up for lost
 	Novices []string      `json:",omitzero"` // members that have not yet been seen running
@@ -82,6 +83,7 @@ type record struct {
 
 // entry is one step of the log. The leader makes each from the state that all before it have left, so none can fail.
 type entry struct {
+	Least  int           `json:",omitzero"` // the state's, from now on
 	At     mesh.Time     // when it was made, or if the leader did not have the time, one that had surely passed
 	Format stream.Format `json:",omitzero"` // from now on, with a new segment
 	Rename *uint32       `json:",omitzero"` // the clock's name from now on, without one
@@ -265,6 +267,11 @@ func (r record) sum(chunks ...[]byte) string {
 	return digest(append([][]byte{fmt.Appendf(nil, "%v %x\n", r.Sizes, r.Extras)}, chunks...)...)
 }
 
+// isRepeatedBy reports whether a record and its layers have the same video. A member of another version may have given that other extras.
+func (r record) isRepeatedBy(other record, layers [][]byte) bool {
+	return r.Sum == other.Sum || slices.Equal(r.Sizes, other.Sizes) && r.Sum == r.sum(layers...)
+}
+
 // sign returns the record's segment, under a heading that lacks only the extras.
 func (r record) sign(cfg Config, h stream.Heading, video []byte) (stream.Segment, error) {
 	parts, _ := cut(video, r.Sizes)
@@ -329,10 +336,10 @@ func cut(video []byte, sizes []int) (layers [][]byte, ok bool) {
 
 // valid reports whether a state that was read can be worked with.
 func (s *state) valid() bool {
-	return len(s.Members) > 0 && (s.Last.Seq == 0 && len(s.Recent) == 0 || s.Format.Validate() == nil)
+	return s.Least <= version && len(s.Members) > 0 && (s.Last.Seq == 0 && len(s.Recent) == 0 || s.Format.Validate() == nil)
 }
 
 // valid reports whether an entry that was read can be applied. A new leader's first, which is nil, can.
 func (e *entry) valid() bool {
-	return e == nil || (e.Turn == nil || e.Segment != nil && e.Format.Validate() == nil) && (e.Doubt == nil || e.Doubt.Shown.Format.Validate() == nil)
+	return e == nil || e.Least <= version && (e.Turn == nil || e.Segment != nil && e.Format.Validate() == nil) && (e.Doubt == nil || e.Doubt.Shown.Format.Validate() == nil)
 }

@@ -12,7 +12,7 @@ import (
 // Status is how a member is faring. Its times are on the broadcast's clock, and its slices must not be changed.
 type Status struct {
 	// Problem is why this member is not signing, or nil. It is or wraps one of [ErrRival],
-	// [ErrDisk], [ErrFormat], [ErrOutside], [ErrCatchingUp], [ErrNoMajority], [ErrLost] and [ErrDoubt].
+	// [ErrDisk], [ErrOutdated], [ErrFormat], [ErrOutside], [ErrCatchingUp], [ErrNoMajority], [ErrLost] and [ErrDoubt].
 	Problem error
 	// Serving says that the member has caught up, and has no reason to think that the broadcast is elsewhere.
 	// One that is not serving must take no viewers from one that is.
@@ -107,6 +107,8 @@ func (l *Ledger) problem(now mesh.Time) error {
 		return ErrRival
 	case m.diskFault(now) != nil:
 		return m.diskFault(now)
+	case m.outdated(now):
+		return ErrOutdated
 	case m.catching.misfit != nil:
 		return m.catching.misfit
 	case m.raft == nil && m.catching.outside:

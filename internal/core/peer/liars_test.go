@@ -76,7 +76,7 @@ func TestAFalseManifestGetsItsSenderShunned(t *testing.T) {
 }
 
 func TestAMalformedFrameGetsItsSenderShunned(t *testing.T) {
-	for _, head := range [][]byte{{}, {0x7f}, {byte(wire.KindAdvert)}, {byte(wire.KindRefusal)}, (&wire.Subscribe{Stream: 1}).Append(nil)} {
+	for _, head := range [][]byte{{}, {0}, {byte(wire.KindAdvert) | 0x40, 9, 0}, {byte(wire.KindAdvert)}, {byte(wire.KindRefusal)}, (&wire.Subscribe{Stream: 1}).Append(nil)} {
 		v := watching(t, ann, eve)
 		v.Deliver(eve, mesh.Frame{Head: head})
 		if !v.shuns(eve) {

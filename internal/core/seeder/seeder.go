@@ -200,10 +200,12 @@ func (s *Seeder) Receive(now mesh.Time, from mesh.Addr, f mesh.Frame) {
 	var credential mesh.Frame
 	if wire.KindOf(piggyback) == wire.KindCredential {
 		credential = piggyback
-	} else if piggyback.Len() > 0 {
+	} else if piggyback.Len() > 0 && !wire.Unknown(piggyback) {
 		s.dispatch(now, from, piggyback, credential)
 	}
-	s.dispatch(now, from, rest, credential)
+	if !wire.Unknown(rest) {
+		s.dispatch(now, from, rest, credential)
+	}
 }
 
 func (s *Seeder) dispatch(now mesh.Time, from mesh.Addr, f, credential mesh.Frame) {

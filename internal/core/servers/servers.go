@@ -18,7 +18,7 @@ import (
 // Most is how many servers can have an address, since each needs a slot.
 const Most = int(mesh.FirstViewer - mesh.FirstTracker)
 
-// Role is what a server does. A node ignores a server whose role it does not know.
+// Role is what a server does. An entry with a role that a node does not know is left out, so a later version can add anything as one.
 type Role uint8
 
 // The roles.
@@ -147,25 +147,34 @@ func Decode(body []byte) (l List, err error) {
 			break
 		}
 		s := Server{Slot: mesh.Addr(head[0]), Role: Role(head[1]), ID: r.uvarint(), Address: string(r.field()), Key: r.field()}
-		s.Key, s.Direct = keyOrDirect(s.Role, s.Key)
-		switch {
-		case len(s.Key) != 0 && len(s.Key) != ed25519.PublicKeySize:
-			r.bad = true
-		case s.Address == "":
-			r.bad = r.bad || s.Slot != 0
-		case s.Slot == 0 && s.Role == Member:
-			s.Address, s.ForRelays = "", s.Address
-		case !s.Slot.IsTracker() || taken[s.Slot]:
-			r.bad = true
-		default:
-			taken[s.Slot] = true
+		if s.Role < Member || s.Role > Relay {
+			continue
 		}
+		s.Key, s.Direct = keyOrDirect(s.Role, s.Key)
+		r.bad = r.bad || !s.settle(&taken)
 		l.Servers = append(l.Servers, s)
 	}
 	if r.bad {
 		return List{}, errMalformed
 	}
 	return l, nil
+}
+
+// settle gives an entry that has been read its slot, and reports whether it is a possible one.
+func (s *Server) settle(taken *[mesh.FirstViewer]bool) bool {
+	switch {
+	case len(s.Key) != 0 && len(s.Key) != ed25519.PublicKeySize:
+		return false
+	case s.Address == "":
+		return s.Slot == 0
+	case s.Slot == 0 && s.Role == Member:
+		s.Address, s.ForRelays = "", s.Address
+	case !s.Slot.IsTracker() || taken[s.Slot]:
+		return false
+	default:
+		taken[s.Slot] = true
+	}
+	return true
 }
 
 // keyOrDirect reads the field that holds either.

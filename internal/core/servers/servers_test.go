@@ -86,3 +86,11 @@ func FuzzDecode(f *testing.F) {
 		_, _ = l.Revise(l) // it may name a server twice, but must not panic
 	})
 }
+
+func TestAnEntryWithALaterRoleIsLeftOutWhateverItHolds(t *testing.T) {
+	today := List{Servers: []Server{{Slot: 2, Role: Member, Address: "https://a.tv"}}}.Encode()
+	later := []byte{200, byte(Relay + 1), 1, 1, 'a', 1, 'b'}
+	if got, err := Decode(append(today[:len(today):len(today)], later...)); err != nil || string(got.Encode()) != string(today) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -30,7 +30,11 @@ type posting struct {
 }
 
 // Post keeps a bulletin, and reports whether it is news. One that claims to be, but is not the broadcaster's, is an error.
+// One on a topic for which there is no room is a later version's, and is passed over.
 func (b *Bulletins) Post(id stream.Identity, m stream.Bulletin) (news bool, err error) {
+	if m.Topic >= stream.Topics {
+		return false, nil
+	}
 	kept := make([]posting, 0, len(b.held)+1)
 	for _, p := range b.held {
 		if p.Topic != m.Topic {

@@ -20,7 +20,7 @@ const (
 	Allowance              // what viewers may take from the CDN
 	Marks                  // the dates of breaks that began before the latest discontinuity
 	Tracks                 // for whom a stream that is carried as it is uses the mesh
-	Topics    = 8          // how many there can be
+	Topics    = 8          // how many a node keeps
 )
 
 // Bulletin is a short document that the broadcaster signs, and replaces when it changes.

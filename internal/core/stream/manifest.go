@@ -20,6 +20,7 @@ const (
 	plainVersion   = 3
 	filed, coded   = 1, 2
 	sliced         = 4 // a flag with no part
+	lastVersion    = plainVersion + filed + coded + sliced
 	signingContext = "layermesh manifest\x00"
 
 	// DigestLen is how much of a block's SHA-256 the manifest keeps. Only the
@@ -50,6 +51,8 @@ var (
 	ErrMalformed   = errors.New("malformed manifest")
 	ErrOtherStream = errors.New("manifest of another broadcast")
 	ErrForged      = errors.New("manifest not signed by the broadcaster")
+	// ErrLater is not its sender's fault.
+	ErrLater = errors.New("manifest that only a later release can read; upgrade this one")
 )
 
 // Heading is all that a manifest says of a segment, apart from its blocks.
@@ -63,7 +66,7 @@ type Heading struct {
 	Run    Run
 	Filing
 	// Extras is signed with the segment, for whatever must reach the player with its picture.
-	// The mesh does not read it, but for [Heading.File].
+	// The mesh does not read it, but for [Heading.File]. A later version adds its fields here.
 	Extras []byte
 }
 
@@ -90,7 +93,7 @@ func (h Heading) options() (version byte, raw []byte) {
 
 // readOptions takes in those of a manifest, and returns what follows them. It reports false if the manifest is too short, or of an unknown version.
 func (h *Heading) readOptions(raw []byte) (rest []byte, ok bool) {
-	if len(raw) < fixedLen+filingLen+codingLen || raw[0]-plainVersion > filed+coded+sliced {
+	if len(raw) < fixedLen+filingLen+codingLen || raw[0] < plainVersion || raw[0] > lastVersion {
 		return nil, false
 	}
 	parts, rest := raw[0]-plainVersion, raw[fixedLen:]
@@ -219,7 +222,9 @@ func (h Heading) Sign(key ed25519.PrivateKey, name string, layers [][]byte) (Seg
 // Open implements [Verifier].
 func (id Identity) Open(raw []byte) (*Manifest, error) {
 	m, err := decode(raw)
-	if err != nil {
+	if len(raw) >= 1+8+ed25519.SignatureSize && raw[0] > lastVersion { // every version has the tag and the signature in these places
+		err = ErrLater
+	} else if err != nil {
 		return nil, err
 	}
 	if binary.BigEndian.Uint64(raw[1:]) != id.Tag() {
@@ -229,7 +234,7 @@ func (id Identity) Open(raw []byte) (*Manifest, error) {
 	if len(id.Key) != ed25519.PublicKeySize || !ed25519.Verify(id.Key, append([]byte(signingContext), raw[:n]...), raw[n:]) {
 		return nil, ErrForged
 	}
-	return m, nil
+	return m, err
 }
 
 // Check implements [Verifier].
@@ -255,7 +260,7 @@ func decode(raw []byte) (*Manifest, error) {
 	}
 	m.Seq, m.Due, m.Breaks = be.Uint32(raw[9:]), mesh.Time(dueMs)*time.Millisecond, be.Uint32(raw[34:])
 	m.Run.Count, m.Run.Vacant = be.Uint32(raw[38:]), be.Uint32(raw[42:])
-	m.Run.Due, m.Run.Long = m.Due-time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51] == 1
+	m.Run.Due, m.Run.Long = m.Due-time.Duration(readUint(raw[46:51]))*time.Millisecond, raw[51]&1 != 0
 	m.Extras, rest = rest[:extras:extras], rest[extras:]
 	m.Format.Began = m.Due - time.Duration(readUint(raw[19:24]))*time.Millisecond
 	m.Format.Segment = time.Duration(readUint(raw[24:26])) * time.Millisecond
@@ -279,7 +284,7 @@ func decode(raw []byte) (*Manifest, error) {
 		rest = rest[layerLen:]
 	}
 	m.first[layers] = uint8(piece)
-	if !m.valid() || raw[51] > 1 || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
+	if !m.valid() || len(rest) != (piece-1)*DigestLen+ed25519.SignatureSize {
 		return nil, ErrMalformed
 	}
 	m.digests, m.stripes = rest[:(piece-1)*DigestLen], m.Format.countStripes()

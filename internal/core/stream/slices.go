@@ -3,7 +3,10 @@ package stream
 // A sliced stream carries a CDN's files as they are. Each is cut into slices, which take the place of layers.
 // The lowest layers are then the front of the file: the mesh carries as many as it can, and one range fetches the rest.
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // Slices is how many layers a sliced stream has. The mesh follows its supply in steps of one.
 const Slices = MaxLayers
@@ -28,12 +31,18 @@ func (f Format) Slice(file []byte) [][]byte {
 // Joined returns all of a whole segment's blocks as one. It undoes [Format.Slice].
 func (s Segment) Joined() []byte { return slices.Concat(s.Pieces[1:s.Manifest.Pieces()]...) }
 
-// File returns the name of a sliced segment's file, which is all of its extras. It is "" in any other, and in a place without video.
+// File returns the name of a sliced segment's file. It is "" in any other, and in a place without video.
 func (h Heading) File() string {
 	if !h.Format.Sliced {
 		return ""
 	}
-	return string(h.Extras)
+	return FileName(h.Extras)
+}
+
+// FileName returns the one in a sliced segment's extras. Whatever follows a zero byte is a later version's.
+func FileName(extras []byte) string {
+	name, _, _ := bytes.Cut(extras, []byte{0})
+	return string(name)
 }
 
 // Offset returns where a block begins, among all of the segment's joined. For [Manifest.Pieces], that is their whole length.

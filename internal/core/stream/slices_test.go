@@ -29,3 +29,9 @@ func TestAFileOfAnySizeUpToTheLimitComesBackFromItsSlices(t *testing.T) {
 		t.Error("a file over the limit was signed")
 	}
 }
+
+func TestAFilesNameEndsWhereALaterVersionsFieldsBegin(t *testing.T) {
+	if name := (Heading{Format: Format{Sliced: true}, Extras: []byte("17.m4s\x00\xc8\x04soon")}).File(); name != "17.m4s" {
+		t.Errorf("it is %q", name)
+	}
+}

@@ -12,7 +12,7 @@ import (
 type Bulletin stream.Bulletin
 
 // MaxBulletinFrame is the length of the longest.
-const MaxBulletinFrame = 1 + 1 + 8 + ed25519.SignatureSize + stream.MaxBulletinLen
+const MaxBulletinFrame = 1 + MaxAdditions + 1 + 8 + ed25519.SignatureSize + stream.MaxBulletinLen
 
 // Append implements the encoding.
 func (m *Bulletin) Append(b []byte) []byte {
@@ -23,11 +23,11 @@ func (m *Bulletin) Append(b []byte) []byte {
 // Decode implements the decoding. The body is a copy.
 func (m *Bulletin) Decode(f mesh.Frame) error {
 	r := read(f, KindBulletin)
-	r.require(len(f.Head) <= MaxBulletinFrame)
-	m.Topic, m.Version = stream.Topic(r.upto(stream.Topics-1)), r.u64()
+	m.Topic, m.Version = stream.Topic(r.u8()), r.u64()
 	for i := range m.Signature {
 		m.Signature[i] = r.u8()
 	}
+	r.require(len(r.rest) <= stream.MaxBulletinLen)
 	m.Body, r.rest = bytes.Clone(r.rest), nil
 	return r.end()
 }

@@ -118,7 +118,7 @@ func (m *Tally) Decode(f mesh.Frame) error {
 			Addr: mesh.Addr(r.u64()), Source: r.u32(), Means: r.means(), Floor: r.upto(Ranks),
 			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 		}
-		flags := r.upto(7)
+		flags := r.u8()
 		if v.Unreached, v.Drawn = flags&1 != 0, r.drawn(); flags&2 != 0 {
 			v.Experience = r.experience()
 			r.require(v.Experience.Number != 0)

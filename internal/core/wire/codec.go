@@ -76,7 +76,8 @@ func read(f mesh.Frame, kind Kind) reader {
 	if KindOf(f) != kind {
 		return reader{bad: true}
 	}
-	return reader{rest: f.Head[1:]}
+	rest, ok := fields(f.Head)
+	return reader{rest, !ok}
 }
 
 func (r *reader) require(ok bool) {
@@ -172,4 +173,5 @@ func flagByte(set bool) byte {
 	return 0
 }
 
-func (r *reader) flag() bool { return r.upto(1) == 1 }
+// flag reads a byte that has only one. In any byte of flags, those that this version has no name for are ignored.
+func (r *reader) flag() bool { return r.u8()&1 != 0 }

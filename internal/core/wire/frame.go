@@ -8,11 +8,7 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// Version is the protocol's version. It is named in the first message of every
-// exchange.
-const Version = 8
-
-// MaxFrame is the length of the longest valid frame.
+// MaxFrame is the length of the longest valid frame that has no additions.
 const MaxFrame = piggybackHeader + MaxPiggyback + PieceHeader + stream.MaxBlockLen
 
 // Kind is a frame's first byte.
@@ -43,6 +39,7 @@ const (
 	KindTurn                         // from that door
 	KindBadge                        // I am in this provider
 	KindMate                         // between viewers of one site
+	kinds                            // and beyond are a later version's
 )
 
 // KindOf returns a frame's kind, or 0 if it is empty.
@@ -50,7 +47,7 @@ func KindOf(f mesh.Frame) Kind {
 	if len(f.Head) == 0 {
 		return 0
 	}
-	return Kind(f.Head[0])
+	return Kind(f.Head[0] &^ additionsFlag)
 }
 
 // FromParent reports whether a kind is one by which a parent serves.
@@ -73,18 +70,20 @@ func AppendPiggyback(b, piggyback []byte) []byte {
 // SplitPiggyback returns a frame's piggyback, which is empty if it has none, and the rest of the
 // frame. A frame that has no rest is returned whole, and its kind is then malformed.
 func SplitPiggyback(f mesh.Frame) (piggyback, rest mesh.Frame) {
-	if KindOf(f) != KindPiggyback || len(f.Head) <= piggybackHeader || len(f.Head) <= piggybackHeader+int(f.Head[1]) {
+	r := read(f, KindPiggyback)
+	if len(r.rest) == 0 || len(r.rest) <= 1+int(r.rest[0]) {
 		return mesh.Frame{}, f
 	}
-	end := piggybackHeader + int(f.Head[1])
-	return mesh.Frame{Head: f.Head[piggybackHeader:end]}, mesh.Frame{Head: f.Head[end:], Body: f.Body}
+	piggyback.Head = r.take(int(r.u8()))
+	return piggyback, mesh.Frame{Head: r.rest, Body: f.Body}
 }
 
 // Split makes a frame of bytes read from a transport. The frame's Body aliases
 // b, so if it has one, b must not be reused.
 func Split(b []byte) mesh.Frame {
-	if _, rest := SplitPiggyback(mesh.Frame{Head: b}); KindOf(rest) == KindPiece && rest.Len() > PieceHeader {
-		head := len(b) - rest.Len() + PieceHeader
+	_, rest := SplitPiggyback(mesh.Frame{Head: b})
+	if body := len(read(rest, KindPiece).rest) - (PieceHeader - 1); body > 0 {
+		head := len(b) - body
 		return mesh.Frame{Head: b[:head], Body: b[head:]}
 	}
 	return mesh.Frame{Head: b}

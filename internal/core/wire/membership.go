@@ -24,7 +24,7 @@ func opening(b []byte, kind Kind, tag uint64) []byte {
 }
 
 func (r *reader) opening() (tag uint64) {
-	r.require(r.u8() == Version)
+	r.require(r.u8() >= Least)
 	return r.u64()
 }
 
@@ -55,7 +55,7 @@ func (m *Subscribe) Append(b []byte) []byte {
 func (m *Subscribe) Decode(f mesh.Frame) error {
 	r := read(f, KindSubscribe)
 	*m = Subscribe{Stream: r.opening(), Aim: r.upto(stream.MaxLayers), Upload: r.rate()}
-	flags := r.upto(3)
+	flags := r.u8()
 	m.Needy, m.Unfed, m.Beyond = flags&1 != 0, flags&2 != 0, r.seq()
 	if r.more() {
 		m.Posted = r.u32()
@@ -111,7 +111,7 @@ func (m *Contacts) Decode(f mesh.Frame) error {
 	return r.end()
 }
 
-// HelloLen is the length of a Hello. It is padded to that of the longest
+// HelloLen is the least length of a Hello. It is padded to that of the longest
 // Introduction, so that a tracker cannot amplify traffic at a spoofed address.
 const HelloLen = 1 + 8 + 4 + instantLen + 2 + 2 + 1 + 1 + 4 + instantLen + 1 + MaxContacts*8
 
@@ -156,8 +156,8 @@ func (m *Hello) Append(b []byte) []byte {
 // Decode implements the decoding.
 func (m *Hello) Decode(f mesh.Frame) error {
 	r := read(f, KindHello)
-	r.require(len(f.Head) == HelloLen)
-	tag, nonce, upload, first, seeded := r.opening(), r.u64(), r.rate(), r.u8(), r.upto(3)
+	r.require(len(r.rest) >= HelloLen-1)
+	tag, nonce, upload, first, seeded := r.opening(), r.u64(), r.rate(), r.u8(), r.u8()
 	*m = Hello{
 		Stream: tag, Nonce: nonce, Upload: upload, Circle: Circle(first >> 1), Follows: seeded&2 != 0,
 		First: first&1 != 0, Seeded: seeded&1 != 0, Stranded: r.flag(), Parent: mesh.Addr(r.u64()),

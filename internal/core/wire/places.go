@@ -64,7 +64,7 @@ func (w Whereabouts) append(b []byte, contacts []mesh.Addr) []byte {
 
 func (r *reader) whereabouts(into []mesh.Addr) (w Whereabouts, contacts []mesh.Addr) {
 	var fields [3]uint64
-	count := r.upto(1<<(whereaboutsShift+len(fields)) - 1)
+	count := int(r.u8())
 	contacts = r.addrs(into, count%(1<<whereaboutsShift))
 	for i := range fields {
 		if count>>(whereaboutsShift+i)&1 != 0 {
@@ -106,7 +106,7 @@ func (m *Badge) Decode(f mesh.Frame) error {
 // Word is what a [Mate] message is for.
 type Word uint8
 
-// The words.
+// The words. A message with a later one is passed over.
 const (
 	Probe Word = iota // answer at once, if you are in my site
 	Echo              // I am, and have room for you
@@ -147,8 +147,8 @@ func (m *Mate) Append(b []byte) []byte {
 // Decode implements the decoding.
 func (m *Mate) Decode(f mesh.Frame) error {
 	r := read(f, KindMate)
-	m.Word = Word(r.upto(int(Beat)))
-	flags := r.upto(3)
+	m.Word = Word(r.u8())
+	flags := r.u8()
 	m.Shares, m.Tag = flags&1 != 0, r.u32()
 	m.Lead = Lead{Addr: mesh.Addr(r.u64()), Since: r.u32(), Fit: flags&2 != 0, Count: r.u16(), Layers: r.upto(stream.MaxLayers), Had: r.upto(stream.MaxLayers)}
 	m.Named = r.addrs(m.Named, r.upto(MaxNamed))

@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/future"
 	"layermesh/internal/lab/script"
 )
 
@@ -106,9 +107,11 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 func TestAMessageOfFixedShapeMustBeExactlyThat(t *testing.T) {
 	for _, m := range []script.Message{&wire.Subscribe{}, &wire.Invite{}, &wire.Hello{}, &wire.Introduction{}, &wire.Contacts{}, &wire.Notice{}} {
 		b := m.Append(nil)
-		wrong := [][]byte{append(bytes.Clone(b), 0), slices.Concat(b[:1], []byte{wire.Version + 1}, b[2:])}
+		wrong := [][]byte{append(bytes.Clone(b), 0), slices.Concat(b[:1], []byte{wire.Least - 1}, b[2:])}
 		if kind := wire.Kind(b[0]); kind == wire.KindIntroduction || kind == wire.KindNotice {
 			wrong = wrong[:1] // it names no version
+		} else if kind == wire.KindHello {
+			wrong = wrong[1:] // it may have more padding
 		}
 		for n := range b {
 			wrong = append(wrong, b[:n])
@@ -169,6 +172,7 @@ func TestOnlyBlocksAreBulk(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	for _, m := range extremes {
 		f.Add(encode(m))
+		f.Add(future.Message(encode(m)))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m, err := script.Decode(wire.Split(b)); err == nil {

@@ -27,7 +27,7 @@ func (p Programme) Encode() (b []byte) {
 
 var errMalformed = errors.New("the programme is malformed")
 
-// Decode reads the body of a bulletin.
+// Decode reads the body of a bulletin. A zero in place of a match's ID ends the matches, and what follows is a later version's.
 func Decode(body []byte) (p Programme, err error) {
 	if len(body) == 0 {
 		return p, nil
@@ -44,7 +44,7 @@ func Decode(body []byte) (p Programme, err error) {
 	instant := func() mesh.Time { return mesh.Time(number(0, uint64(mesh.Never/time.Millisecond))) * time.Millisecond }
 
 	p.Count = uint32(number(1, math.MaxUint32))
-	for state := Ended; len(body) > 0; {
+	for state := Ended; len(body) > 0 && body[0] != 0; {
 		m := Match{ID: uint32(number(1, uint64(p.Count))), State: State(number(1, uint64(state))), Planned: instant(), Start: instant(), End: instant(), First: seq(), Last: seq()}
 		size := number(0, math.MaxUint32)
 		if size > uint64(len(body)) || !isLine(string(body[:size])) {

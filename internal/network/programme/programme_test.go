@@ -166,3 +166,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestWhatALaterVersionAddsAfterTheMatchesIsPassedOver(t *testing.T) {
+	today := Programme{Count: 1, Matches: []Match{{ID: 1, Title: "Final", State: Live}}}.Encode()
+	if got, err := Decode(append(today[:len(today):len(today)], 0, 1, 2, 3)); err != nil || string(got.Encode()) != string(today) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}

@@ -12,8 +12,8 @@ const (
 	NoOrigin                   // a tracker answers, but knows of nobody to connect to
 	NoPath                     // handshakes begin but do not finish
 	WrongLink                  // a tracker answers, but serves another key or name
-	NewerTracker               // it speaks a later version of the protocol
-	OlderTracker               // or an earlier one
+	NewerTracker               // the broadcast needs a later version of the protocol
+	OlderTracker               // it speaks one that is too early
 	RelaysFull                 // it needs a relay, and none has a place
 	NoTicket                   // a tracker wants one, and the link does not say so
 	BadTicket                  // it has refused the one shown

@@ -65,10 +65,8 @@ func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 		challenge []byte
 		want      Diagnosis
 	}{
-		"the next":                      {challenge(wire.Version + 1), NewerTracker},
-		"one with a longer challenge":   {append(challenge(wire.Version+2), 0), NewerTracker},
-		"the last":                      {challenge(wire.Version - 1), OlderTracker},
-		"release 0.1, which names none": {challenge(wire.Version)[:challengeLen], OlderTracker},
+		"one that needs a later viewer": {[]byte{msgOutdated}, NewerTracker},
+		"the last":                      {challenge(wire.Least - 1), OlderTracker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)

@@ -63,7 +63,7 @@ func (id Identity) prove(s stream.Identity, binding []byte) []byte {
 
 // verify returns the address that a message proves, or 0 if it proves none.
 func verify(s stream.Identity, binding, msg []byte) mesh.Addr {
-	if len(msg) != 1+proofLen || msg[0] != msgProof || msg[1] != wire.Version {
+	if len(msg) != 1+proofLen || msg[0] != msgProof || msg[1] < wire.Least {
 		return 0
 	}
 	if addr := mesh.Addr(be.Uint64(msg[2:])); isSigned(s, addr, claim(s, addr, binding), msg[2+addrLen:]) {

@@ -15,7 +15,7 @@ const (
 )
 
 // A message is one of the mesh's frames, unchanged, unless its first byte is
-// one of these.
+// one of these. Any other from 0x80 is a later version's, and is passed over.
 const (
 	msgChallenge = 0x82 + iota // from a tracker: sign this
 	msgProof                   // this address is mine
@@ -26,10 +26,11 @@ const (
 	msgResumed                 // they may
 	msgPing                    // to a tracker, with my clock
 	msgPong
-	msgTicket  // this replaces the one in my proof
-	msgRefused // from a tracker: your ticket will not do
-	msgUnknown // from a tracker: your proof is not for this broadcast
-	msgSecret  // from the origin to a lone tracker: make your certificate from this
+	msgTicket   // this replaces the one in my proof
+	msgRefused  // from a tracker: your ticket will not do
+	msgUnknown  // from a tracker: your proof is not for this broadcast
+	msgSecret   // from the origin to a lone tracker: make your certificate from this
+	msgOutdated // from a tracker: your version is below my least
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is two of
@@ -37,6 +38,14 @@ const (
 var maxBuffered = [...]int{Control: 256 << 10, Bulk: 2 * wire.MaxFrame}
 
 func isFrame(msg []byte) bool { return msg[0] < 0x80 }
+
+// plain takes the additions off one of the transport's own. A frame keeps its own, for the machine.
+func plain(msg []byte) []byte {
+	if len(msg) == 0 || isFrame(msg) {
+		return msg
+	}
+	return wire.Plain(msg)
+}
 
 // send queues a message unless the far end has stopped reading.
 func send(p Pipe, msg []byte) {

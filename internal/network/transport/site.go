@@ -126,7 +126,7 @@ func (s *Site) events(opened func(), message func(mesh.Time, Lane, []byte), clos
 		Opened: func() { s.loop.Do(func(mesh.Time) { opened() }) },
 		Closed: func() { s.loop.Do(closed) },
 		Message: func(lane Lane, msg []byte) {
-			if len(msg) > 0 {
+			if msg := plain(msg); len(msg) > 0 {
 				s.loop.Do(func(now mesh.Time) {
 					s.flush(now) // older news first
 					message(now, lane, msg)

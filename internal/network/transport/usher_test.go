@@ -126,7 +126,7 @@ func TestAPageIsUsheredOnlyInItsOwnNameAndAtAnOpenBroadcast(t *testing.T) {
 		t.Errorf("closed: the impostor's socket %v, the owner's %v", fake.closed, real.closed)
 	}
 	page := r.page(bob, bob)
-	if page.Message(Control, ann.prove(r.site.link.Stream, page.sent[0][1:])); !page.closed {
+	if page.Message(Control, ann.prove(r.site.link.Stream, page.sent[0][2:])); !page.closed {
 		t.Error("a socket has changed its address")
 	}
 	if !newGate(t).page(ann, ann).closed {

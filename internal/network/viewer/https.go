@@ -26,10 +26,11 @@ var kinds = map[cdn.Kind]objects.Kind{cdn.Manifest: objects.Manifest, cdn.Layer:
 
 // courier implements [cdn.Driver]. It turns the peer's requests into addresses, and at a broadcast with tickets gets the passes for that.
 type courier struct {
-	v     *Viewer
-	stack transport.Stack
-	names objects.Names
-	id    string // by which a relay knows the viewer's place. No neighbour may learn it
+	outdated bool // the last genuine manifest was one that only a later version can read
+	v        *Viewer
+	stack    transport.Stack
+	names    objects.Names
+	id       string // by which a relay knows the viewer's place. No neighbour may learn it
 
 	sources []*source
 	open    map[cdn.Request]*errand
@@ -45,8 +46,10 @@ type courier struct {
 func (c *courier) Open(raw []byte) (*stream.Manifest, error) {
 	m, err := c.Verifier.Open(raw)
 	if err != nil {
+		c.outdated = c.outdated || err == stream.ErrLater
 		return nil, err
 	}
+	c.outdated = false
 	if made := &c.made[int(m.Seq)%len(c.made)]; objects.PeriodOf(m) >= *made { // a parent can replay any old one
 		*made = objects.PeriodOf(m)
 	}

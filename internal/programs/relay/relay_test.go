@@ -188,7 +188,7 @@ func testARelayLogsThatItsTrackerIsOfAnotherRelease(t *testing.T) {
 	old := memnet.NewServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if ws, err := websocket.Accept(w, r, nil); err == nil {
 			defer ws.CloseNow()
-			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{0x82}, make([]byte, 16)...)) // the challenge of 0.1
+			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{0x82}, make([]byte, 17)...)) // a challenge of version 0
 			ws.Read(r.Context())
 		}
 	}))

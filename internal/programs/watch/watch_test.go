@@ -92,11 +92,13 @@ func TestAViewerSaysWhenItsTrackersCertificateIsBad(t *testing.T) {
 }
 
 func TestAViewerSaysWhenItsTrackerIsOfAnotherVersion(t *testing.T) {
-	const challenge = 0x82
+	const challenge, outdated = 0x82, 0x8f
 	tracker := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if ws, err := websocket.Accept(w, r, nil); err == nil {
 			defer ws.CloseNow()
 			ws.Write(r.Context(), websocket.MessageBinary, append([]byte{challenge, wire.Version + 1}, make([]byte, 16)...))
+			ws.Read(r.Context())
+			ws.Write(r.Context(), websocket.MessageBinary, []byte{outdated})
 			ws.Read(r.Context())
 		}
 	}))

@@ -42,16 +42,25 @@ func DecodeNews(b []byte) (e Edition, err error) {
 			return Edition{}, wire.ErrMalformed
 		}
 		frame := mesh.Frame{Head: b[2:][:binary.BigEndian.Uint16(b)]}
-		if b = b[2+frame.Len():]; wire.KindOf(frame) == wire.KindNotice {
-			err = (*wire.Notice)(&e.Notice).Decode(frame)
-		} else {
-			var bulletin wire.Bulletin
-			err = bulletin.Decode(frame)
-			e.Bulletins = append(e.Bulletins, stream.Bulletin(bulletin))
-		}
-		if err != nil || len(e.Bulletins) > stream.Topics {
+		b = b[2+frame.Len():]
+		if e.read(frame) != nil || len(e.Bulletins) > stream.Topics {
 			return Edition{}, wire.ErrMalformed
 		}
 	}
 	return e, nil
+}
+
+// read takes in one message, unless it is of a later version's kind or topic.
+func (e *Edition) read(f mesh.Frame) error {
+	if wire.Unknown(f) {
+		return nil
+	} else if wire.KindOf(f) == wire.KindNotice {
+		return (*wire.Notice)(&e.Notice).Decode(f)
+	}
+	var bulletin wire.Bulletin
+	err := bulletin.Decode(f)
+	if bulletin.Topic < stream.Topics {
+		e.Bulletins = append(e.Bulletins, stream.Bulletin(bulletin))
+	}
+	return err
 }

@@ -87,7 +87,7 @@ func (s *Shelf) gather(f *file) (inFlight bool) {
 // find returns the newest file of a name, or nil.
 func (s *Shelf) find(name string) (found *file) {
 	for _, f := range s.files {
-		if string(f.Extras) == name && (found == nil || f.Seq > found.Seq) {
+		if f.File() == name && (found == nil || f.Seq > found.Seq) {
 			found = f
 		}
 	}

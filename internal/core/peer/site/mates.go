@@ -226,7 +226,7 @@ func (s *Site) say(to mesh.Addr, word wire.Word) {
 // hear takes a [wire.Mate].
 func (s *Site) hear(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
 	var m wire.Mate
-	if err := m.Decode(f); err != nil {
+	if err := m.Decode(f); err != nil || m.Word > wire.Beat {
 		return err
 	}
 	if m.Word == wire.Beat {

@@ -74,7 +74,7 @@ func (s source) visit(ctx context.Context, link streamlink.Link, key ed25519.Pri
 // proof answers the challenge of the link's i'th tracker.
 func (s source) proof(link streamlink.Link, i int, key ed25519.PrivateKey, challenge []byte) []byte {
 	addr := be.AppendUint64(nil, uint64(addrOf(key)))
-	claim := slices.Concat(be.AppendUint64([]byte("layermesh proof\x00"), link.Stream.Tag()), addr, challenge[1:])
+	claim := slices.Concat(be.AppendUint64([]byte("layermesh proof\x00"), link.Stream.Tag()), addr, challenge[2:])
 	if s.ticket != "" {
 		claim = append(claim, streamlink.ServerName(link.Socket(i))...)
 	}

@@ -71,6 +71,8 @@ func (j *Judge) unwell(st ledger.Status) Condition {
 		return failing("rival", problem)
 	case is(ledger.ErrDisk):
 		return failing("disk", problem+"; check the disk")
+	case is(ledger.ErrOutdated):
+		return failing("outdated", problem)
 	case is(ledger.ErrFormat):
 		return failing("settings", problem)
 	case is(ledger.ErrNoMajority):

@@ -30,7 +30,7 @@ func webView(t testing.TB) appPlayer {
 	return func(address string) func() int {
 		eval[bool](b, fmt.Sprintf(`window.hls?.destroy(); window.pictures = 0; window.fatal = ""; window.hls = new Hls(); {
 			const video = document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true }));
-			const count = () => video.requestVideoFrameCallback((_, frame) => { pictures = frame.presentedFrames; count(); });
+			const count = () => video.requestVideoFrameCallback(() => { pictures = video.getVideoPlaybackQuality().totalVideoFrames; count(); });
 			hls.on(Hls.Events.ERROR, (_, e) => { if (e.fatal) fatal = e.details; });
 			hls.loadSource(%q); hls.attachMedia(video); count();
 		} true`, address))

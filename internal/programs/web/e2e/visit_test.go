@@ -113,7 +113,7 @@ func (p *parlour) prove(w http.ResponseWriter, r *http.Request) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	sum, challenge := sha256.Sum256(public), must(io.ReadAll(r.Body))
 	sum[0] |= 0x80
-	claim := slices.Concat(binary.BigEndian.AppendUint64([]byte("layermesh proof\x00"), p.id.Tag()), sum[:8], challenge[min(len(challenge), 1):])
+	claim := slices.Concat(binary.BigEndian.AppendUint64([]byte("layermesh proof\x00"), p.id.Tag()), sum[:8], challenge[min(len(challenge), 2):])
 	w.Write(slices.Concat([]byte{0x83, wire.Version}, sum[:8], public, ed25519.Sign(key, claim)))
 }
 
