@@ -25,7 +25,7 @@ The turns of the first second or two are given before anything has been measured
 At 60 Mbps, on 32 cores that the origin shares with its crowd, **two runs of six still collapsed**. In those, the virtual machine's cores waited 405 and 266 s for their host, against about 10 s in a good run.
 The origin had 50 ms of CPU in one span of 5 s, and the crowd's own reports fell behind, so the runs cannot say how much of the collapse fed itself. Up to 15,000 sockets a second were tried.
 They did show that a door which trusts its measure quotes turns 25 minutes away. Turns over two minutes ahead are now slowed by half at most, and after 7 s with nobody held up the rate regains half each second.
-That change has unit tests, and has not been run at 60 Mbps. A third run, whose cores waited 73 s, fell to about 2,000 a second for its last 10 s.
+With that change, half a core admitted 211 a second for 30 s, and one `watch` of three was 2.3 s late. It has not been run with 32 cores. A third run, whose cores waited 73 s, fell to about 2,000 a second for its last 10 s.
 
 ## A tight mesh that grows fast
 
@@ -55,11 +55,14 @@ Simulated, on the first 40 s of arrivals, seeds 2, 3 and 4:
 
 Lanes seemed to be the cure, but they had only kept viewers out of the queue. Those three seeds also flattered the rule. Of twelve fresh ones, six met both targets, three left one to six watchers short, and three left 54 to 480.
 
+**That trust went too far.** It reached to a lack of 0.75, a cover of 0.8 and a lateness of 0.75. The saved scenarios passed, but the whole `rtc-crowd` put out 861 to 927 viewers.
+It now ends at 0.45, 0.97 and 0.6, and five seeds of that scenario, cut to 105 s, put out nobody. The price is that a few of the first arrivals are queued again.
+
 What is left is the first hundred arrivals. They are all that the tracker can name, so each has 16 to 19 children, and parents as crowded, who give it 0.6 to 0.8 of a base.
 The first dozen are not even told that there is a rush. None of these helped on six seeds: a cap of ten children, seeking more parents while short, refusing children sooner, or five or six contacts for the first few hundred.
 Taking every newcomer for part of a rush did, but it would cost any tight mesh 2 s of its first picture.
 
-**Costs**, on fresh seeds. In `rush/all-at-once`, switches rose from 0.9 to 2.0 a minute, which was not traced, and a first picture from 9.6 to 10.2 s. In `crowd/cover-1.1`, efficiency rose from 0.644 to 0.667.
+**Costs**, on fresh seeds, with the wider trust. In `rush/all-at-once`, switches rose from 0.9 to 2.0 a minute, which was not traced, and a first picture from 9.6 to 10.2 s. In `crowd/cover-1.1`, efficiency rose from 0.644 to 0.667.
 
 ## Founders
 
@@ -79,7 +82,7 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 
 | target | result |
 | --- | --- |
-| `rtc-small-door` | **Missed on four seeds of six** (41 to 46, at 2bbf1e69). Watchers short: 25, 1, 0, 0, 1 and 210. Longest wait: 18, 30, 11, 11, 19 and 14 s. Nobody was under 99%. The cause is the first hundred arrivals, as above. |
+| `rtc-small-door` | **Missed on three seeds of four** (41 to 44, at ccb41fba, cut to 86 s). Watchers short: 0, 3, 0 and 0. Longest wait: 37, 24, 32 and 11 s. Nobody was under 99%. In the runs that were traced, those who suffered were mostly among the first hundred arrivals, as above. |
 | `rtc-stampede` | **Not run again.** It last left one watcher short, who has not been traced. |
 | `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and has not been simulated on this code. |
 | 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. |
