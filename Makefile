@@ -82,7 +82,7 @@ test-embed: build npm-package browser-tools ## Play the npm package in a fresh V
 	rm -rf bin/embed && cd bin && npm create --yes vite@9 embed -- --template vanilla-ts --no-interactive
 	cp -r internal/programs/web/e2e/testdata/site/. bin/embed
 	cd bin/embed && npm install --ignore-scripts --no-audit --no-fund $(abspath $(NPM_OUT))/layermesh-player-*.tgz axe-core@4 && npm run build
-	cd bin/embed && node -e 'import("layermesh-player")' # as a server that renders the site would
+	cd bin/embed && node -e 'import("layermesh-player"); import("layermesh-player/loader")' # as a server that renders the site would
 	go test -tags browser,embed -count=1 -v -run ^TestEmbedded ./internal/programs/web/e2e
 
 bench-browser: build browser-tools ## Measure a browser's first picture, its CPU and its cost to the origin

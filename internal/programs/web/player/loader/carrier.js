@@ -21,7 +21,7 @@ const SOUND = 0.25;
 const WASTED = 5, LEAST_WASTE = 10_000;
 // It then stays out for FIRST_REST, and twice as long each time, up to LONGEST_REST.
 const FIRST_REST = 4000, LONGEST_REST = 300_000;
-// A swarm that has given no parent for so long may be gone.
+// The list may be out of date if a swarm has given no parent for so long, or if it has named none of the player's files.
 const LOST = 15_000;
 // A full mesh says nothing of the CDN's speed. So below the best rendition, one file in so many comes whole from there.
 const SAMPLE = 30;
@@ -56,6 +56,7 @@ export class Carrier {
   #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
   #run = { link: "", files: SETTLED, rate: 0, segment: 0 }; // of the player's latest files. It has had several before there is a peer
   #useful = { at: 0, received: 0 }; #parented = 0;
+  #asked = { any: 0, found: 0 };
   #rest = FIRST_REST; #restUntil = 0;
   #unsampled = 0; #refusals = 0; #strays = STRAYS;
   #proven = "";
@@ -78,7 +79,7 @@ export class Carrier {
   }
 
   get lost() {
-    return Boolean(this.swarm) && time() - this.#parented > LOST;
+    return this.swarm ? time() - this.#parented > LOST : this.#asked.any - this.#asked.found > LOST;
   }
 
   /** @param {Errand} errand */
@@ -89,6 +90,7 @@ export class Carrier {
   /** @type {Depot["take"]} */
   take(errand) {
     const found = this.#list.included && this.#find(errand), folder = folderOf(errand.url), barred = this.#barred.get(folder);
+    this.#asked = { any: time(), found: found || errand.prompt ? time() : this.#asked.found };
     if (errand.prompt) return void ((this.#run.files = 0), this.leave("low_latency"));
     if (found && barred && !this.swarm) this.state = barred;
     if (!found || barred) return;

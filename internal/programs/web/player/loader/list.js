@@ -76,7 +76,7 @@ export class List {
    * follow runs until the signal aborts. The origin's work must not grow with the audience, so a viewer that the mesh is serving does not ask.
    * @param {string} link
    * @param {(link: string, segment: number) => Promise<GoLoader>} start
-   * @param {() => boolean} lost whether the swarm cannot be found, so that the list may be out of date
+   * @param {() => boolean} lost whether the list may be out of date
    * @param {AbortSignal} signal
    */
   async follow(link, start, lost, signal) {

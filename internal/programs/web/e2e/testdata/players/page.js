@@ -91,13 +91,17 @@ const players = {
 };
 
 const inHand = () => (video.buffered.length ? video.buffered.end(video.buffered.length - 1) - video.currentTime : 0);
+const fetchedAt = (/** @type {string} */ pattern) => performance.getEntriesByType("resource").find(({ name }) => name.match(pattern))?.startTime ?? 0;
 const { warn } = console;
 console.warn = (...words) => (`${words[0]}`.startsWith("layermesh") && seen.Warnings.push(words[0]), warn(...words));
 addEventListener("error", (e) => seen.Errors.push(e.message));
 addEventListener("unhandledrejection", (e) => seen.Errors.push(`${e.reason}`));
 mesh?.addEventListener("state", () => seen.States.push(mesh.state));
-// A busy computer may wait for its decoder. It is a stall only if there is nothing left to decode.
-video.addEventListener("waiting", () => video.played.length && !video.seeking && inHand() < 0.5 && seen.Stalls.push(`at ${video.currentTime} with ${inHand()} s, after ${seen.Files.at(-1)?.URL}`));
+// On a busy computer, any player may run dry just after its first picture. Until it has had 2 s in hand, the loader only passes its requests on.
+let underWay = false;
+video.addEventListener("timeupdate", () => (underWay ||= video.played.length > 0 && (inHand() >= 2 || Boolean(fetchedAt("/tracks|/link")))));
+// It may also wait for its decoder. That is a stall only if there is nothing left to decode.
+video.addEventListener("waiting", () => underWay && !video.seeking && inHand() < 0.5 && seen.Stalls.push(`at ${video.currentTime}, while ${mesh?.state}, after ${seen.Files.at(-1)?.URL}`));
 
 const player = await players[settings.player]();
 video.addEventListener("playing", () => (seen.FirstPictureMs ||= performance.now()));
@@ -106,7 +110,6 @@ const report = () => ({
   Height: video.videoHeight, Keys: Boolean(video.mediaKeys), Estimate: global.gone ? 0 : player.estimate() || 0,
 });
 const bar = (/** @type {string} */ id) => document.querySelector(".layermesh-sharing")?.shadowRoot?.getElementById(id);
-const fetchedAt = (/** @type {string} */ pattern) => performance.getEntriesByType("resource").find(({ name }) => name.match(pattern))?.startTime ?? 0;
 Object.assign(window, { bar, fetchedAt, mesh, own: player, picture: video, report });
 player.load(settings.source);
 if (settings.post) setInterval(() => navigator.sendBeacon(settings.post, JSON.stringify(report())), 500);
