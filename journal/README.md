@@ -157,6 +157,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | entry | decision |
 | --- | --- |
 | [cdn-parent](cdn-parent.md) | A CDN finishes what the mesh leaves, and the mesh aims as if there were none. |
+| [cdn-ranges](cdn-ranges.md) | A viewer asks a CDN for two ranges of one object, in place of each layer and block. |
+| [slices](slices.md) | A CDN's files travel in slices, and those who share buy their part first. |
 | [the-cap](the-cap.md) | A CDN fetches from a secret path. Its cost is counted by the census, and capped by a signed allowance. |
 | [relays](relays.md) | A relay's HLS follows from what was signed. Its standing in for the origin is superseded. |
 | [relay-over-https](relay-over-https.md) | A relay is a peer that serves plain objects, with one limit, from the rate that drains. |

@@ -35,7 +35,7 @@ The last two designs were later run with the CDN failing at 70 s, both buying at
 
 With everyone aiming for everything, the tide sinks to its floor, and has to climb back after the failure. The loser is commit 0b700dc, "Ask the mesh for every layer that a CDN would finish".
 
-Whole layers are preferred to blocks because CDNs charge for requests too.
+The requests for layers and blocks are superseded by [ranges](cdn-ranges.md).
 
 ## Seeding fed on itself
 
