@@ -42,7 +42,7 @@ Each row is against the same code without it. They were added in this order, so 
 
 **Seeding** is by those who share and whose players ask within 0.3 of a segment. They buy the whole file, and aim for one slice, so the tide rises for the rest.
 It makes the saving almost independent of the audience's size. At 1,200 viewers it gains nothing (0.816 and 0.822), and at a delay of three segments it may cost 0.01.
-We tried it at 600 first, and nearly threw it away. It fades out as the tide nears the whole stream: with upload to spare, seeding took 0.94 down to 0.71.
+We tried it at 600 first, and nearly threw it away. It fades out as the tide nears the whole stream: with upload to spare, an earlier form that did not fade took 0.94 down to 0.71.
 
 The tide aims for 1.1 of the supply while blocks are of their usual age, which is later than in a layered stream. A fixed 1.2 was best in the hard case at 600 viewers (0.81 for 0.69), but took a long delay from 0.91 to 0.86.
 
