@@ -97,7 +97,8 @@ const hurriedDelay = 4 * time.Second
 
 // Hurried reports whether the delay is so short that blocks should take the same first hops in every segment.
 // At 8 s that gains nothing, and lets liars among the origin's children hold blocks up for longer (journal/pull-versus-push.md).
-func (f Format) Hurried() bool { return f.Delay <= hurriedDelay }
+// A long file has blocks to match, so for those the delay counts in segments too.
+func (f Format) Hurried() bool { return f.Delay <= hurriedDelay || f.Sliced && f.Delay < 2*f.Segment }
 
 // Rate returns the nominal bytes a second of the lowest layers together.
 func (f Format) Rate(layers int) float64 {

@@ -31,11 +31,10 @@ const (
 )
 
 // In a sliced stream a late block costs only its price, and some who aim for a slice buy it instead. So viewers aim for more: slicedUse
-// while blocks are of the usual age. Uplinks that are never idle take slicedTurn of a segment to reach the older ones, after slicedHops seconds.
+// while blocks are of the usual age. Uplinks that are never idle take slicedTurn of a segment to reach the older ones.
 const (
 	slicedUse  = 1.1
-	slicedHops = 0.55
-	slicedTurn = 0.8
+	slicedTurn = 1.1
 	// That age is kept within these parts of the delay.
 	leastSliced, mostSliced = 0.5, 0.72
 	// These are as lateCost and mostEarly.
@@ -46,7 +45,7 @@ const (
 // use returns the part of the supply to aim for, given how old the blocks are that are being asked for.
 func use(lateness float64, f stream.Format) float64 {
 	if f.Sliced {
-		usual := min(max((slicedHops+slicedTurn*f.Segment.Seconds())/f.Delay.Seconds(), leastSliced), mostSliced)
+		usual := min(max(slicedTurn*f.Segment.Seconds()/f.Delay.Seconds(), leastSliced), mostSliced)
 		return slicedUse + min(slicedCost*(usual-lateness), slicedEarly)
 	}
 	over := lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
