@@ -46,6 +46,10 @@ We tried it at 600 first, and nearly threw it away. It fades out as the tide nea
 
 The tide aims for 1.1 of the supply while blocks are of their usual age, which is later than in a layered stream. A fixed 1.2 was best in the hard case at 600 viewers (0.81 for 0.69), but took a long delay from 0.91 to 0.86.
 
+**Long files** were a surprise at full size: with 6 s and a delay of 9 s, the hard case reached only 0.68. Such a delay did not count as short, though its blocks are three times as long,
+and the parents' lateness swung through each file, so aims were chosen at its worst. At 700 viewers, from 0.780, the rules for a short delay gave 0.829, averaging the lateness 0.804, and both 0.841.
+At 10,000 it is now 0.75, which still misses 0.80. A block of 36 kB takes such an uplink 0.16 s, and a file can have only 63, so the next thing to try is more seeders for long files.
+
 ## What failed
 
 | trial | result |
