@@ -200,6 +200,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [green-means-watching](green-means-watching.md) | The dashboard, the metrics and the log give one verdict. Relays report under their own keys. |
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |
+| [planning](planning.md) | A plan simulates four small samples, each with the upload that it would have in the whole audience. |
 
 ## Measuring
 

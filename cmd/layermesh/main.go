@@ -39,6 +39,7 @@ type commands struct {
 	Version kong.VersionFlag `help:"Print the version."`
 
 	Demo    demoCmd    `cmd:"" group:"Broadcasting and watching:" help:"Broadcast a clip to a small emulated audience that you can join, until Ctrl-C."`
+	Plan    planCmd    `cmd:"" group:"Broadcasting and watching:" help:"Say beforehand what quality an audience will get, which servers it needs, and what it saves. Takes under a minute."`
 	Origin  originCmd  `cmd:"" group:"Broadcasting and watching:" help:"Broadcast: take segments from an encoder, sign them and seed the mesh. Prints the stream link."`
 	Match   matchCmd   `cmd:"" group:"Broadcasting and watching:" help:"Schedule, start and end matches, all under the one link."`
 	Rollout rolloutCmd `cmd:"" group:"Broadcasting and watching:" help:"Turn the mesh on for a share of viewers, or off for all, for a stream that is shared as it is."`

@@ -43,8 +43,8 @@ var rules = []rule{
 	{internal("core/.*|ledger|ledger/upgrade|lab/(hostile|published|tidy)"), computation, []*build{plain}},
 	// Their longest tests are left out of the build with the race detector, or skip themselves in it.
 	{internal("lab/(explore|sim)"), computation, []*build{plain, race}},
-	// It runs many simulations at once, which the race detector has seen in their own package.
-	{internal("lab/causes"), computation, []*build{plain}},
+	// They run many simulations at once, which the race detector has seen in their own package.
+	{internal("lab/(causes|plan)"), computation, []*build{plain}},
 	{internal("lab/(emulate|score|times)"), computation, []*build{race}},
 	{internal("programs/web/e2e"), browsers, []*build{browser}},
 	// Its tests of a failure rate run only without the race detector.
