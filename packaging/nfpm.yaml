@@ -24,6 +24,8 @@ contents:
   - { src: LICENSE, dst: /usr/share/doc/layermesh/copyright }
   - { src: ./*.md, dst: /usr/share/doc/layermesh/ }
   - { src: docs, dst: /usr/share/doc/layermesh/docs, type: tree }
+  - { src: packaging/monitoring, dst: /usr/share/layermesh/monitoring, type: tree }
+  - { src: packaging/helm, dst: /usr/share/layermesh/helm, type: tree }
 
 scripts:
   postinstall: packaging/debian/postinst

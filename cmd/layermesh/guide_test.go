@@ -40,9 +40,9 @@ func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
 // An alert on a figure's value cannot fire once the figure has gone, as all do if the origin dies or has another token.
 func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
 	guide, _ := os.ReadFile("../../docs/operating.md")
-	alerts, _ := os.ReadFile("../../docs/monitoring.md")
+	alerts, _ := os.ReadFile("../../packaging/monitoring/alerts.yml")
 	guide = append(guide, alerts...)
-	for _, pattern := range []string{`alert on these:[^#]*absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
+	for _, pattern := range []string{`alert: \w+\s+expr: absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
 		if !regexp.MustCompile(pattern).Match(guide) {
 			t.Errorf("the guide has nothing like %s", pattern)
 		}
