@@ -10,7 +10,7 @@ import (
 
 // The mesh must not open to anyone what the CDN has closed, and nothing that an encoder can see shows that a CDN is open: it may
 // go by countries, or by tokens in its paths. So each file travels under a key that is made from its own last bytes. A viewer
-// must fetch those from the CDN, as itself, and one who is refused there has only noise.
+// must fetch those from the CDN, as itself, and one who is refused there has only noise. See journal/as-is-streams.md.
 
 // TailLen is how many of a file's last bytes make its key.
 const TailLen = 4096

@@ -19,8 +19,6 @@ import (
 const (
 	// An encoder reads each file readsPerFile times, as so many viewers.
 	readsPerFile = 2
-	// leastCopies of each rendition must leave the origin, or files spread too slowly. See journal/as-is-streams.md.
-	leastCopies = 3
 	// showingsEvery is how often the showings are saved.
 	showingsEvery = 5 * time.Second
 )

@@ -37,12 +37,12 @@ func judgeAsIs(f facts) (found []Finding) {
 	}
 	var need float64
 	for _, t := range a.Tracks {
-		need += leastCopies * float64(t.Kbps) * mesh.Kbps
+		need += float64(t.Kbps) * mesh.Kbps
 		found = append(found, judgeTrack(t, a.InBreak, found)...)
 	}
 	if need > f.UploadPart {
-		found = append(found, finding(UploadShort, Warn, "Upload short", "This channel is sure of %.3g Mbps, and %d copies of each rendition take %.3g.", f.UploadPart/mesh.Mbps, leastCopies, need/mesh.Mbps).
-			so("Raise upload_mbps, or the channel's upload_share. Until then, less is saved."))
+		found = append(found, finding(UploadShort, Warn, "Upload short", "This channel is sure of %.3g Mbps, and one copy of each rendition takes %.3g.", f.UploadPart/mesh.Mbps, need/mesh.Mbps).
+			so("Raise upload_mbps, or the channel's upload_share. Until then, less may be saved."))
 	}
 	if a.Note != "" {
 		found = append(found, unshared("Partly shared", a.Note))

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/tracks"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/lineup"
@@ -305,6 +307,24 @@ func TestASlowStartDoesNotAddToTheDelay(t *testing.T) {
 		st := r.lodgers.all()[0].channel.Load().seat.Status()
 		if late := (st.Last.Due - st.Format.Delay - time.Duration(p.began.UnixNano()) + time.Second/10) % st.Format.Segment; late > time.Second/4 {
 			t.Errorf("files are due %v later than they need be", late-time.Second/10)
+		}
+	})
+}
+
+func TestASwarmWantsTheTicketsThatItsChannelDoes(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg, p := ordinary(t), newPackager(t, packaging{heights: []int{360}})
+		issuer, _, _ := ed25519.GenerateKey(nil)
+		cfg.TicketIssuer = ticket.KeyText(issuer)
+		r := start(t, cfg, false)
+		p.follow(t, lineup.Main, []string{cfg.Admin}, r.cfg)
+		track := awaitList(t, r.Link(), hasTracks(1)).Tracks[0]
+		if rule := ticket.RuleOf(track.Link); !rule.Issuer.Equal(issuer) || rule.Audience != ticket.RuleOf(r.Link()).Audience {
+			t.Errorf("the swarm's rule is %+v", rule)
+		}
+		track.Link.Issuer = nil
+		if missed := joinSwarm(t, track).missed(t, p, 360, 13, 16); len(missed) != 3 || r.condition().Status != dashboard.OnAir {
+			t.Errorf("with no ticket, only %v did not come", missed)
 		}
 	})
 }
