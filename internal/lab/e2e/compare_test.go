@@ -18,9 +18,9 @@ import (
 )
 
 var (
-	systems   = flag.String("systems", "layermesh,best", "what to compare: layermesh, none, and names from testdata/compare/settings.json")
-	audiences = flag.String("audiences", "mixed,ample", "whose links to use: mixed, ample or narrow")
-	racers    = flag.Int("viewers", 30, "the size of the audience")
+	systems   = flag.String("systems", "layermesh,best", "what to compare: layermesh, none, best, and names from testdata/compare/settings.json")
+	audiences = flag.String("audiences", "mixed,ample", "whose links to use: mixed or ample")
+	racers    = flag.Int("viewers", 40, "the size of the audience")
 	seeds     = flag.String("seeds", "101,102,103", "the draws of the audience, one for each round")
 	rates     = flag.String("kbps", "3000", "the stream's renditions")
 	behind    = flag.Int("behind", 3*segmentSeconds, "the seconds by which hls.js stays behind its playlist's end")
@@ -37,10 +37,12 @@ const (
 
 // links gives a home's upload and download in kbit/s, from those that cup-final draws for it.
 var links = map[string]func(up, down int) (int, int){
-	"mixed":  func(up, down int) (int, int) { return up, max(down, leastDownload) },
-	"ample":  func(up, down int) (int, int) { return min(4*up, 25_000), max(down, leastDownload) },
-	"narrow": func(up, down int) (int, int) { return up, min(1000+2*up, down) }, // for the players' choice of quality
+	"mixed": func(up, down int) (int, int) { return up, max(down, leastDownload) },
+	"ample": func(up, down int) (int, int) { return min(4*up, 25_000), max(down, leastDownload) },
 }
+
+// best has p2p-media-loader's settings for each audience: see journal/runs/loader.md.
+var best = map[string]string{"mixed": "more-peers+urgent-2+fast-share", "ample": "more-peers+urgent-2+fastest-share"}
 
 // Each run prints a row of the tables in journal/runs/loader.md.
 func TestAgainstP2PMediaLoader(t *testing.T) {
@@ -55,6 +57,9 @@ func TestAgainstP2PMediaLoader(t *testing.T) {
 		s.Events = nil
 		for audience := range strings.SplitSeq(*audiences, ",") {
 			for name := range strings.SplitSeq(*systems, ",") {
+				if name == "best" {
+					name = best[audience]
+				}
 				t.Run(fmt.Sprint(name, "/", audience, "/", seed), func(t *testing.T) {
 					fmt.Printf("| %s | %s | %d | %s |\n", name, audience, seed, compete(t, s.Plan(), links[audience], systemNamed(name)))
 				})
