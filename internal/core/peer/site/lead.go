@@ -120,7 +120,7 @@ func (e *election) depart() time.Duration {
 func (s *Site) elect(now mesh.Time) bool {
 	v := s.viewer
 	own := wire.Lead{Addr: s.cfg.Self, Since: uint32(v.Since / time.Second)}
-	if s.shares() {
+	if s.shares() && s.proven {
 		own.Layers, own.Fit = v.Layers, !v.Capped && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
 	}
 	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)
@@ -140,7 +140,9 @@ func (s *Site) Played(now mesh.Time, had, allowed int) {
 func (s *Site) Follows() bool { return s.lead.follows }
 
 // Leads reports whether this one does so for others.
-func (s *Site) Leads() bool { return !s.lead.follows && len(s.mates.all) > 0 }
+func (s *Site) Leads() bool {
+	return s.lead.current.Addr == s.cfg.Self && !s.lead.follows && len(s.mates.all) > 0
+}
 
 // Followed reports whether it has followed since a time.
 func (s *Site) Followed(since mesh.Time) bool { return s.lead.led != 0 && s.lead.led >= since }

@@ -345,7 +345,6 @@ func (s *Site) reviewMates(now mesh.Time) {
 
 func (s *Site) forgetParent(addr mesh.Addr) {
 	if i := s.cfg.Parents.Index(addr); i >= 0 && s.cfg.Parents.Mates().Has(i) {
-		s.lose(s.cfg.Parents.At(i))
 		s.cfg.Parents.Remove(i)
 		s.cfg.Forget(i)
 	}

@@ -17,13 +17,13 @@ import (
 )
 
 const (
-	// The way to a mate is taken to carry firstRate, until that is measured.
-	firstRate = 10 * mesh.Mbps
-	// One that has carried less than the stream, and less than localRate, for slowFor is not local. The viewer then leaves its mates.
-	localRate = 5 * mesh.Mbps
-	slowFor   = 2 * time.Second
-	// So it does once mostSlow of them have found that, and none has proved fast.
-	mostSlow = 2
+	// The way to the mates is taken to carry firstRate, until that is measured. It has proved local once it carries localCopies of the stream, or localRate.
+	// Until then it may be only the viewer's own uplink, as behind a carrier's NAT, so the viewer does not lead.
+	firstRate              = mesh.Mbps
+	localCopies, localRate = 1.5, 5 * mesh.Mbps
+	// A viewer leaves its mates if that way carries less, and has been under slowIdle idle for slowFor. A faster one would have shown itself.
+	slowIdle = 0.5
+	slowFor  = 2 * time.Second
 	// A viewer with mates that has set a limit gives them insideShare of it, and others outsideShare. The rest is for headers.
 	insideShare, outsideShare = 0.6, 0.3
 	// With crowd mates or more, a lead sends outsiders no more than exportCopies of the stream. That pays for what the site takes, with a margin.
@@ -68,12 +68,12 @@ type Site struct {
 	mates  mates
 	lead   election
 
-	uplink    *serving.Uplink // nil until there has been a mate, as is server
-	server    *serving.Server
-	limit     float64   // of that uplink
-	quick     mesh.Time // when that last seemed to be a local network
-	slowMates int       // that have gone, since any was known to be fast
-	buffer    []byte
+	uplink *serving.Uplink // nil until there has been a mate, as is server
+	server *serving.Server
+	limit  float64   // of that uplink
+	quick  mesh.Time // when that last seemed to be a local network
+	proven bool      // it has ever been
+	buffer []byte
 }
 
 // New returns that of a viewer which has just arrived.
@@ -130,45 +130,29 @@ func (s *Site) tend(now mesh.Time) {
 	s.server.Advertise(now)
 }
 
-// slow reports whether the way to the mates has proved to be no local network, but the viewer's own uplink, or those of several mates.
+// slow reports whether the way to the mates has proved to be no local network.
 func (s *Site) slow(now mesh.Time) bool {
-	rate := s.uplink.Rate()
-	if len(s.mates.all) == 0 || s.isLocal(rate) || s.limit > 0 && rate >= s.limit/2 {
+	rate, stream := s.uplink.Rate(), s.viewer.Format.Rate(stream.MaxLayers)
+	local := stream > 0 && rate >= min(localRate, localCopies*stream)
+	if s.proven = s.proven || local; local || len(s.mates.all) == 0 || s.uplink.Idle() > slowIdle || s.limit > 0 && rate >= s.limit/2 {
 		s.quick = now
 	}
-	for i := range s.cfg.Parents.Mates().All() {
-		if s.cfg.Parents.At(i).Report().Upload > firstRate {
-			s.slowMates = 0
-		}
-	}
-	return now-s.quick > slowFor || s.slowMates >= mostSlow
-}
-
-func (s *Site) isLocal(rate float64) bool {
-	return rate >= min(localRate, s.viewer.Format.Rate(stream.MaxLayers))
-}
-
-// lose notes what a mate that has gone last said of its way to the others.
-func (s *Site) lose(q *parents.Parent) {
-	if upload := q.Report().Upload; upload > 0 && !s.isLocal(upload) {
-		s.slowMates++
-	}
+	return now-s.quick > slowFor
 }
 
 // depart leaves mates that have failed the viewer.
 func (s *Site) depart(now mesh.Time) {
 	s.Leave(now, s.lead.depart())
-	s.slowMates = 0
+	s.uplink.Guess(firstRate)
+	s.proven = false
 }
 
-// open readies the server, and forgets what earlier mates showed of the way to them.
+// open readies the server, for a first mate.
 func (s *Site) open(now mesh.Time) {
 	if s.server == nil {
 		s.uplink = serving.NewUplink(now, s.cfg.Network, nil, 0)
-		s.server = s.cfg.Outside.Beside(s.uplink)
-	}
-	if len(s.mates.all) == 0 {
 		s.uplink.Guess(firstRate)
+		s.server = s.cfg.Outside.Beside(s.uplink)
 		s.tend(now)
 	}
 }

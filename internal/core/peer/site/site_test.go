@@ -30,6 +30,7 @@ type floor struct {
 	t       *testing.T
 	now     mesh.Time
 	way     time.Duration // between any two
+	carries float64       // that way
 	desks   map[mesh.Addr]*desk
 	pending []event // in order
 }
@@ -50,7 +51,7 @@ type desk struct {
 }
 
 func newFloor(t *testing.T, way time.Duration) *floor {
-	return &floor{t: t, now: script.Start, way: way, desks: map[mesh.Addr]*desk{}}
+	return &floor{t: t, now: script.Start, way: way, carries: 100 * mesh.Mbps, desks: map[mesh.Addr]*desk{}}
 }
 
 func (f *floor) later(to mesh.Addr, do func(*desk)) {
@@ -71,6 +72,7 @@ func (d *desk) Send(to mesh.Addr, f mesh.Frame) {
 
 // tick also says what a fetcher would, to show that the viewer lives.
 func (d *desk) tick() {
+	d.Carry(d.carries)
 	if d.Tick(d.now, d.viewer); d.now%time.Second == 0 {
 		for _, q := range d.parents.All() {
 			d.Send(q.Addr(), mesh.Frame{Head: (&wire.Request{}).Append(nil)})
@@ -179,25 +181,15 @@ func TestALeadIsJudgedByWhatReachesTheViewer(t *testing.T) {
 	f.wantImporters("where it keeps layers back", ann, bob)
 }
 
-func TestMatesThatProveSlowAreLeft(t *testing.T) {
-	for _, fast := range []bool{false, true} {
-		f := newFloor(t, time.Millisecond)
-		for _, addr := range []mesh.Addr{ann, bob, cat, script.Dan} {
-			f.arrive(addr, ann, label, site.Viewer{})
-		}
-		dan := f.desks[script.Dan]
-		says := func(mate mesh.Addr, upload float64) {
-			dan.parents.Find(mate).Advertised(f.now, &wire.Advert{HasReport: true, Report: wire.Report{Upload: upload}})
-		}
-		if fast {
-			says(cat, 50*mesh.Mbps)
-		}
-		for _, mate := range []mesh.Addr{ann, bob} {
-			says(mate, mesh.Mbps)
-			f.desks[mate].Leave(f.now, time.Hour)
-		}
-		if f.run(time.Second); dan.Has(cat) != fast {
-			t.Errorf("with a mate that is known to be fast (%v), he has it: %v", fast, !fast)
-		}
+func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.carries = 2 * mesh.Mbps
+	for _, addr := range []mesh.Addr{ann, bob, cat} {
+		f.arrive(addr, ann, label, site.Viewer{})
 	}
+	f.run(5 * time.Second)
+	f.wantImporters("on their own uplinks", ann, bob, cat)
+	f.carries = 20 * mesh.Mbps
+	f.run(time.Second)
+	f.wantImporters("on a local network", ann)
 }

@@ -31,7 +31,7 @@ func (f *Fetcher) stated(i, aim int, upload float64) (int, float64) {
 func (f *Fetcher) allowed(now mesh.Time, slot *serving.Slot, seq uint32, piece int, p *Policy) parents.Set {
 	mates := f.Parents.Mates()
 	if f.Parents.Main() != mates || mates == 0 {
-		return ^parents.Set(0)
+		return f.nearFirst(now, slot, seq, piece)
 	}
 	if f.lot == 0 {
 		f.lot = 1 - f.Rand.Float64()
@@ -45,4 +45,19 @@ func (f *Fetcher) allowed(now mesh.Time, slot *serving.Slot, seq uint32, piece i
 		return mates
 	}
 	return ^parents.Set(0)
+}
+
+// A block that nearHolders in the viewer's provider have is left to them until nearAge, or until it has failed as often.
+const nearHolders, nearAge = 2, 0.6
+
+// nearFirst returns the parents that one who does not follow may ask.
+func (f *Fetcher) nearFirst(now mesh.Time, slot *serving.Slot, seq uint32, piece int) parents.Set {
+	near := f.Parents.Near()
+	if near == 0 || slot == nil || (f.Window.Holders(seq, piece) & near).Len() < nearHolders {
+		return ^parents.Set(0)
+	}
+	if failures, _ := f.Window.Failures(seq, piece); failures >= nearHolders || f.Clock.Age(now, slot.Manifest) > nearAge {
+		return ^parents.Set(0)
+	}
+	return near | f.Parents.Mates()
 }
