@@ -209,15 +209,20 @@ func (s *Site) probe(now mesh.Time, c *call) {
 }
 
 func (s *Site) say(to mesh.Addr, word wire.Word) {
-	var room [wire.MaxNamed]mesh.Addr
-	m := wire.Mate{Word: word, Shares: s.shares(), Lead: s.lead.current, Named: room[:0]}
+	var room [mostMates]mesh.Addr
+	named := room[:0]
+	for _, other := range slices.Backward(s.mates.all) {
+		if other.shares && other.addr != to {
+			named = append(named, other.addr)
+		}
+	}
+	if len(named) > wire.MaxNamed { // the newest is the likeliest to have room, and the oldest may all be full and name only each other
+		rest := named[1:]
+		s.cfg.Rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	}
+	m := wire.Mate{Word: word, Shares: s.shares(), Lead: s.lead.current, Named: named[:min(len(named), wire.MaxNamed)]}
 	if word != wire.Beat {
 		m.Tag = s.label.Tag(s.cfg.Self, to)
-	}
-	for k, first := 0, s.cfg.Rand.IntN(len(s.mates.all)+1); k < len(s.mates.all) && len(m.Named) < wire.MaxNamed; k++ {
-		if other := s.mates.all[(first+k)%len(s.mates.all)]; other.shares && other.addr != to {
-			m.Named = append(m.Named, other.addr)
-		}
 	}
 	s.buffer = m.Append(s.buffer[:0])
 	s.cfg.Network.Send(to, mesh.Frame{Head: s.buffer})
