@@ -53,7 +53,7 @@ const nearHolders, nearAge = 2, 0.6
 // nearFirst returns the parents that one who does not follow may ask.
 func (f *Fetcher) nearFirst(now mesh.Time, slot *serving.Slot, seq uint32, piece int) parents.Set {
 	near := f.Parents.Near()
-	if near == 0 || slot == nil || (f.Window.Holders(seq, piece) & near).Len() < nearHolders {
+	if near == 0 || slot == nil || (f.Window.Holders(seq, piece)&near).Len() < nearHolders {
 		return ^parents.Set(0)
 	}
 	if failures, _ := f.Window.Failures(seq, piece); failures >= nearHolders || f.Clock.Age(now, slot.Manifest) > nearAge {
