@@ -4,6 +4,10 @@ package tide
 // less where some of it is in the hands of viewers who lack the upper layers.
 
 import (
+	"math"
+	"time"
+
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/stream"
 )
@@ -26,6 +30,17 @@ const (
 	// the part falls at once only to suddenUse, and then by useStep in each round.
 	suddenUse = 0.92
 	useStep   = 0.005
+	// That response leaves blocks older the more the supply is overrated. With under retrySeconds left, some then come too late.
+	// So a viewer that has twice missed a layer within missMemory, while they are that old and over the comfortable age
+	// by uneasy, goes on lowering a ceiling on the part, by ceilingGain of the excess in each round.
+	retrySeconds = 1.1
+	missMemory   = 15 * time.Second
+	uneasy       = 0.03
+	ceilingGain  = 0.1
+	mostExcess   = 0.05
+	leastCeiling = 0.87
+	// It lifts by only ceilingLift a round, since the same load would bring the same misses back.
+	ceilingLift = 0.0005
 	// Parents can barely send a rate if their shares are within a factor of barely of it.
 	barely = 1.2
 )
@@ -42,14 +57,43 @@ const (
 	slicedEarly = 0.1
 )
 
-// use returns the part of the supply to aim for, given how old the blocks are that are being asked for.
+// overdue returns how much older than is comfortable the blocks are that are being asked for.
+func overdue(lateness float64, f stream.Format) float64 {
+	return lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
+}
+
+// use returns the part of the supply that their age calls for.
 func use(lateness float64, f stream.Format) float64 {
 	if f.Sliced {
 		usual := min(max(slicedTurn*f.Segment.Seconds()/f.Delay.Seconds(), leastSliced), mostSliced)
 		return slicedUse + min(slicedCost*(usual-lateness), slicedEarly)
 	}
-	over := lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
+	over := overdue(lateness, f)
 	return fullUse + min(-lateCost*over, mostEarly) - alarmCost*max(over, 0)*over
+}
+
+// load is the part of the supply to aim for.
+type load struct {
+	use, ceiling float64
+	short        bool         // the last segment fell short of its aim
+	misses       [2]mesh.Time // when the last two runs of such began, the earlier first
+}
+
+func newLoad() load { return load{use: 1, ceiling: math.Inf(1)} }
+
+// follow takes a round's measure of how old the blocks are that are being asked for, and whether the viewer fell short by the mesh's fault.
+func (l *load) follow(now mesh.Time, lateness float64, fellShort bool, f stream.Format) {
+	if fellShort && !l.short && !f.Sliced { // a slice that is missed is bought
+		l.misses = [2]mesh.Time{l.misses[1], now}
+	}
+	l.short = fellShort
+	excess := min(overdue(lateness, f)-uneasy, lateness-(1-retrySeconds/f.Delay.Seconds()), mostExcess)
+	if excess > 0 && l.misses[0] != 0 && now-l.misses[0] < missMemory {
+		l.ceiling = max(min(l.ceiling, l.use)-ceilingGain*excess, leastCeiling)
+	} else {
+		l.ceiling += ceilingLift
+	}
+	l.use = min(max(use(lateness, f), min(l.use, suddenUse)-useStep), l.ceiling)
 }
 
 // Reserved is, for each layer, the parents whose upload the layers above it need. Mostly there are none.

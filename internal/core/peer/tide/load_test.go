@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
@@ -75,5 +76,47 @@ func TestTheTideFallsAtOnceWhenParentsAreLateButNotFar(t *testing.T) {
 	}
 	if calm, late, latest := level(0.4), level(0.8), level(1); late > 0.9*calm || latest < 0.8*calm {
 		t.Errorf("it is %.0f in calm, %.0f when they are late, and %.0f at the worst", calm, late, latest)
+	}
+}
+
+// loadAfter returns a load that has seen a lateness for half a minute, and a miss of one round at each interval.
+func loadAfter(delay time.Duration, lateness float64, every time.Duration) (load, stream.Format) {
+	l, f := newLoad(), format
+	f.Delay = delay
+	for now := time.Second; now <= 30*time.Second; now += time.Second / 2 {
+		l.follow(now, lateness, now%every == 0, f)
+	}
+	return l, f
+}
+
+func TestRepeatedMissesOfOldBlocksLowerTheLoadForLong(t *testing.T) {
+	const late = 0.72
+	l, f := loadAfter(3*time.Second, late, 5*time.Second)
+	if l.use != leastCeiling || use(late, f) < 0.94 {
+		t.Fatalf("it aims for %v of the supply, where the age alone calls for %v", l.use, use(late, f))
+	}
+	for now := 30 * time.Second; now < 4*time.Minute; now += time.Second / 2 {
+		if l.follow(now, 0.4, false, f); now == 50*time.Second && l.use > 0.9 {
+			t.Errorf("20 s after the last miss, it is back at %v", l.use)
+		}
+	}
+	if l.use != use(0.4, f) {
+		t.Errorf("after minutes of calm, it aims for only %v", l.use)
+	}
+}
+
+func TestOtherMissesLeaveTheLoadToTheAge(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay, every time.Duration
+		lateness     float64
+	}{
+		"one long run, as in an outage":   {3 * time.Second, time.Second / 2, 0.72},
+		"rare ones":                       {3 * time.Second, missMemory, 0.72},
+		"while blocks are young":          {3 * time.Second, 5 * time.Second, 0.6},
+		"with time left for a second try": {8 * time.Second, 5 * time.Second, 0.72},
+	} {
+		if l, f := loadAfter(c.delay, c.lateness, c.every); l.use != use(c.lateness, f) {
+			t.Errorf("%s: it aims for %v of the supply, not %v", name, l.use, use(c.lateness, f))
+		}
 	}
 }
