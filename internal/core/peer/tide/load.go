@@ -4,7 +4,6 @@ package tide
 // less where some of it is in the hands of viewers who lack the upper layers.
 
 import (
-	"math"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -41,6 +40,7 @@ const (
 	leastCeiling = 0.87
 	// It lifts by only ceilingLift a round, since the same load would bring the same misses back.
 	ceilingLift = 0.0005
+	noCeiling   = slicedUse + slicedEarly
 	// Parents can barely send a rate if their shares are within a factor of barely of it.
 	barely = 1.2
 )
@@ -79,7 +79,7 @@ type load struct {
 	misses       [2]mesh.Time // when the last two runs of such began, the earlier first
 }
 
-func newLoad() load { return load{use: 1, ceiling: math.Inf(1)} }
+func newLoad() load { return load{use: 1, ceiling: noCeiling} }
 
 // follow takes a round's measure of how old the blocks are that are being asked for, and whether the viewer fell short by the mesh's fault.
 func (l *load) follow(now mesh.Time, lateness float64, fellShort bool, f stream.Format) {
@@ -91,7 +91,7 @@ func (l *load) follow(now mesh.Time, lateness float64, fellShort bool, f stream.
 	if excess > 0 && l.misses[0] != 0 && now-l.misses[0] < missMemory {
 		l.ceiling = max(min(l.ceiling, l.use)-ceilingGain*excess, leastCeiling)
 	} else {
-		l.ceiling += ceilingLift
+		l.ceiling = min(l.ceiling+ceilingLift, noCeiling)
 	}
 	l.use = min(max(use(lateness, f), min(l.use, suddenUse)-useStep), l.ceiling)
 }
