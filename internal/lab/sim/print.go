@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -20,6 +21,10 @@ const progressEvery = 5 * time.Second
 func Progress(w io.Writer) func(time.Duration, *Nodes) {
 	last, leftThen := time.Now(), 0.0
 	return func(now time.Duration, c *Nodes) {
+		if os.Getenv("TRACE") != "" {
+			trace(w, now, c)
+			return
+		}
 		took := time.Since(last)
 		if took < progressEvery {
 			return
