@@ -32,8 +32,12 @@ const (
 
 // use returns the part of the supply to aim for, given how old the blocks are that are being asked for.
 func use(lateness float64, f stream.Format) float64 {
-	over := lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
-	return fullUse + min(-lateCost*over, mostEarly) - alarmCost*max(over, 0)*over
+	over := overdue(lateness, f)
+	return fullUse + min(-K("LC", lateCost)*over, mostEarly) - K("AC", alarmCost)*max(over, 0)*over
+}
+
+func overdue(lateness float64, f stream.Format) float64 {
+	return lateness - comfortable - (1-comfortable)*min(hopSeconds/f.Delay.Seconds(), mostHops)
 }
 
 // Reserved is, for each layer, the parents whose upload the layers above it need. Mostly there are none.
