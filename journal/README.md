@@ -59,6 +59,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | entry | decision |
 | --- | --- |
 | [webrtc-transport](webrtc-transport.md) | Addresses are keys, signals are fields, and SCTP has a least window. |
+| [later-versions](later-versions.md) | Any message may have additions that a reader skips, and the later of two nodes judges whether they can talk. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
 | [native-stack](native-stack.md) | One loop reads and writes in batches, over an SCTP of our own, and wakes on a beat of 4 ms. |
 | [packet-size-and-consent](packet-size-and-consent.md) | Packets begin within 1,200 bytes and probe with data, and only a returned secret renews consent. |
@@ -180,6 +181,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [names-by-content](names-by-content.md) | The page's files are named by their content, and an old page reloads itself once there is a newer one. |
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [fan-chooses-quality](fan-chooses-quality.md) | A fan's cap is a rate, manifests name the pictures' sizes, and a paused tab leaves the mesh. |
+| [a-kit-for-apps](a-kit-for-apps.md) | Apps get `watch` behind an API that gomobile binds, with its HLS at a secret address. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
 | [a-tabs-cpu](a-tabs-cpu.md) | A page that is in sight uses its own timers. Working in bursts gained nothing. |

@@ -144,6 +144,7 @@ func (s *Session) Start() (string, error) {
 		Outputs: []watch.Output{&reporter{board: &s.board}},
 	}
 	cfg.Peer.Upload, cfg.Peer.MostKbps = s.upload(), s.mostKbps
+	cfg.Peer.Ahead = watch.InHand // or a player that begins with the only segment listed runs dry. See journal/a-kit-for-apps.md
 	if s.running, err = launch(cfg, &s.board); err != nil {
 		return "", err
 	}

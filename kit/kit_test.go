@@ -242,8 +242,8 @@ func TestStoppingLeavesNothingBehind(t *testing.T) {
 		return runtime.NumGoroutine(), len(open)
 	}
 	get(must(s.Start()))
-	goroutines, files := held() // with one viewer, which is far less than a leak at each start
 	s.Stop()
+	goroutines, files := held() // with whatever the origin keeps for good, once it has had a viewer
 	for n := range 40 {
 		if address := must(s.Start()); n%8 == 0 {
 			get(address)
@@ -254,6 +254,6 @@ func TestStoppingLeavesNothingBehind(t *testing.T) {
 	}
 	await(t, "it has let go", func() bool {
 		g, f := held()
-		return g < goroutines && f <= files
+		return g <= goroutines && f <= files
 	})
 }

@@ -28,7 +28,7 @@ func webView(t testing.TB) appPlayer {
 	b.do(chromedp.Navigate(site + "/built/"))
 	eval[bool](b, string(must(os.ReadFile("testdata/players/node_modules/hls.js/dist/hls.min.js")))+"\ntrue")
 	return func(address string) func() int {
-		eval[bool](b, fmt.Sprintf(`window.hls?.destroy(); window.pictures = 0; window.fatal = ""; window.hls = new Hls(); {
+		eval[bool](b, fmt.Sprintf(`window.hls?.destroy(); document.body.replaceChildren(); window.pictures = 0; window.fatal = ""; window.hls = new Hls(); {
 			const video = document.body.appendChild(Object.assign(document.createElement("video"), { muted: true, autoplay: true }));
 			const count = () => video.requestVideoFrameCallback(() => { pictures = video.getVideoPlaybackQuality().totalVideoFrames; count(); });
 			hls.on(Hls.Events.ERROR, (_, e) => { if (e.fatal) fatal = e.details; });
