@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// A lead passes each layer on to a whole site, so it takes a contested one as if its upload were leadSpeed times the mean.
-	leadSpeed = 4
+	// A lead passes each layer on to a whole site, so it takes a contested one as if its upload were leadSpeed times the mean, for each mate squared.
+	leadSpeed = 2
 	// One that has just taken over has caught up within leadSettles.
 	leadSettles = 20 * time.Second
 	// The network charges up to mateCost for each byte that a pacer counts, with the acknowledgements of mates' requests.
