@@ -33,7 +33,8 @@ const (
 
 func newOffice(t *testing.T) *office {
 	o := &office{home: newHome(t, officeNumber, officeKbps, 10*time.Millisecond, false)}
-	shell(t, o.router, `ip link add name floor type bridge mcast_snooping 0; ip addr del 192.168.1.1/24 dev lan
+	// A bridge with no address of its own changes it as desks are added, and some would go on sending to the old one.
+	shell(t, o.router, `ip link add name floor address 02:00:00:00:00:01 type bridge mcast_snooping 0; ip addr del 192.168.1.1/24 dev lan
 		ip addr add 192.168.1.1/24 dev floor; ip link set lan master floor; ip link set floor up`)
 	shape(t, o.router, "wan", officeKbps, 200*time.Millisecond)
 	shape(t, nil, fmt.Sprint("home", officeNumber), officeKbps, 200*time.Millisecond)
