@@ -46,6 +46,8 @@ func TestAListOfSitesIsReadAsSpreadsheetsSaveIt(t *testing.T) {
 		"from Excel":     "\ufeffsep=;\r\nOur offices;;\r\n;;\r\nSubnet;Site;Owner\r\n203.0.113.0/24;Leeds;Ann\r\n10.1.0.0/16; LEEDS ;Bo, Jr\r\n\r\n203.0.113.128/25;York;\r\n2001:DB8::/32;York;\r\nTotal;4;\r\n",
 		"names first":    "Office\tNotes\tCIDR\nLeeds\t\t\"203.0.113.0/24, 10.1.0.0/16\"\nYork\tnew\t203.0.113.128/25 2001:db8::/32\n",
 		"masks apart":    "NetworkIP,NetworkName,NetworkRange,BuildingName\n203.0.113.0,a,24,Leeds\n10.1.0.0,b,255.255.0.0,Leeds\n203.0.113.128,c,25,York\n2001:db8::,d,32,York\n",
+		"look-alikes":    "Gateway,Subnet,Site type,On-site contact,Site\n203.0.113.2,203.0.113.0/24,Office,Ann,Leeds\n,10.1.0.0/16,Office,Ann,Leeds\n,203.0.113.128/25,Office,Ann,York\n,2001:db8::/32,Office,Ann,York\nSaved on 2026-01-02\n",
+		"some masks":     "Subnet,Mask,Site\n203.0.113.0/24,,Leeds\n10.1.0.0,16,Leeds\n203.0.113.128,25,York\n2001:db8::/32,,York\n",
 		"numbered sites": "# ours\n203.0.113.9/24,1\n10.1.0.0/255.255.0.0,1\n203.0.113.128/25,2\n2001:db8::/32,2\n",
 	} {
 		m, err := Load(file(t, []byte(text)), "")
@@ -70,6 +72,12 @@ func TestAMistakeInTheListIsNamed(t *testing.T) {
 		"10.0.0.0/8,A\n10.0.0.0/8,B\n":                 "lines 1 and 2",
 		"10.0.0.0/8,A\n10.1.0.0/16,\n":                 "line 2 names no site",
 		"10.0.0.0/8,A\n10.1.0.300/16,\n":               "line 2",
+		"10.0.0.0/8,A\n2O3.0.114.0/24,B\n":             "line 2",
+		"10.0.0.0/8;A\n1,98151E+11;B\n":                "line 2",
+		"198151100208\n10.0.0.0/8\n":                   "line 1",
+		"10.0.0.0/8,A\n\u200b11.0.0.0/8,B\n":           `line 2: "\u200b11.0.0.0/8"`,
+		"Site,IPv4,IPv6\nA,10.0.0.0/8,2001:db8::/32\n": "line 2 has addresses in two columns",
+		"10.0.0.1,10.0.0.9\n":                          "line 1 has addresses in two columns",
 		"10.0.0.0/8,A,B\n":                             "which column",
 		"Subnet,Desks\n10.0.0.0/8,40\n":                "which column",
 		"10.0.0.0/8,A\n10.1.0.0/16,\"B\n10.2.0.0/16,C": "line 2",

@@ -54,13 +54,19 @@ func (r row) cell(i int) string {
 	return r.cells[i]
 }
 
-// subnetColumn returns the first whose cell begins with an address, or -1.
+// subnetColumn returns the first whose cell begins with a subnet, or else with an address, or -1.
 func (r row) subnetColumn() int {
-	return slices.IndexFunc(r.cells, func(cell string) bool {
-		first, _, _ := strings.Cut(cmp.Or(append(words(cell), "")...), "/")
-		_, err := netip.ParseAddr(first)
-		return err == nil
-	})
+	if i := slices.IndexFunc(r.cells, func(cell string) bool { return addressIn(cell).IsValid() && strings.Contains(cell, "/") }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(r.cells, func(cell string) bool { return addressIn(cell).IsValid() })
+}
+
+// addressIn returns the one with which a cell begins, if it does.
+func addressIn(cell string) netip.Addr {
+	first, _, _ := strings.Cut(cmp.Or(append(words(cell), "")...), "/")
+	ip, _ := netip.ParseAddr(first)
+	return ip.Unmap()
 }
 
 func words(cell string) []string {
@@ -103,11 +109,17 @@ func split(text []byte, comma rune) (rows []row, err error) {
 
 // The headings of the columns, in order of preference.
 var (
-	siteHeadings = []*regexp.Regexp{regexp.MustCompile(`(?i)site`), regexp.MustCompile(`(?i)office|building|campus|location|group`), regexp.MustCompile(`(?i)name`)}
+	siteHeadings = []*regexp.Regexp{naming(`^site`), naming(`\bsite`), naming(`office|building|campus|location|group`), naming(`name`)}
 	anyHeading   = regexp.MustCompile(`(?i)^(\w+ )?(subnet|network|cidr|prefix|range|ip|address|site|office|building|campus|location|group|name)`)
 	maskHeading  = regexp.MustCompile(`(?i)mask|range|bits|length|prefix|cidr`)
 	addressLike  = regexp.MustCompile(`^(\d+\.\d+[./]|[\da-fA-F]*:[\da-fA-F]*:)`)
+	fourDigits   = regexp.MustCompile(`(\d.*){4}`)
 )
+
+// naming matches the heading of a column that names a thing, as Site ID does and Site type does not.
+func naming(thing string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(` + thing + `)s?.?(name|id|code|number|no)?\W*$`)
+}
 
 // columns is where the rows have what, or -1.
 type columns struct{ subnet, mask, site int }
@@ -117,10 +129,9 @@ func columnsOf(heading, first row) (columns, error) {
 	c := columns{first.subnetColumn(), -1, -1}
 	var others []int
 	for i := range max(len(first.cells), len(heading.cells)) {
-		_, isMask := bitsOf(first.cell(i))
 		switch {
 		case i == c.subnet || first.cell(i) == "" && heading.cell(i) == "":
-		case isMask && !strings.Contains(first.cell(c.subnet), "/") && (maskHeading.MatchString(heading.cell(i)) || strings.ContainsAny(first.cell(i), "./")):
+		case holdsMasks(heading.cell(i), first.cell(i)):
 			c.mask = i
 		default:
 			others = append(others, i)
@@ -134,10 +145,16 @@ func columnsOf(heading, first row) (columns, error) {
 	}
 	if len(others) > 1 || len(others) == 1 && heading.cell(others[0]) != "" {
 		return c, fmt.Errorf("it is not clear which column of line %d names its site; head that one with the word Site", first.line)
-	} else if len(others) == 1 {
+	} else if len(others) == 1 && !addressIn(first.cell(others[0])).IsValid() {
 		c.site = others[0]
 	}
 	return c, nil
+}
+
+// holdsMasks goes by a column's heading and first cell, which is empty if that row needs no mask.
+func holdsMasks(heading, cell string) bool {
+	_, isMask := bitsOf(cell)
+	return isMask && strings.ContainsAny(cell, "./") || (isMask || cell == "") && maskHeading.MatchString(heading)
 }
 
 // bitsOf reads 24, /24 or 255.255.255.0.
@@ -186,25 +203,44 @@ func readSubnets(path string) (subnets, error) {
 	c, err := columnsOf(heading, rows[first])
 	s, lines := subnets{sites: map[netip.Prefix]uint64{}}, map[netip.Prefix]int{}
 	for i := 0; i < len(rows) && err == nil; i++ {
-		err = s.add(rows[i], c, lines)
+		if !rows[i].isRemark(c, heading) {
+			err = s.add(rows[i], c, lines)
+		}
 	}
 	slices.Sort(s.lengths)
 	slices.Reverse(s.lengths)
 	return s, err
 }
 
-// add takes a row. One with nothing like an address where that belongs is a title, a heading or a total.
+// isRemark reports whether a row is a title, a heading or a total. One with a mistyped address is not, even if a spreadsheet has made a number of that.
+func (r row) isRemark(c columns, heading row) bool {
+	cell := r.cell(c.subnet)
+	mangled := r.line > heading.line && fourDigits.MatchString(cell) && (r.cell(c.site) != "" || !strings.Contains(cell, " "))
+	return r.subnetColumn() < 0 && !addressLike.MatchString(cell) && !mangled
+}
+
+// checkRest refuses a row whose other columns have an address that would be left out, such as the end of a range. A gateway's would not.
+func (r row) checkRest(c columns, listed []netip.Prefix) error {
+	for i, cell := range r.cells {
+		ip := addressIn(cell)
+		if i != c.subnet && i != c.mask && i != c.site && ip.IsValid() && !slices.ContainsFunc(listed, func(p netip.Prefix) bool { return p.Contains(ip) }) {
+			return fmt.Errorf("line %d has addresses in two columns, %q and %q; keep one column, and %s", r.line, r.cell(c.subnet), cell, example)
+		}
+	}
+	return nil
+}
+
+// add takes a row.
 func (s *subnets) add(r row, c columns, lines map[netip.Prefix]int) error {
 	cell, name := r.cell(c.subnet), r.cell(c.site)
 	switch {
-	case r.subnetColumn() < 0 && !addressLike.MatchString(cell):
-		return nil
 	case c.site >= 0 && name == "":
 		return fmt.Errorf("line %d names no site; give one in every row", r.line)
 	case cell == "":
 		return fmt.Errorf("line %d has its subnet in another column; %s", r.line, example)
 	}
 	site := keyOf(cmp.Or(name, cell))
+	var listed []netip.Prefix
 	for _, word := range words(cell) {
 		prefix, ok := prefixOf(word, r.cell(c.mask))
 		if !ok {
@@ -216,6 +252,7 @@ func (s *subnets) add(r row, c columns, lines map[netip.Prefix]int) error {
 		if s.sites[prefix], lines[prefix] = site, r.line; !slices.Contains(s.lengths, prefix.Bits()) {
 			s.lengths = append(s.lengths, prefix.Bits())
 		}
+		listed = append(listed, prefix)
 	}
-	return nil
+	return r.checkRest(c, listed)
 }
