@@ -29,6 +29,16 @@ The gains below are worked out, not measured one at a time.
 
 [The results](../docs/results.md#plans) have the comparison with whole audiences of 3,000, and with the one real run of 200,000. The 2% was taken from that run among others, so its agreement is no independent test.
 
+Against the 10,000 of `rtc-following`, the plan's top rendition of 2,276 kbit/s comes to a worth of about 2,560, where the run had 2,701. That is within its margin, but low.
+The plan for `fibre` was 17% high, and only just within a wide margin. That was not traced. Its ladder begins at the limit, so it may be that the real one settles with a middle rendition, or had yet to finish rising.
+
+## What failed
+
+- **One timetable for every audience.** With a tenth sharing, the plan left 24.5% with no picture, and the whole audience 14.3%. The saving was 761 ± 53 GB against 876. A mesh that queues lets viewers in slowly,
+  and the sample was scored 48 s after all had come in 10 s. Such a mesh now has a ramp of 30 s and 88 s to settle, which gave 19.5%. That is still too gloomy, and was tuned on the case that showed it.
+- **"Lower the base" as a mend.** A test plans again with each mend. With a base of the upload over 1.8, which was 220 kbit/s, 6% still had no picture. Allowing 200 kbit/s for messages left 4%.
+  The plan no longer offers it. A CDN for the base, and more who share, both pass.
+
 ## What it does not know
 
 - Every named audience is made up. A wrong guess at how many share matters far more than any margin.

@@ -20,7 +20,8 @@ const (
 	// mostDark is the share of viewing time that may have no picture, by the promise about the base.
 	mostDark = 0.01
 	// safeCover is the upload, in bases for each viewer, that a mend aims for. The mesh begins to queue under about 1.4.
-	safeCover = 1.8
+	// A base under thinKbps needs hardly less than one of that rate, since its messages do not shrink with it.
+	safeCover, thinKbps = 1.8, 400
 	// largestRun is the most viewers that have been simulated or run at once.
 	largestRun = 300_000
 )
@@ -114,7 +115,7 @@ func Ask(ctx context.Context, q Question) (*Answer, error) {
 	if err := running.Wait(); err != nil {
 		return nil, err
 	}
-	p.Sample = Sample{Runs: runs, Seconds: b.timetable().end, Whole: true}
+	p.Sample = Sample{Runs: runs, Seconds: all[0].timetable(b).end, Whole: true}
 	for i, s := range all {
 		p.Sample.Viewers += sizes[i]
 		p.Sample.Whole = p.Sample.Whole && (s.skipped || float64(sizes[i]) > s.viewers-1)
@@ -241,7 +242,7 @@ func (p *Answer) conclude(all []swarm, results [][]measured) {
 	p.Notes = slices.Concat(p.Notes, notes, p.remarks())
 	if p.CarriesBase = q.NoPicture <= mostDark; !p.CarriesBase {
 		p.diagnose(all[0])
-	} else if !b.hasCDN() && all[0].supplyKbps(leastSample) < safeCover*float64(b.baseKbps()) {
+	} else if all[0].isTight(b) {
 		p.Notes = append(p.Notes, "The upload only just carries the base, so a rush or an exodus may leave viewers queued. A CDN would prevent that: try --cdn-fill base.")
 	}
 }

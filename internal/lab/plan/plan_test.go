@@ -132,7 +132,7 @@ func TestEachMendGivesAPoorAudienceTheBase(t *testing.T) {
 	const poor = "--sample 100 --sharing 5 --renditions-kbps 400 "
 	p := ask(t, question(t, poor))
 	var text strings.Builder
-	if p.Print(&text); p.CarriesBase || len(p.Mends) < 3 || !strings.Contains(text.String(), "CANNOT CARRY THE BASE") || !strings.Contains(text.String(), "samples of 100") {
+	if p.Print(&text); p.CarriesBase || len(p.Mends) != 3 || !strings.Contains(text.String(), "CANNOT CARRY THE BASE") || !strings.Contains(text.String(), "samples of 100") {
 		t.Fatal(&text)
 	}
 	for _, mend := range p.Mends {

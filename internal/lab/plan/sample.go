@@ -87,13 +87,20 @@ func (s swarm) ladderKbps(b Broadcast) float64 {
 	return b.totalKbps()
 }
 
+// isTight reports whether viewers may have to queue.
+func (s swarm) isTight(b Broadcast) bool {
+	return !b.hasCDN() && s.supplyKbps(leastSample) < b.safeSupply()
+}
+
 // timetable is the times of a run, in seconds.
 type timetable struct{ ramp, settled, end float64 }
 
-func (b Broadcast) timetable() timetable {
+func (s swarm) timetable(b Broadcast) timetable {
 	const ramp, settling, steering, scored, leastSegments = 10, 20, 20, 32, 12
 	t := timetable{ramp: ramp, settled: ramp + settling + float64(b.DelayMs)/1000}
-	if b.MostKbps > 0 {
+	if s.isTight(b) { // its queue lets newcomers in a few at a time, and it takes long to find how many it can carry
+		t.ramp, t.settled = 3*ramp, t.settled+4*settling
+	} else if b.MostKbps > 0 {
 		t.settled += steering
 	}
 	t.end = t.settled + max(scored, leastSegments*float64(b.SegmentMs)/1000)
@@ -109,7 +116,10 @@ func sampleSizes(all []swarm, b Broadcast, asked int) []int {
 			if b.CDNFill == string(scenario.FillAll) { // whose bytes are cheaper to simulate
 				mbps += (s.ladderKbps(b)/1000 - mbps) / 2
 			}
-			viewers, cost = viewers+s.viewers, cost+s.viewers*(mbps+idleMbps)*b.timetable().end
+			if s.isTight(b) { // where messages cost more than video
+				mbps += idleMbps
+			}
+			viewers, cost = viewers+s.viewers, cost+s.viewers*(mbps+idleMbps)*s.timetable(b).end
 		}
 	}
 	share := work / cost
@@ -127,7 +137,7 @@ func sampleSizes(all []swarm, b Broadcast, asked int) []int {
 
 // scenario returns a run of so many of the swarm's viewers, in which each has the upload that it would have among them all.
 func (s swarm) scenario(a *Audience, b Broadcast, n int, seed int64) *scenario.Scenario {
-	t, viewers := b.timetable(), float64(n)
+	t, viewers := s.timetable(b), float64(n)
 	supply := s.supplyKbps(viewers)
 	originKbps := min(max(s.originKbps*viewers/s.viewers, seedCopies*min(s.ladderKbps(b), max(supply, 2000))), s.originKbps)
 	run := &scenario.Scenario{

@@ -84,7 +84,7 @@ func (p *Answer) qualityLines() (lines []string) {
 		return []string{say("As without the mesh. By their downloads, the mean picture is %s kbit/s, and %.0f%% have the top.", figure(q.PictureKbps.Value), 100*q.AtTop)}
 	}
 	if !p.CarriesBase {
-		lines = []string{say("THIS AUDIENCE CANNOT CARRY THE BASE: %.0f%% have no picture.", math.Ceil(100*q.NoPicture-1e-9)), p.Cause, "To mend that, do one of these:"}
+		lines = []string{say("THIS AUDIENCE CANNOT CARRY THE BASE: roughly %.0f%% have no picture.", math.Ceil(100*q.NoPicture-1e-9)), p.Cause, "To mend that, do one of these:"}
 		for _, mend := range p.Mends {
 			if len(mend.Flags) > 0 {
 				mend.Say += " (" + strings.Join(mend.Flags, " ") + ")"
