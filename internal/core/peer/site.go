@@ -62,8 +62,9 @@ func (p *Peer) tendSite(now mesh.Time) {
 	v := site.Viewer{Format: f, Limit: p.budget.Limit(), Capped: f.Within(p.cfg.MostKbps) < len(f.Ladder)}
 	if p.window.IsOpen() && p.clock.Known() && p.aim() > 0 {
 		v.Layers, v.Since = max(p.aim(), p.playout.Layers()), p.clock.Earliest(now)-(now-p.joined)
+		v.Narrow = p.downlink.Layers(f) <= min(p.aim(), len(f.Ladder)-1)
 		if f.Sliced { // what it lacks, it buys
-			v.Layers = stream.MaxLayers
+			v.Layers, v.Narrow = stream.MaxLayers, false
 		}
 	}
 	if p.site.Tick(now, v); p.site.Follows() != p.followed && p.window.IsOpen() {

@@ -119,7 +119,7 @@ const (
 type Lead struct {
 	Addr   mesh.Addr
 	Since  uint32 // the second at which it came, by the origin's clock
-	Fit    bool   // it has set no limit that would hold the site back
+	Fit    bool   // no limit of its own would hold the site back
 	Count  uint16 // of its beats
 	Layers int    // that it expects to have
 	Had    int    // of the last segment to fall due

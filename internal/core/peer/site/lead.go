@@ -24,6 +24,9 @@ const (
 	mostStrikes   = 3
 	strikeMemory  = 2 * time.Minute
 	mostDoublings = 4
+	// A viewer whose download has been narrow for narrowFor is unfit. But if it took over from an unfit lead, the cause may be the line that all share, so it stays fit for heirFor.
+	narrowFor = 6 * time.Second
+	heirFor   = 10 * time.Minute
 )
 
 // election is who a viewer takes to be the lead.
@@ -33,6 +36,8 @@ type election struct {
 	heard   mesh.Time // its latest beat
 	follows bool
 	led     mesh.Time // when it last followed
+	wide    mesh.Time // when its download was last not narrow
+	heir    mesh.Time // until when that is not held against it
 
 	had, claimed int     // layers of the last segment to fall due: the viewer's, and the lead's as of then
 	short        float64 // see letDowns
@@ -72,6 +77,9 @@ func (e *election) contest(now mesh.Time, own wire.Lead, mates bool) {
 		e.current = wire.Lead{}
 	}
 	if own.Layers > 0 && (e.current.Addr == 0 || own.Fit && !e.current.Fit && e.current.Addr != own.Addr) {
+		if e.current.Addr != 0 {
+			e.heir = now + heirFor
+		}
 		e.current.Addr, e.since, e.heard = own.Addr, now, 0
 	}
 }
@@ -92,6 +100,14 @@ func (e *election) review(now mesh.Time, own wire.Lead, mates bool) bool {
 	own.Count, own.Had = uint16(now/(beatEvery/2)), e.had
 	e.current, e.heard = own, now
 	return true
+}
+
+// hampered reports whether the viewer's own download would hold its mates back.
+func (e *election) hampered(now mesh.Time, narrow bool) bool {
+	if !narrow || now < e.heir {
+		e.wide = now
+	}
+	return now-e.wide > narrowFor
 }
 
 // judge notes the layers that the viewer had of a segment, and those that it could take. It reports whether the site has failed it too often.
@@ -120,8 +136,8 @@ func (e *election) depart() time.Duration {
 func (s *Site) elect(now mesh.Time) bool {
 	v := s.viewer
 	own := wire.Lead{Addr: s.cfg.Self, Since: uint32(v.Since / time.Second)}
-	if s.shares() && s.proven {
-		own.Layers, own.Fit = v.Layers, !v.Capped && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
+	if hampered := s.lead.hampered(now, v.Narrow); s.shares() && s.proven {
+		own.Layers, own.Fit = v.Layers, !v.Capped && !hampered && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
 	}
 	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)
 }

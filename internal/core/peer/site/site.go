@@ -58,6 +58,7 @@ type Viewer struct {
 	Layers int           // that it expects to have; 0 if it cannot lead
 	Limit  float64       // that it has set on its upload: 0 for none, and negative if it shares nothing
 	Capped bool          // it has chosen not to take the best picture
+	Narrow bool          // its download keeps it from that
 }
 
 // Site is one viewer's part in its site. It does nothing until it has a label.

@@ -162,6 +162,21 @@ func TestOneThatHoldsBackDoesNotLeadOthers(t *testing.T) {
 	}
 }
 
+func TestALeadWhoseDownloadNarrowsGivesWayButOnlyOnce(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	for _, addr := range []mesh.Addr{ann, bob, cat} {
+		f.arrive(addr, ann, label, site.Viewer{})
+	}
+	f.desks[ann].viewer.Narrow = true
+	f.run(3 * time.Second)
+	f.wantImporters("in a short dip", ann)
+	f.run(5 * time.Second)
+	f.wantImporters("when her Wi-Fi stays weak", bob)
+	f.desks[ann].viewer.Narrow, f.desks[bob].viewer.Narrow = false, true
+	f.run(time.Minute)
+	f.wantImporters("where it was the office's line", bob)
+}
+
 func TestALeadIsJudgedByWhatReachesTheViewer(t *testing.T) {
 	f := newFloor(t, time.Millisecond)
 	for _, addr := range []mesh.Addr{ann, bob, cat} {
