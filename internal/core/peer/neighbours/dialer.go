@@ -33,6 +33,8 @@ const (
 	dialDebt = 4
 	// unansweredCost is the part of a handshake that is spent even if nobody answers.
 	unansweredCost = 0.2
+	// parentBytes is all that a new parent costs: the handshake, its signals, and the first messages with their acknowledgements.
+	parentBytes = serving.HandshakeBytes + 800
 )
 
 // role is what this node means to be to the one that it dials.
@@ -199,7 +201,7 @@ func (d *dialer) inFunds() bool { return d.credit > min(joinDials, d.perSecond()
 // budgeted reports whether the viewer's choice of what to share leaves it enough for so many
 // handshakes, besides those in progress. One that is no longer counted on may yet be paid for, so it counts for twice as long.
 func (d *dialer) budgeted(now mesh.Time, handshakes int) bool {
-	return d.Budget.Affords(now, (d.pending(now-dialDoubt, asChild)+handshakes)*serving.HandshakeBytes)
+	return d.Budget.Affords(now, (d.pending(now-dialDoubt, asChild)+handshakes)*parentBytes)
 }
 
 // room returns how many handshakes may be in progress. They must leave some of a

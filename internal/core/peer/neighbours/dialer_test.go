@@ -140,3 +140,19 @@ func TestAViewerThatSharesNothingKeepsBackTheCostOfHandshakesThatAreSlow(t *test
 		t.Errorf("to %d that were under way, it added %d", first, len(v.Dialled)-first)
 	}
 }
+
+func TestAViewerThatSharesNothingCanPayIfItsHeldUpDialsAllSucceed(t *testing.T) {
+	const each, advance, flatRate = 2700, 20_000, 50 * mesh.Kbps // the first is what a parent costs on the simulated WebRTC wire
+	v := newViewer(t, -1, 1)
+	v.Parents.Want(16)
+	for stay := tick; stay <= 1500*time.Millisecond; stay += tick {
+		v.meet()
+		v.Congestion.GotOut(v.Now) // its uplink is well
+		if v.run(tick); float64(each*len(v.Dialled)) > advance+flatRate*stay.Seconds() {
+			t.Fatalf("after %v it has %d dials to pay for", stay, len(v.Dialled))
+		}
+	}
+	if len(v.Dialled) < 6 {
+		t.Errorf("it made only %d dials", len(v.Dialled))
+	}
+}
