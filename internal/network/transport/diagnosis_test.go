@@ -67,6 +67,7 @@ func TestAViewerIsToldThatItsTrackerIsOfAnotherVersion(t *testing.T) {
 	}{
 		"one that needs a later viewer": {[]byte{msgOutdated}, NewerTracker},
 		"the last":                      {challenge(wire.Least - 1), OlderTracker},
+		"release 0.1, which names none": {challenge(wire.Version)[:challengeLen], OlderTracker},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
