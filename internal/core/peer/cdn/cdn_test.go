@@ -398,7 +398,10 @@ func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
 		t.Run(layers, func(t *testing.T) {
 			o := newOffice(t).join(paid)
 			o.allow(servers.Allowance{Upper: kbps * mesh.Kbps})
-			o.run(100 * s) // by when a narrow allowance has paid for the segments that were in flight when it came
+			// A narrow allowance takes this long to pay for the segments that were in flight when it came, and buys some in two parts.
+			if early := slices.DeleteFunc(slices.Clone(o.asked(100*s)), func(r cdn.Request) bool { return !r.IsVideo() }); len(early) > 150 || o.Stats().Twice > 0 {
+				t.Errorf("in its first 100 s it asked for video %d times, and had %d bytes twice", len(early), o.Stats().Twice)
+			}
 			before, asked := o.Stats(), map[cdn.Kind]int{}
 			for _, r := range o.asked(60 * s) {
 				asked[r.Kind]++
