@@ -15,3 +15,79 @@ Simulated, unless it says otherwise, on seeds that were not tuned on. **Bold fig
 | `rtc-exodus` | 0.843 | **0.7786** | 0 | misses 0.78 by less than seeds differ |
 | `rtc-tighter` | 0.763 | | **1** | misses by one viewer. 34 watchers were short over the whole run |
 | `rtc-two-seconds` | **0.787** | | 0 | misses 0.82 |
+
+At a delay of 2 s, 0.787 is what standing requests gave with 1,000 viewers too, so it is no matter of size. Plain requests give 0.75, and [no form of lanes](../the-race-for-the-base.md#lanes-for-every-layer) gave over 0.77.
+
+## At their own sizes
+
+Before is 91b6b2a1 on seeds 601 to 603. After is f2a1ae56 on seeds from 701, and also has that day's changes to the door and to rushes.
+
+| scenario | figure | before | after | why it still misses |
+| --- | --- | --- | --- | --- |
+| `rtc-tight-two-seconds` | under 99% | **102, 10, 519** | **1**, 0, 0, 0 | |
+| | put out | **438, 68, 801** | **10, 7, 20, 19** | 13 to 34 of 200,000 scored bases are missed. In a tight mesh, one more skip puts out a viewer that skipped in the opening rush, and some 450 do |
+| `rtc-uplink-falls` | put out | **3, 1, 3** | 0, **2**, 0, 0 | Four skips in one run, not traced |
+| `rtc-crowd` | watchers short | **11**, 0, 0 | **1, 1**, 0 | Not traced |
+| `rtc-narrow` | put out | 0, 0, 0 | **1**, 0, 0 | Three skips in one run, not traced. Efficiency is 0.645 to 0.650 |
+| `rtc-rush` | longest wait, s | **19, 42, 32** | **20**, 12, **24**, 12 | No watcher is short. The longest waits were not traced |
+| `rtc-tight-outage` | under 99% | 0, 0, **9** | 0, **16, 3**, 0 | The backlog makes the mesh late. The earliest viewers' own links then read a cover of 1.0, where the mesh has 1.27, so they are queued, and take 10 s or more to return |
+| | put out | **8**, 0, **33** | **13, 37, 13, 2** | The same, and the last segment of the backlog |
+
+So none of the six holds on every fresh seed. `rtc-tight-outage` is no better than it was.
+
+`rtc-extra-time` misses at its full size. In a run at a tenth, with one standalone tracker, every skip of the commonest kinds was a newcomer's: it had played one to three segments, and had been there for under 5 s.
+Either it had begun with one or two parents, or its second segment's manifest had come only a second before that was due.
+
+## The explorer
+
+`layermesh explore --from 52000001 --seeds 1000`, at f2a1ae56: **129 fail**, against a target of 30. At 91b6b2a1, 43 of another 400 did, which is the same within chance. Eight of the 129 were replayed there, and all failed.
+
+| most misses fell near | seeds |
+| --- | --- |
+| an outage of the origin | 68 |
+| a cover under 1.4 | 19 |
+| the loss of a member | 8 |
+| a download under twice the base | 7 |
+| an uplink of under 50 kbit/s | 7 |
+| nothing, but quality stayed low after healing | 7 |
+| a delay under 4 s, in calm | 6 |
+| anything else | 7 |
+
+The 43 were read one by one.
+
+- Eleven had an outage at a delay of 3 s or less. The score then owes every segment, and the first after the restart has about a second left, or less. A flow could deliver it, but playout wants it 0.1 s early, and reconnecting takes much of the rest.
+  The check was wrong in two of those: it left one impossible segment of each outage to the viewer's 1%, and let viewers pass on what had never left the origin. It now proves both.
+- Sixteen had a cover under 2.6, mostly with a base of under 250 kbit/s. In the one that was measured, headers and acknowledgements were over a third of what was sent, and the flow allows for 8%.
+- Six had an uplink that fell under 50 kbit/s, mostly at a delay of 4 s or less.
+
+After an outage, handshakes took a fifth of one thin audience's upload, just as the backlog needed it. Holding them back mended one trial of seven, and nothing in `restart/tight`, so it was not kept.
+
+`explore --seed 77010392` had a segment due 2 ms late. Its new leader was not yet sure of the time, and so could not allow for a follower's forwarding. That is within what the ingest promises, so the score now allows it, just after a leader's loss.
+
+In `rush/liars`, nearly every miss is a first picture that came after 10 to 13 s, at a delay of 10.5 s. One segment in eight runs was lost after a picture. Which change made them later was not found.
+
+## The judges of congestion
+
+Five rules were turned off at random, in 634 runs of fallen, slow and narrow links. The figure is the worst change in the mean of ln(1 + misses), to within 0.12.
+
+| without | change | where |
+| --- | --- | --- |
+| the pacer's cut for stuck slices | +0.65 | `slow-uplink/one-slice` |
+| its window on a thin link | +0.39 | the same |
+| sparing a parent whose blocks are stuck | +0.37 | the same |
+| the download's search for a short buffer | +0.36 | `fallen-uplink/trickle` |
+| an advert that overtakes a manifest | +0.12 | nowhere beyond chance, but no liars were tried, and it also exposes those |
+
+## Real processes
+
+Native viewers behind shaped links on one machine, at f2a1ae56; one run each, unless two are given.
+
+| case | base segments missed |
+| --- | --- |
+| 50 viewers at 2 s and a cover of 1.5 | 0 of 4,850 |
+| Four uplinks fall from 20 Mbit/s to 100 kbit/s | 0 of 816 |
+| 24 viewers at 2.2 s, of whom six freeze and two vanish | 0 of 1,776, twice. But 91b6b2a1 missed none either, so only the simulator reproduced the bug |
+| A crowd, three kinds of narrow link, the page beside those, and a restart at a cover of 3.75 | none |
+| Three outages of 5 s at a cover of 1.55 | **25** of 2,960, where 15 were before. A tight mesh gives up a backlog's oldest segments on purpose, and this counts all that had 2 s left |
+| 60 viewers arrive in 3 s at a cover of 1.25, where the wire needs nobody to wait | **9%** were waited out, against a twentieth. Simulated, resends take up to 17% of the uplinks at first, and the last of the queue is let in only after 45 s |
+| The four fast viewers of 54 vanish, and leave a cover of 1.15, where the wire needs next to nobody to wait | **21%** were waited out, against a twentieth. It was 47% before the limit on who goes, on overloaded cores. The mesh's own messages and links take the net cover down to 0.8 |
