@@ -83,11 +83,11 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 // complete takes a want whose manifest has come one step on.
 func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	inFlight := s.gather(w.file)
-	waits := v.Fed && inFlight && s.proven && s.Clock.Known()
+	waits := v.Fed && inFlight && s.trust > 0 && s.Clock.Known()
 	if waits && w.bought == 0 && w.review() {
 		s.buy(now, w, s.early(w, v))
 	}
-	missing := w.missing(s.proven)
+	missing := w.missing(s.trust > 0)
 	front, back := w.Cover(missing, splitWorth)
 	shut := w.blocks()
 	if waits && s.expects(now, w, missing) {

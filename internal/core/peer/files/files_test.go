@@ -206,6 +206,33 @@ func TestAViewerIsNeverGivenWhatItsCDNWouldNotGiveIt(t *testing.T) {
 	}
 }
 
+func TestAMarkThatBeginsAmidABroadcastAndAmidEachFileIsFound(t *testing.T) {
+	for _, before := range []int{0, 1, 62, 63, 64, 200} {
+		h, whole := proven(t), 0
+		for range before {
+			if r, _ := h.get(h.bring(h.sign(size), all), 5*s); r.FromMesh == 0 {
+				whole++
+			}
+		}
+		if whole > before/64 {
+			t.Errorf("%d of %d files came whole from the CDN", whole, before)
+		}
+		for unmarked := 0; ; unmarked++ {
+			seg := h.bring(h.sign(size), all)
+			h.answer = func(r files.Range) (files.Outcome, []byte) {
+				file := slices.Clone(h.cdn[r.Name])
+				file[size/2]++
+				return files.Partial, file[r.From:r.To]
+			}
+			if r, _ := h.get(seg, 5*s); r.Verdict == files.Differs {
+				break
+			} else if unmarked == 63 {
+				t.Fatalf("after %d files, 64 more were handed over without the viewer's mark", before)
+			}
+		}
+	}
+}
+
 func TestEachWantNeedsTheCDNsConsent(t *testing.T) {
 	h := proven(t)
 	seg := h.bring(h.sign(size), all)

@@ -15,6 +15,10 @@ import (
 // A file is kept until keptSegments more have fallen due, since a player may be further behind than the mesh.
 const keptSegments = 3
 
+// A whole file that matches vouches for so many more, since a CDN may begin to mark a viewer's files at any time.
+// Buying the next whole costs 1.6% of the saving, where the mesh brings all.
+const vouched = 63
+
 // Config is what a [Shelf] works with.
 type Config struct {
 	Driver   Driver
@@ -31,7 +35,7 @@ type Shelf struct {
 	files   []*file // in the order of their manifests' coming
 	wants   []*want // oldest first
 	heardAt mesh.Time
-	proven  bool // a whole file from the CDN has matched its manifest
+	trust   int  // how many more files may be made from the mesh, before one must come whole from the CDN
 	useless bool // the CDN differs, or ignores ranges
 	seeds   bool
 	lot     float64 // from 0 to 1: it places the tide at which the viewer stops seeding
@@ -134,6 +138,9 @@ func (s *Shelf) drop(w *want) {
 
 func (s *Shelf) finish(w *want, r Result) {
 	s.drop(w)
+	if r.FromMesh > 0 {
+		s.trust--
+	}
 	for _, block := range r.Blocks {
 		s.stats.Drawn.Files += uint64(len(block))
 	}
@@ -165,7 +172,7 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 		s.finish(w, Result{Verdict: Differs})
 		s.Close()
 	case whole:
-		s.proven = true
+		s.trust = vouched
 	}
 }
 
