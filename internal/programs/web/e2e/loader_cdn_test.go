@@ -241,6 +241,16 @@ func (s *ownStream) watermark(token string, from int) {
 	s.eachFile("own/"+token, from, func(file []byte) []byte { return append(file, "\x00\x00\x00\x0cfreemark"...) })
 }
 
+// shorten gives a token the low rendition's files in place of the high one's, from a number on, as an advert under the same address might be.
+func (s *ownStream) shorten(token string, from int) {
+	own := filepath.Join(s.dir, "own", token, "live/high")
+	os.MkdirAll(own, 0o700)
+	for n := from; n < programmeSegments; n++ {
+		name := fmt.Sprintf("%d.%s", n, s.packaging)
+		os.Link(filepath.Join(s.dir, "live/low", name), filepath.Join(own, name))
+	}
+}
+
 // refuse has the CDN refuse a token the programme's video, from a number on.
 func (s *ownStream) refuse(token string, from int) {
 	s.eachFile("refused/"+token, from, func([]byte) []byte { return nil })

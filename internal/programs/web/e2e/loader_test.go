@@ -121,6 +121,20 @@ func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 	})
 }
 
+// A range beyond the end of a file is answered with 416, which nginx sends in a way that a page on another origin cannot read.
+func TestTheLoaderDoesNotBlameRangesForAShorterFile(t *testing.T) {
+	t.Parallel()
+	a := startAsIs(t, mpegts, "master.m3u8")
+	b := a.view("hls.js", "", nil)
+	b.choose(high)
+	b.carried(high, 1)
+	a.shorten(b.token, a.newest()+2)
+	v := b.await("it to leave", func(v ownView) bool { return v.Mesh.State == "differs" || v.Mesh.State == "no_ranges" })
+	if b.audit(); v.Mesh.State != "differs" {
+		t.Errorf("it is in the state %s, and was told %q", v.Mesh.State, v.Warnings)
+	}
+}
+
 func TestTheLoaderGivesNothingOnceATokenIsRefused(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, mpegts, "master.m3u8")

@@ -159,9 +159,11 @@ export class Carrier {
     const gots = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
     if (hopeful && swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url));
     if (!wait.file || !gots.length) gots.push(await swarm.get(errand, undefined, errand.signal));
-    if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
 
     const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
+    // CORS often hides a CDN's answer that a range begins beyond the end of its file.
+    if (bytes.length <= (wait.failedAt ?? -1)) this.#bar(folderOf(errand.url), "differs");
+    else if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
     if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
     this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
     if (!gots.some((got) => this.#line.fallen(got.bytes.length + got.beside, got, SLOW * segment, LEAST_ROOM * rate))) {

@@ -18,7 +18,8 @@ const PARTIAL = 206, UNSATISFIABLE = 416;
  * @property {number} fromMesh
  * @property {(Got & { beside: number })[]} ranges
  * @property {unknown} [timeout] the player's own error
- * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "timeout">, end(wait: Partial<Wait>): void }} Wanted
+ * @property {number} [failedAt] where in the file a range that failed began
+ * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "timeout" | "failedAt">, end(wait: Partial<Wait>): void }} Wanted
  */
 
 export class Swarm {
@@ -122,7 +123,7 @@ export class Swarm {
   async #get(id, name, span) {
     const wanted = this.#wanted.get(name), request = new AbortController(), began = performance.now();
     if (!wanted) return;
-    const { errand, open, so } = wanted, within = errand.span;
+    const { errand, open, so } = wanted, within = errand.span, { from } = span;
     if (within) span = { from: within.from + span.from, to: span.open ? within.to : within.from + span.to };
     let status, bytes = new Uint8Array();
     open.set(id, request);
@@ -134,6 +135,7 @@ export class Swarm {
     } catch (error) {
       // The file is shorter for this viewer, which the peer will see in an answer with no bytes.
       status = /** @type {{ status?: number }} */ (error).status === UNSATISFIABLE ? PARTIAL : 0;
+      if (!request.signal.aborted) so.failedAt = from;
       if (!request.signal.aborted && performance.now() - began > QUICK) so.timeout = error;
     }
     open.delete(id);
