@@ -80,14 +80,18 @@ The rest was idle. The origin took 0.62 cores at its peak. Blocks were traced fo
 
 ## What it says
 
-| | A | B | target |
-| --- | --- | --- | --- |
-| efficiency | **0.812** | **0.796** | 0.84 |
-| in the worst 10 s | **0.729** | **0.739** | 0.81 |
-| under 99% of the base | **3** | **1,257** | 0 |
-| put out | 3 | 187 | |
-| first picture once the rush is over: half, and 99% | **2.0, 3.7** | **2.0, 3.9** | 1.5, 3 |
-| violations | 0 | **686** | 0 |
+| | A | A, simulated | B | target |
+| --- | --- | --- | --- | --- |
+| efficiency | **0.812** | **0.836** | **0.796** | 0.84 |
+| in the worst 10 s | **0.729** | **0.769** | **0.739** | 0.81 |
+| under 99% of the base | **3** | 0 | **1,257** | 0 |
+| put out | 3 | 0 | 187 | |
+| first picture once the rush is over: half, and 99% | **2.0, 3.7** | **1.7, 3.6** | **2.0, 3.9** | 1.5, 3 |
+| the longest wait, rush included | 56 | 14 | 13 | |
+| violations | 0 | 0 | **686** | 0 |
+
+The simulation is of f1692158, with A's scenario and seed. In it half had a base by 2.06 s, and all their layers by 5.06 s. The machines therefore cost 0.024 of efficiency, 0.3 s, and all of the lost base.
+The targets are those of `rtc-cup-final`, whose audience has three times as long to come. Those of `rtc-kick-off` (0.82, nobody short, 15 s, 2 and 5 s) all hold in the simulation.
 
 **Both missed.** Nothing collapsed: the one origin admitted everyone, and in B the leader's loss held a segment back by at most 0.53 s.
 B's misses come mostly from one machine, which lost two thirds of its time to its hypervisor and had 4,728 of the 6,494 skips. The violations are late or missing reports of skips.
@@ -96,7 +100,12 @@ The five that the score lists are all on that machine, in a stall of 2 s.
 The uplinks are the busy resource, and the job is within a tenth of its limit. A segment takes six times its limit, but that is not what a viewer sees: it is due at 8 s in any case.
 The waiting is the queue that keeps the uplinks full. What is left to gain is in this order:
 
-1. **The picture climbs slowly after a rush.** Viewers played 3.5 layers at 60 s, 3.9 at 85 s, 4.07 at 100 s and 4.2 only at 195 s. Fibre, which is 45% of the upload, stood idle 14% of the time.
+1. **The picture climbs slowly after a rush.** Viewers played 3.5 layers at 60 s, 3.9 at 85 s, 4.07 at 100 s and 4.2 only at 195 s. Fibre, which is 45% of the upload, stood idle 14% of the time. The simulated audience reached 4.2 at 99 s, and its uplinks were idle 6% of the time, so most of this comes from late timers, or from stalls that the pacer takes for congestion. Those two have not been told apart.
 2. **The door has no slack.** It can admit 3% more than came, so a queue takes long to drain. The origin's machine lost 16% of its time to its hypervisor, which probably made that queue.
 3. **A viewer whose machine stalls is put out**, though the cover is 8.5.
 4. **The base takes nine times its limit**, nearly all in hops. That matters only at a short delay.
+
+## The simulator itself
+
+That run took 31 minutes of 32 cores, or 1.5 ms a viewer-second. Its profile is flat: no function has 4% of the time, and the leaders are short loops over neighbours, which probably wait for memory.
+300,000 viewers took over 42 GB. A million would need about 150 GB, which is more than any machine that we had.
