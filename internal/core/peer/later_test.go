@@ -43,7 +43,7 @@ func TestWhatIsPassedOverDrawsNoAnswer(t *testing.T) {
 	v := watching(t, ann)
 	v.Wipe()
 	for range 5000 {
-		for _, news := range future.Kinds() {
+		for _, news := range append(future.Kinds(), (&wire.Mate{Word: wire.Beat + 1}).Append(nil)) {
 			v.Deliver(eve, wire.Split(news))
 		}
 	}

@@ -95,7 +95,8 @@ func TestAValueOutOfRangeIsMalformed(t *testing.T) {
 		&wire.Hello{Layers: stream.MaxLayers + 1},
 		&wire.Introduction{Contacts: tooMany},
 		&wire.Introduction{Contacts: everyone, Where: wire.Whereabouts{Site: 1}},
-		&wire.Mate{Word: wire.Beat + 1},
+		&wire.Mate{Lead: wire.Lead{Layers: stream.MaxLayers + 1}},
+		&wire.Mate{Named: tooMany[:wire.MaxNamed+1]},
 		&wire.Introduction{Time: -time.Second},
 	} {
 		if _, err := script.Decode(frame(m)); err == nil {
