@@ -11,6 +11,9 @@ import (
 // Slices is how many layers a sliced stream has. The mesh follows its supply in steps of one.
 const Slices = MaxLayers
 
+// TailLen is how many of a file's last bytes every viewer buys from the CDN. They show that the file is its own, and make the file's key.
+const TailLen = 4096
+
 // SlicedLadder returns the ladder of files that average so many kbit/s.
 func SlicedLadder(kbps int) []int {
 	return slices.Repeat([]int{max(ceilDiv(kbps, Slices), 2)}, Slices) // see [Format.Omits]

@@ -6,6 +6,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+
+	"layermesh/internal/core/stream"
 )
 
 // The mesh must not open to anyone what the CDN has closed, and nothing that an encoder can see shows that a CDN is open: it may
@@ -13,7 +15,7 @@ import (
 // must fetch those from the CDN, as itself, and one who is refused there has only noise. See journal/as-is-streams.md.
 
 // TailLen is how many of a file's last bytes make its key.
-const TailLen = 4096
+const TailLen = stream.TailLen
 
 // Key locks and unlocks one file, with AES-128 in counter mode.
 type Key [16]byte

@@ -8,12 +8,8 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-const (
-	// At least leastEnd bytes of each come from the CDN, since the very last may be padding.
-	leastEnd = 4096
-	// A second request is worth it to leave out splitWorth bytes that are held.
-	splitWorth = 30_000
-)
+// A second request is worth it to leave out splitWorth bytes that are held.
+const splitWorth = 30_000
 
 // file outlasts its segment's place in the window.
 type file struct {
@@ -31,7 +27,7 @@ func (f *file) blocks() stream.Set {
 
 // end returns the blocks that are never taken from the mesh.
 func (f *file) end() (blocks stream.Set) {
-	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < leastEnd; piece-- {
+	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < stream.TailLen; piece-- {
 		blocks, bytes = blocks|stream.Only(piece), bytes+f.Len(piece)
 	}
 	return blocks
