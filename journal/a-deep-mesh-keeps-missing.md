@@ -37,3 +37,19 @@ Lateness alone cannot tell a shallow mesh that is full from a deep one that is f
 | shallow, 2 s | 0.817, 0.819 | 1.0, 0.9 | 0.98, 0.91 |
 
 **The cost.** Those who miss take less for up to three minutes, so the worst hundredth lose about 5%. The saved scenario `short-delay/two-seconds` lost 0.015 of efficiency, which is within chance, and a third of its changes.
+
+## At full size it gains far less
+
+`layermesh sim rtc-extra-time --seed 7303`, once each. The second build also has other changes, to the door and to lanes.
+
+| | efficiency | worst 10 s | changes a minute | under 99% | watchers short | put out | first picture: half, 99% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| target | 0.83 | 0.75 | 2 | 0 | 0 | | 1.5, 4 |
+| f1692158 | 0.732 | 0.568 | 15.5 | 324 | 661 | 308 | 2.5, 5.0 |
+| with the ceiling, on ccb41fba | 0.741 | 0.661 | 12.8 | 337 | 563 | 217 | 2.6, 6.3 |
+
+The swing in calm is gone, but **the target is missed by 0.09**, and the small mesh was only a partial stand-in. It had no rush, and most of the scored minute is one.
+
+What stands in the way is the depth. With or without the ceiling, an upper block spends 1.38 s on average before any parent has it, and 0.35 s more on the last hop. One block alone could reach 99% in 0.27 s.
+Half of the viewers have their layers at 2.29 s, and 99% at 2.77, which is the deadline. Less load did not move those figures, while the slower half of uplinks stood a fifth idle.
+So the next gain must come from fewer or quicker hops for the upper layers, such as the trees that [lanes](the-race-for-the-base.md) build for the base. Three quarters of the last to have a base are the phones, who are new and share nothing.
