@@ -126,7 +126,7 @@ func AwaitsKey(cfg settings.Config) bool {
 // Commanded returns a channel's CommandedFile. One that has yet to have a broadcast takes the latest of the others', so that no retired relay comes back with it.
 func Commanded(cfg settings.Config) (text []byte, err error) {
 	path := filepath.Join(cfg.Data, CommandedFile)
-	if cfg.IsTrack() || Peek(cfg.Data).Has(LinkFile) || Peek(cfg.Data).Has(CommandedFile) {
+	if cfg.IsTrack() || slices.ContainsFunc([]string{LinkFile, PullFile, CommandedFile}, Peek(cfg.Data).Has) { // only the link goes between broadcasts
 		return os.ReadFile(path)
 	}
 	home := Peek(cfg.Home())

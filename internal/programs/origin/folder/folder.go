@@ -217,11 +217,21 @@ func (f Folder) makeKey(cfg settings.Config) error {
 
 // Adopt makes a broadcast the folder's own, and one that is never to be begun again.
 func (f Folder) Adopt(b ledger.Config) error {
-	if err := cmp.Or(f.use(b.Key, UsedLine(b)), f.Note(CurrentFile, b.Name)); err != nil || !f.Has(BeginFile) {
+	if err := cmp.Or(f.use(b.Key, UsedLine(b)), f.makeCurrent(b)); err != nil || !f.Has(BeginFile) {
 		return err
 	}
 	_ = f.Remove(BeginFile + BirthSuffix) // a folder of release 0.3 has none
 	return f.Remove(BeginFile)
+}
+
+// makeCurrent names the broadcast to resume. Any other's link goes first, since a member has the new one only once its group has formed.
+func (f Folder) makeCurrent(b ledger.Config) error {
+	if link, err := ReadLink(f.Path); err == nil && link.Stream.Tag() != b.Identity().Tag() {
+		if err := f.Remove(LinkFile); err != nil {
+			return err
+		}
+	}
+	return f.Note(CurrentFile, b.Name)
 }
 
 // NotePlanned keeps the PlannedFile true.

@@ -119,7 +119,7 @@ func (f Folder) prepare(cfg settings.Config, home Folder) (name string, err erro
 	if err := f.begin(b.Name); err != nil {
 		return "", err
 	}
-	return b.Name, f.Note(CurrentFile, b.Name)
+	return b.Name, f.makeCurrent(b)
 }
 
 // Export writes a data folder's secrets, for the named channels, or for all that it has. It may be called beside a running origin.
@@ -278,5 +278,5 @@ func (b broadcast) save(f Folder, cfg settings.Config, key ed25519.PrivateKey) e
 			return err
 		}
 	}
-	return f.Note(CurrentFile, b.Name)
+	return f.makeCurrent(ledger.Config{Key: key, Name: b.Name})
 }
