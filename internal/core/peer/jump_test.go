@@ -3,11 +3,13 @@ package peer_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 // An origin that is back at once, on an old copy of its disk, passes over numbers (journal/one-rule-for-signing.md).
@@ -128,6 +130,43 @@ func TestNumbersThatWereJumpedOverAreNotSkippedAsSegments(t *testing.T) {
 				t.Errorf("after %v away, the numbers went from %d to %d, and it skipped %v", away, old.Seq, next, v.skips)
 			}
 		}
+	}
+}
+
+// skipsOfAJumpHeardOf returns the unused numbers that are skipped as segments by a viewer that can reach only its tracker
+// when the origin comes back. The jump passes over so many more numbers than deadlines.
+func skipsOfAJumpHeardOf(t *testing.T, more uint32) []uint32 {
+	v := watching(t, ann, bob)
+	v.offAir = v.Now
+	old := v.live()
+	v.run(10 * time.Second)
+	v.parent(ann).gone, v.parent(bob).gone = true, true
+	v.offAir, v.show.First = 0, v.show.First+more
+	next := v.show.Live(v.Now)
+	v.unused, v.oldest = [2]uint32{old.Seq + 1, next}, next
+	v.show.Broke, v.show.Jumped = next-1, true
+	v.run(20 * time.Second)
+	v.parent(ann).gone, v.parent(bob).gone = false, false
+	v.run(time.Minute)
+	v.wantLately("333")
+	return slices.DeleteFunc(v.skips, func(seq uint32) bool { return seq >= next })
+}
+
+func TestATrackersWordOfAJumpWithMoreNumbersThanDeadlinesSkipsNone(t *testing.T) {
+	t.Parallel()
+	for _, more := range []uint32{1, 150} {
+		if skips := skipsOfAJumpHeardOf(t, more); len(skips) > 0 {
+			t.Errorf("with %d more, it skipped the unused %v", more, skips)
+		}
+	}
+}
+
+func TestATrackersWordOfAJumpWithANumberForEachDeadlineSkipsNone(t *testing.T) {
+	if known.Bug(t, "jump-1", `it skipped the unused`) {
+		return
+	}
+	if skips := skipsOfAJumpHeardOf(t, 0); len(skips) > 0 {
+		t.Errorf("it skipped the unused %v", skips)
 	}
 }
 
