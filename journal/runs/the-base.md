@@ -33,9 +33,10 @@ Before is 91b6b2a1 on seeds 601 to 603. After is f2a1ae56 on seeds from 701, and
 | `rtc-tight-outage` | under 99% | 0, 0, **9** | 0, **16, 3**, 0 | The backlog makes the mesh late. The earliest viewers' own links then read a cover of 1.0, where the mesh has 1.27, so they are queued, and take 10 s or more to return |
 | | put out | **8**, 0, **33** | **13, 37, 13, 2** | The same, and the last segment of the backlog |
 
-So none of the six holds on every fresh seed. `rtc-tight-outage` is no better than it was.
+So none of the six holds on every fresh seed. `rtc-tight-outage` is no better than it was. Not letting a watcher's cover fall for 12 s after a backlog saved a quarter of its misses on twelve seeds, but no run, and was not kept.
 
-`rtc-extra-time` misses at its full size. In a run at a tenth, with one standalone tracker, every skip of the commonest kinds was a newcomer's: it had played one to three segments, and had been there for under 5 s.
+`rtc-extra-time` misses at its full size, and at a tenth. With one standalone tracker and seed 701, that had an efficiency of **0.802**, **6.4** switches a minute, **2** under 99%, **20** watchers short and one put out.
+In a traced run, every skip of the commonest kinds was a newcomer's: it had played one to three segments, and had been there for under 5 s.
 Either it had begun with one or two parents, or its second segment's manifest had come only a second before that was due.
 
 ## The explorer
