@@ -116,7 +116,8 @@ func madeFrom(plan *scenario.Plan, from time.Duration) time.Duration {
 }
 
 // stretchOf returns the segments that are made from some time on and fall due within a span, in which they must be sent.
-// Each viewer may go without some. Nothing reaches one sooner than it could from the origin, and what it sends must have time to arrive.
+// Each viewer may go without some. It has nothing to send until that could have come from the origin, and what it sends must have time to arrive.
+// But it may take as soon as the nearest, since a stretch that is short excuses everyone.
 func stretchOf(plan *scenario.Plan, size sizes, forgiven int, from time.Duration, span scenario.Span) stretch {
 	format, cost := plan.Format(), plainCost
 	if plan.Network.Wire == scenario.WebRTC {
@@ -129,7 +130,7 @@ func stretchOf(plan *scenario.Plan, size sizes, forgiven int, from time.Duration
 	s := stretch{origin: plan.OriginUpload() * outside(sending(span.From, plan.OriginRTT), outages).Seconds() / cost}
 	for i := range plan.Audience {
 		v, owed := &plan.Audience[i], -float64(forgiven)*format.Rate(1)*format.Segment.Seconds()
-		stay, cutOff := within(span, scenario.Span{From: max(v.Join, span.From+(plan.OriginRTT+v.RTT)/4), To: v.Leave}), v.CutOff()
+		stay, cutOff := within(span, scenario.Span{From: max(v.Join, span.From+(plan.OriginRTT+near)/4), To: v.Leave}), v.CutOff()
 		for made := madeFrom(plan, max(from, v.Join)); made+format.Delay <= min(span.To, v.Leave); made += format.Segment {
 			flight := scenario.Span{From: made, To: made + format.Delay}
 			if outside(flight, cutOff) == format.Delay && score.Owes(format.Rate(1), v.RateAt(made).Download, format.Delay-outside(flight, outages)) {
@@ -137,7 +138,7 @@ func stretchOf(plan *scenario.Plan, size sizes, forgiven int, from time.Duration
 			}
 		}
 		s.need = append(s.need, max(owed, 0))
-		s.give = append(s.give, canSend(v, within(stay, sending(stay.From, v.RTT)))/cost)
+		s.give = append(s.give, canSend(v, within(stay, sending(span.From+(plan.OriginRTT+v.RTT)/4, v.RTT)))/cost)
 		s.take = append(s.take, v.Rates[0].Download*(stay.To-stay.From).Seconds()/cost) // no event widens a download
 	}
 	return s

@@ -105,3 +105,13 @@ func TestALostBacklogExcusesNoOtherSegment(t *testing.T) {
 		t.Errorf("the misses left are %v", left)
 	}
 }
+
+func TestOneViewerWhoIsTooFarAwayExcusesNobodyElse(t *testing.T) {
+	s := halves(scenario.OpenNAT, 50, 50)
+	s.Origin.UploadMbps, s.Stream.DelayMs, s.Events = 10, 3000, []scenario.Event{{Do: scenario.OriginCrash, AtS: 20, ForS: 2.5}}
+	plan := s.Plan()
+	plan.Audience[0].RTT = 2 * time.Second
+	if lost := lostBacklogs(plan, nominal(plan)); len(lost) > 0 {
+		t.Errorf("lost %v", lost)
+	}
+}
