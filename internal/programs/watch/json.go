@@ -113,7 +113,7 @@ type jsonLines struct {
 
 func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 	if p.Unused != 0 {
-		if p.Unused < j.missed+j.length/2 {
+		if p.Unused < j.missed {
 			return nil
 		}
 		return j.Missed(at, p.Unused)
@@ -148,7 +148,11 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 	return j.Encode(Line{AtMs: at.Milliseconds(), Play: &line})
 }
 
+// Missed writes one line for each segment's time. Across a jump, a deadline can come by the old timetable and by the new.
 func (j *jsonLines) Missed(at, due mesh.Time) error {
+	if (due - j.missed).Abs() < j.length*9/10 {
+		return nil
+	}
 	j.missed = due
 	return j.Encode(Line{AtMs: at.Milliseconds(), Missed: &MissedLine{due.Milliseconds()}})
 }

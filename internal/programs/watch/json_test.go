@@ -40,3 +40,22 @@ func TestNumbersThatWereJumpedOverHaveNoLines(t *testing.T) {
 		t.Errorf("got %q, want %q", &lines, want)
 	}
 }
+
+// If the timetable slips as the numbers jump, the viewer tells of the same gap by the old one and by the new.
+func TestAGapHasOneLineForEachSegmentsTimeThoughTheTimetableSlips(t *testing.T) {
+	for slip := -400 * time.Millisecond; slip < time.Second; slip += 130 * time.Millisecond {
+		var lines strings.Builder
+		out := &jsonLines{Encoder: json.NewEncoder(&lines), length: time.Second}
+		for due := 59 * time.Second; due < 62*time.Second; due += time.Second {
+			if slip < 0 {
+				out.Play(due+slip, peer.Play{Unused: due + slip})
+			}
+			if out.Missed(due, due); slip >= 0 {
+				out.Play(due+slip, peer.Play{Unused: due + slip})
+			}
+		}
+		if n := strings.Count(lines.String(), "missed"); n != 3 && slip < 900*time.Millisecond || n > 4 {
+			t.Errorf("with a slip of %v, three deadlines had\n%s", slip, &lines)
+		}
+	}
+}
