@@ -3,6 +3,34 @@
 Whenever a model changed a test, [another model](../independent-check.md) ran its old form on the new code, and took the fix out to see it
 fail. The newest come first.
 
+## Whole frames, ranges, the door, the explorer and the audit's plans (6569f268 to 5a3d9a5a)
+
+This review is model-made, by a model that wrote none of the changes. A verdict comes from reading, unless it says what was run. Tests that were only added to, renamed or moved are left out.
+
+| test | verdict |
+| --- | --- |
+| `rtc`'s frames, and `crash` in `revive_test.go` | As strict for messages of up to 64 KiB, which is all that can now be sent. The crash still comes part of the way through a message, with a megabyte queued. Two tests of fragments went with the fragments. |
+| The stranger's `pester` | As strict. Nine in ten of its children sent the same stray byte before, and the seeder still keeps them. |
+| The CDN's tests, from blocks to ranges | As strict: each fault still meets every request for video. The log of nginx now counts status 206 too. |
+| `TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo` | **Made easier**: with its first warm-up of 20 s it fails, by 72 requests for video in 60 s. Nothing then held the first 100 s. They now may have 150 such requests (they have 144 and 117), and no byte twice. |
+| `TestAStreamOfKnocksDrawsNoMoreThanItTook` | Stricter: it counts real bytes, at three paces, and by IPv6. It allows 48 bytes in 1,000 knocks. |
+| The founders' cap | Its test is unchanged, but reads the constant, and **passes with 2,000 too**. Only `make rush` would notice. |
+| `TestAViewerIsToldThatItsTrackerIsOfAnotherVersion` | **Weaker**: the case of release 0.1 was dropped, and such a viewer then said that no tracker answers. The case is back, and the viewer is mended. |
+| `TestAUsualShareOfPhonesGetsMoreThanTheBase` | As strict. One of its nine cases now wants the opposite, as the new rule does, and both sides of that rule are pinned. |
+| The dashboard's ladder, in a browser | Looser by 5%, since the rates are now measured. Its expectation comes from the bytes fed, and `TestTheRatesAreThoseOfTheVideoOnScreen` is exact. |
+| The explorer's excuses (90e68a60) | Time on the wire, one copy from the origin and true sizes are all sound bounds, and what is excused rightly uses up the 1%. **But one distant viewer could excuse everyone's miss.** That is mended, with a test. It changed none of 189 draws with an outage, which had no excuse either way. |
+| The score's `unmeasured` | Stricter: such a figure meets no target, where 0 met any upper limit. |
+| A new leader's due time | Looser by 1 ms in a segment of 1 s, only after a failover and only if late. That is the documented 0.2%, and both sides are pinned. |
+| The page's size | **Looser** by 32 kB with brotli and 42 with gzip, which the code for sites costs. |
+| `wire`'s malformed messages | As strict but for what later versions may add: a higher version, a longer Hello, and a Mate's word. |
+| `TestMatesThatProveSlowAreLeft`, `TestStoppingLeavesNothingBehind` | The first went with its rule, and the new rule has a test. The second is stricter: it compares with a stopped viewer, and not a running one. |
+| The baseline | Ten scenarios are new, and ten were saved again with the same seeds. Four have a figure that is worse by over two standard errors. Efficiency: `cdn/half-the-video` 0.713 to 0.696, `cdn/plenty` 1.000 to 0.999, `ladder/middle` 0.997 to 0.984, for more quality. The wait for a picture in `cdn/sharers-vanish`: 0.49 to 0.53 s. |
+| The audit's `televisions` | Stricter as to bytes: each segment of a group is looked for. A lone player is now also excused the start of a group that ended while its relay was away, which it could not have had. |
+| `stale`, `archives`, `lone-archive` | As strict. The survey is of the same disks a moment later, the relay has the same 10 s, and the export must still be exact. |
+| `replacements` | **Easier**: it now updates one member's settings, as the guide says to. The case that failed is only a stated limit, with no test. |
+| `TestARushOnOneStreamKeepsNoneOfAnothersViewersWaiting` | Stricter for the other stream, and all of the crowd must now get in, put off at most once. How many of the crowd are put off is now bounded only when the loss is small. |
+| `TestAConnectionThatOpensDuringTheDownloadBringsTheVideo` (7be27cb0) | As strict: only a visit's channel is left out, and the 20 kB must come by a neighbour's. |
+
 ## Five tests held to rates, commentaries and the audit's split (47688dc1 to c8f7ac9c)
 
 This review is model-made, by a model that wrote none of the changes. The verdicts come from reading. The recorded rates are their authors', unless a row says otherwise.
