@@ -43,6 +43,17 @@ func TestTheLoaderTellsThePlayerWhatTheCDNWouldHaveTaken(t *testing.T) {
 			t.Errorf("%s: the player is told %.0f ms, want %.0f", c.what, got, c.want)
 		}
 	}
+	// Only a body that comes slowly may lower the rate, which was 2,000 bytes a ms.
+	for _, c := range []struct {
+		wait, ms int
+		want     string
+	}{{50, 5, "sound 2000"}, {1550, 5, "late 2000"}, {1400, 150, "fallen 10"}} {
+		got := eval[string](b, fmt.Sprintf(`{ const line = new Line(); line.measure(800e3, 800e3, { wait: 50, ms: 400 });
+			line.judge({ bytes: new Uint8Array(15e3), beside: 0, wait: %d, ms: %d }, 1000, 600) + " " + line.rate }`, c.wait, c.ms))
+		if got != c.want {
+			t.Errorf("a range that began after %d ms, and took %d more: %s, want %s", c.wait, c.ms, got, c.want)
+		}
+	}
 }
 
 // startForHomes starts a stream whose viewers can meet from homes, and one that shares its high rendition.

@@ -166,11 +166,11 @@ export class Carrier {
     else if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
     if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
     this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
-    if (!gots.some((got) => this.#line.fallen(got.bytes.length + got.beside, got, SLOW * segment, LEAST_ROOM * rate))) {
-      return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
-    }
-    if (swarm === this.swarm) this.#stayOut("narrow");
-    return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: true };
+    const signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate));
+    if (swarm === this.swarm && signs.some((sign) => sign !== "sound")) this.#stayOut("narrow");
+    if (signs.includes("fallen")) return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: true };
+    // The player is still told of a long wait, which may yet be a full line.
+    return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
   }
 
   /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */

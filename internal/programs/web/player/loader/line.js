@@ -18,16 +18,18 @@ export class Line {
   }
 
   /**
-   * fallen reports whether a request was so slow that the line must have been full, and yet brought less than a rate. That is then all it knows.
-   * @param {number} bytes with all that the mesh brought meanwhile
-   * @param {Timing} timing
+   * judge says whether a request was so slow that the line may have been full, and yet brought less than a rate.
+   * If its body then came at that rate, the CDN may only have been late. Otherwise the line has fallen, and that is all it knows.
+   * @param {Got & { beside: number }} got with what the mesh brought meanwhile
    * @param {number} slow in ms
    * @param {number} rate
    */
-  fallen(bytes, { wait, ms }, slow, rate) {
-    const took = wait + ms - Math.min(this.#wait, wait), fallen = took > slow && bytes < rate * took;
-    if (fallen) this.#rates = [bytes / took];
-    return fallen;
+  judge({ bytes: { length }, beside, wait, ms }, slow, rate) {
+    const took = wait + ms - Math.min(this.#wait, wait);
+    if (took <= slow || length + beside >= rate * took) return "sound";
+    if (length >= rate * ms) return "late";
+    this.#rates = [(length + beside) / took];
+    return "fallen";
   }
 
   /**
