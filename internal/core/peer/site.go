@@ -87,6 +87,14 @@ func (p *Peer) follow(now mesh.Time) {
 	}
 }
 
+// sought returns how many layers of a segment the site could have given. One that shares nothing adds a layer as it can pay to ask, and only to new segments.
+func (p *Peer) sought(seq uint32) int {
+	if p.budget.Limit() < 0 {
+		return max(min(p.aim(), p.window.Aim(seq)), 1)
+	}
+	return p.aim()
+}
+
 // chooseLayers follows the tide. But a site's picture gets no worse until a new lead knows better, and what that lead then tries is not held against it.
 func (p *Peer) chooseLayers(now mesh.Time, means quality.Means) {
 	if p.site.Followed(now - leadSettles) {

@@ -144,9 +144,6 @@ func (s *Site) elect(now mesh.Time) bool {
 
 // Played notes how many layers of a segment were whole when it fell due, and how many the viewer's own download and choice allow.
 func (s *Site) Played(now mesh.Time, had, allowed int) {
-	if !s.shares() { // its own thrift may be why it lacks the rest
-		allowed = 1
-	}
 	if s.lead.judge(now, had, allowed, s.viewer.Format.Delay) {
 		s.depart(now)
 	}

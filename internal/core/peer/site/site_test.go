@@ -196,6 +196,23 @@ func TestALeadIsJudgedByWhatReachesTheViewer(t *testing.T) {
 	f.wantImporters("where it keeps layers back", ann, bob)
 }
 
+func TestOneThatSharesNothingGoesOutsideIfTheLeadCannotFeedIt(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.arrive(ann, 0, label, site.Viewer{})
+	f.arrive(bob, ann, label, site.Viewer{Limit: -1})
+	play := func(allowed int) {
+		for range 15 {
+			f.desks[ann].Played(f.now, 3, 3)
+			f.desks[bob].Played(f.now, 1, allowed)
+			f.run(time.Second)
+		}
+	}
+	play(1)
+	f.wantImporters("where he asks only for the base", ann)
+	play(3)
+	f.wantImporters("where he asks for more in vain", ann, bob)
+}
+
 func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
 	f := newFloor(t, time.Millisecond)
 	f.carries = 2 * mesh.Mbps
