@@ -44,6 +44,8 @@ These are from the wire format and the tracker's limits. A visit has not been we
 | A mate answers a probe at once. | A busy lead took 30 to 88 ms, and was taken to be far. | One slow answer does not decide. |
 | A new lead knows its download. | It had measured the office's network, and not the line. | It measures again. |
 | A lead can draw lots for a contested layer like anyone. | On three seeds of eight, a bad lot kept all fifty from the top layer. | Its chance grows with the square of its mates. |
+| A lead has what its line can bring. | Its own download was cut to 1.5 Mbps, and five real viewers on a 200 Mbps line fell from five layers to two. | It is unfit after 6 s of that, and the other four had five again. Its heir stays fit for ten minutes, or a narrow shared line would pass the lead round everyone. |
+| One who shares nothing cannot judge its lead, since its own thrift holds it back. | Five behind one sharer with 8 Mbps played 1.4 layers, where release 0.4 gave them 5. Judged by their aim, six of nine left a healthy office as they climbed. | They judge by what they sought of each segment. The five have 5 within a minute, and the nine stay. |
 | Name the mates in turn. | A newcomer was led round one clique, and met nobody else. | It hears of the newest, and of one at random. |
 | With a CDN, a follower can buy what is late. | All bought at once: 2.96 copies. | The lead buys early: 1.14 to 1.33. |
 
