@@ -182,6 +182,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [fan-chooses-quality](fan-chooses-quality.md) | A fan's cap is a rate, manifests name the pictures' sizes, and a paused tab leaves the mesh. |
 | [a-kit-for-apps](a-kit-for-apps.md) | Apps get `watch` behind an API that gomobile binds, with its HLS at a secret address. |
+| [loader](loader.md) | Other players' requests wait for the mesh, are told the CDN's time, and are left alone on a narrow line. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
 | [a-tabs-cpu](a-tabs-cpu.md) | A page that is in sight uses its own timers. Working in bursts gained nothing. |
@@ -227,7 +228,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [judging-by-causes](judging-by-causes.md) | Two versions are compared on many seeds for each cause, and the tests keep a baseline. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviews by models that did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |
-| [p2p-media-loader](p2p-media-loader.md) | How the comparison was kept fair. |
+| [p2p-media-loader](p2p-media-loader.md) | How the race of release 0.1 was kept fair. |
 | [checks-put-back](checks-put-back.md) | Putting the loosened checks back. |
 | [contradictions](contradictions.md) | Where the documents disagreed. |
 

@@ -1,7 +1,7 @@
 # A fair race with p2p-media-loader
 
 **Decided.** Both systems get the same feed, origin and homes, in real browsers, measured from outside the player. The rival gets the best settings
-that we could find on another seed, and layermesh its defaults. [docs/comparison.md](../docs/comparison.md) has the result.
+that we could find on another seed, and layermesh its defaults. That race was of release 0.1, and [its runs](runs/p2p-media-loader.md) have the result. [The loader's race](../docs/comparison.md) has replaced it.
 
 | choice | why |
 | --- | --- |

@@ -8,7 +8,8 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [real-webrtc](real-webrtc.md) | real | hundreds of native viewers and browsers, on 30 machines |
 | [promises](promises.md) | real | the check of every promise, before and after the fixes of 0.2 |
 | [audit](audit.md) | real | `make audit`, while it had one plan |
-| [p2p-media-loader](p2p-media-loader.md) | real | the comparison in browsers, and the search for the rival's best settings |
+| [loader](loader.md) | real | the race for CDN bytes, and three players with and without the loader |
+| [p2p-media-loader](p2p-media-loader.md) | real | release 0.1's comparison in browsers, and the search for the rival's best settings |
 | [consent](consent.md) | real, simulated | what a tab sends without consent, and what refusals cost the mesh |
 | [machines](machines.md) | emulated, simulated | release 0.1 on rented machines, up to 200,000 viewers |
 | [swarm](swarm.md) | emulated | the swarm on one machine |

@@ -1,6 +1,6 @@
 # Against p2p-media-loader
 
-Real browsers. [docs/comparison.md](../../docs/comparison.md) has the method and the medians, and [the journal](../p2p-media-loader.md) what
+Real browsers. docs/comparison.md had the method and the medians until release 0.4, and [the journal](../p2p-media-loader.md) what
 keeps it fair.
 
 ## Every run
