@@ -25,7 +25,7 @@ Preferring a near parent when one happened to be free gained nothing: the share 
 With 450 viewers in three providers, the wait took that share from 0.156 and 0.152 to 0.145 and 0.141.
 
 With 2,000 viewers in twenty, it stays at about 0.165, and the target is 0.15. Waiting for a single near holder gave 0.18, and stricter margins for taking far parents gave 0.161 and 0.164.
-None was kept. Two of each viewer's parents are far, and they are the first to have some blocks.
+None was kept.
 
 When providers' uploads were very unequal, the rich kept theirs to themselves, and efficiency fell from 0.862 to 0.805. Those with upload to spare now invite children from other providers, which gives 0.855.
 While that settles, quality changes 9 to 11 times a minute.
