@@ -65,12 +65,15 @@ func (p *Plan) Most(now mesh.Time) int {
 }
 
 // shed gives up the top layers of each segment that could not be finished in time, after the segments that are due before it.
-func (p *Plan) shed(now mesh.Time) {
-	f, owed := p.window.Format(), 0.0
+func (p *Plan) shed(now mesh.Time, v Viewer) {
+	f, owed, pace := p.window.Format(), 0.0, surePace
+	if f.Sliced && v.hasPlenty(f) { // a file is so long beside its delay that the usual pace would never finish one that came a little late
+		pace *= plenty
+	}
 	for slot := range p.window.All() {
 		missing := func(layers int) float64 { return float64(slot.Bytes(slot.Upto(layers) &^ slot.Have)) }
 		aim, left := p.window.Aim(slot.Seq), (sureAge-p.clock.Age(now, slot.Manifest))*f.Delay.Seconds()
-		for aim > 1 && owed+missing(aim) > f.Rate(p.Layers())*(surePace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
+		for aim > 1 && owed+missing(aim) > f.Rate(p.Layers())*(pace*left+spareSeconds) && window.Progress(slot, aim-1) < halfDone {
 			aim--
 		}
 		owed += missing(aim)

@@ -137,7 +137,7 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		p.window.SetAim(slot.Seq, aim)
 	}
 	p.window.Trim()
-	p.shed(now)
+	p.shed(now, v)
 	p.window.Trim()
 }
 
@@ -172,8 +172,10 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	return p.Layers()
 }
 
-func (v Viewer) amidPlenty(f stream.Format) bool {
-	return v.New && float64(v.Room)*f.Rate(1) > plenty*f.Rate(stream.MaxLayers)
+func (v Viewer) amidPlenty(f stream.Format) bool { return v.New && v.hasPlenty(f) }
+
+func (v Viewer) hasPlenty(f stream.Format) bool {
+	return float64(v.Room)*f.Rate(1) > plenty*f.Rate(stream.MaxLayers)
 }
 
 // settling reports whether the viewer is a newcomer that may go back for more than the base.

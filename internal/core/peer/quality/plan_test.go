@@ -236,3 +236,23 @@ func TestANewcomerInARushLeavesATightMeshItsFirstSegments(t *testing.T) {
 		}
 	}
 }
+
+func TestALongFileThatComesALittleLateIsFetchedWholeOnlyAmidPlenty(t *testing.T) {
+	b := script.Final()
+	b.Format = stream.Format{Segment: 2 * time.Second, Delay: 3 * time.Second, Ladder: stream.SlicedLadder(800), Sliced: true}
+	m := b.Segment(b.First).Manifest
+	at := m.Due - 2*time.Second
+	for room, whole := range map[admission.Room]bool{100: true, 10: false} {
+		var c clock.Clock
+		c.Observe(at, at, at)
+		c.SetSegment(b.Format.Segment)
+		w := window.New(new(serving.Cache))
+		w.Open(m)
+		w.Add(m, stream.Slices)
+		v := quality.Viewer{Room: room, Started: true, Watching: true, Introduced: longAgo, CutOff: longAgo}
+		quality.NewPlan(longAgo, w, &c, 0.5).Follow(at, v, quality.Means{Tide: 1e9, Speed: 1, Layers: stream.Slices})
+		if aim := w.Aim(m.Seq); (aim == stream.Slices) != whole {
+			t.Errorf("with room for %v slices, it aims for %d", room, aim)
+		}
+	}
+}
