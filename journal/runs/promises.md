@@ -8,6 +8,24 @@ have an encoder and a checker of their own, with no excuse for a gap, and are **
 were changed to follow the documents: the encoder hands lost segments over again; a relay may answer 404 for a segment that it could not have had; trackers are restarted
 before a disk is lost "with no witness"; and a viewer whose player never reads is not owed pictures.
 
+## The check at 639f3faf, and again at 2684d987
+
+By an independent checker, on six cores of a machine whose load was 30 to 180, after changes to the door, ranges, lanes, sites, framing and commentaries. The audit's own timer was never 100 ms late.
+Of the 24 plans that were run at 639f3faf, **23 passed and one failed**. No picture had a wrong byte, or was late or out of order. Two segments were missed, of 31,462 owed.
+
+| commit | run | result |
+| --- | --- | --- |
+| 639f3faf | `all-lost` | **Failed**: when the numbers jumped and the timetable slipped by 0.54 s, `watch --json` wrote each missed deadline twice, by the old timetable and the new. That came with 4055d975, and is mended. The slip is luck, so a scripted test holds it. |
+| | `match`, `rough`, `rough-page`, `small-mtu`, `page`, `links`, `tracker`, `arrivals`, `crowd`, `nats`, `relays`, `televisions`, `tickets`, `hostile`, `disks`, `outages`, `rollback`, `leaders`, `stale`, `alone`, `replacements`, `archives`, `lone-archive` | Passed. `crowd` and `nats` each missed one, and `rollback` used numbers twice, as it expects. A first run of `hostile` had no forgers, since the checker gave the program a relative path. |
+| 576bef15 | `TestACDNIsASafetyNet`, `make test-office`, and the five tests of commentaries in `make test-season` | Passed. nginx sent 23.7 MB and the dashboard counted 23.8. The office drew 1.18 copies. |
+| with the mend | `all-lost`; and three outside plans: a match day of 20 viewers under random faults, frozen leaders at a delay of 3 s, and three restarts | Passed. The outside plans missed none of 2,639. |
+| 2684d987 | `match`, `all-lost`, `leaders`, `relays`, `hostile`, `arrivals` | Passed, and none was missed of 13,475. |
+
+No plan of the audit has the loader, a site, a CDN or a commentary. Those rest on their authors' tests.
+
+**In the simulator**, `causes/nats/short-stays` on seed 7 had a viewer that shared nothing send 33,699 bytes, where 33,125 were promised. None of it was video. Its first dials were held up, so it began more, and then nearly all succeeded.
+It had reckoned 2,000 bytes for each, and they cost about 2,700. It now reckons 2,800. On 120 fresh seeds with 4% loss, the worst such viewer went from 818 bytes over the promise to 2,858 under, and those within 2 kB of it from 10 to none.
+
 ## The check between df3df4ce and e7d0fd97
 
 By an independent checker, on four cores that several runs shared, after visits by UDP, kept connections and groups of segments had landed. The first 18 plans ran just before df3df4ce.
