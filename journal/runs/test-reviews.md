@@ -21,7 +21,7 @@ This review is model-made, by a model that wrote none of the changes. A verdict 
 | The explorer's excuses (90e68a60) | Time on the wire, one copy from the origin and true sizes are all sound bounds, and what is excused rightly uses up the 1%. **But one distant viewer could excuse everyone's miss.** That is mended, with a test. It changed none of 189 draws with an outage, which had no excuse either way. |
 | The score's `unmeasured` | Stricter: such a figure meets no target, where 0 met any upper limit. |
 | A new leader's due time | Looser by 1 ms in a segment of 1 s, only after a failover and only if late. That is the documented 0.2%, and both sides are pinned. |
-| The page's size | **Looser** by 32 kB with brotli and 42 with gzip, which the code for sites costs. |
+| The page's size | **Looser** by 32 kB with brotli and 42 with gzip, which the code for sites costs. It then rose by 5 and 8 kB more, for skippable fields and the sites' mends. |
 | `wire`'s malformed messages | As strict but for what later versions may add: a higher version, a longer Hello, and a Mate's word. |
 | `TestMatesThatProveSlowAreLeft`, `TestStoppingLeavesNothingBehind` | The first went with its rule, and the new rule has a test. The second is stricter: it compares with a stopped viewer, and not a running one. |
 | The baseline | Ten scenarios are new, and ten were saved again with the same seeds. Four have a figure that is worse by over two standard errors. Efficiency: `cdn/half-the-video` 0.713 to 0.696, `cdn/plenty` 1.000 to 0.999, `ladder/middle` 0.997 to 0.984, for more quality. The wait for a picture in `cdn/sharers-vanish`: 0.49 to 0.53 s. |
