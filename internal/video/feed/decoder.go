@@ -81,6 +81,8 @@ type track struct {
 	kill    atomic.Pointer[context.CancelFunc]
 	sieve   sieve
 	decoded chan block
+	ending  sync.Mutex // for [track.expect], which is not called by its decoder
+	ended   bool
 }
 
 type piece struct {
@@ -119,7 +121,7 @@ func (r *run) decode(p *pacer) error {
 		running.Go(func() {
 			failures[kind] = decode()
 			r.tracks[kind].sieve.flush()
-			close(r.tracks[kind].decoded)
+			r.tracks[kind].end()
 		})
 	}
 	read := make(chan error, 1)

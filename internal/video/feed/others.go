@@ -43,13 +43,30 @@ func (r *run) comment(index int, apart bool) func(*demux.Coding, []byte) {
 	kind := demux.Sound + demux.Kind(n)
 	t := &r.tracks[kind]
 	if t.apart = apart; apart && r.Finite {
-		send(r.ctx, t.decoded, block{expected: true})
+		t.expect(r.ctx)
 	}
 	return func(coding *demux.Coding, data []byte) {
 		if (coding == nil || !r.skips(kind, coding)) && (apart || len(t.coded) < cap(t.coded)) {
 			send(r.ctx, t.coded, piece{coding, data, r.Clock.Now()})
 		}
 	}
+}
+
+// expect has the pacer wait for a track, unless its decoder has ended, as it does when the run is stopped.
+func (t *track) expect(ctx context.Context) {
+	t.ending.Lock()
+	defer t.ending.Unlock()
+	if !t.ended {
+		send(ctx, t.decoded, block{expected: true})
+	}
+}
+
+// end says that the track's decoder has given all that it will.
+func (t *track) end() {
+	t.ending.Lock()
+	defer t.ending.Unlock()
+	t.ended = true
+	close(t.decoded)
 }
 
 // decodeCommentaries starts a decoder for each in an input that ffmpeg opens.
