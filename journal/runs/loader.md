@@ -17,9 +17,26 @@ All are **real**. [docs/comparison.md](../../docs/comparison.md) has the race's 
 
 ## The race, with 40 viewers
 
+`make compare COMPARE='-audiences ample -seeds N'`, at 95eb7902, alone on 32 cores of an AMD EPYC, with the default window of 60 s. These are all the runs. The mixed audience was not run again.
+
+| system | audience | seed | upload over demand | CDN to viewers % | all of the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played | first picture s | behind the camera s | machine busy % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| layermesh | ample | 101 | 3.44 | 1.8 | 6.8 | 10.7 | 1.00 | 0 | 0.00 | 3.00 | 1.35 | 8.0 | 78 |
+| more-peers+urgent-2+fastest-share | ample | 101 | 3.44 | 70.0 | 70.0 | 70.1 | 0.88 | 6 | 0.01 | 3.00 | 1.27 | 7.8 | 51 |
+| layermesh | ample | 102 | 3.35 | 2.0 | 7.0 | 11.1 | 1.00 | 0 | 0.00 | 3.00 | 1.32 | 7.8 | 82 |
+| more-peers+urgent-2+fastest-share | ample | 102 | 3.35 | 71.0 | 71.0 | 71.1 | 0.88 | 7 | 0.03 | 3.00 | 1.34 | 7.8 | 50 |
+| layermesh | ample | 103 | 3.30 | 1.8 | 6.8 | 10.9 | 1.00 | 0 | 0.00 | 3.00 | 1.33 | 7.7 | 79 |
+| more-peers+urgent-2+fastest-share | ample | 103 | 3.31 | 71.3 | 71.3 | 71.4 | 0.90 | 9 | 0.10 | 3.00 | 1.34 | 8.1 | 50 |
+
+Each run met the target: 0.10 of the rival's CDN bytes, or 0.15 to 0.16 with the origin's. Five of our seven points are the encoder's two copies.
+A viewer of ours, with its share of the network and the servers, took about 0.63 of a core, and one of the rival's 0.40. In our run of seed 102, *busy* includes 8 to 16% that the machine's host took away.
+The rival had half of the machine to spare, and took as much from the CDN as in the spoilt runs below. Its settings were chosen with 8 viewers, and others may suit 40 better.
+
+## The race, with 40 viewers and too little CPU
+
 At 0b17c10f, with `-window 40s`. The two audiences ran side by side, each on 16 of 32 cores. That was a mistake: a viewer had been reckoned at 0.28 of a core, and 0.4 was not enough.
 The machine was 83 or 84% busy in each of the rival's runs, and 99% in each of ours. Twelve viewers on five cores had fallen in the same way, to 85% from the CDN, where eight took 2%.
-So CPU is the likely cause, but a fault that needs over eight viewers has not been ruled out. `make compare` gives one audience all 32 cores, and has not been run.
+The runs above, with the same ample audiences on twice the cores, point to CPU and not to the audience's size. But their commit is later, with mends to the loader and the peer, and it was not raced on 16 cores.
 
 | system | audience | seed | upload over demand | CDN to viewers % | all of the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played | first picture s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
