@@ -76,7 +76,7 @@ The figures at 2,500 viewers are from before these two mends, which change nothi
 | Nobody under 99% of the base, and at most one change of quality a minute, through halftime and the exodus | Holds: nobody, and 0.15 at most. The ladder's own changes are not counted in that. They are up to 0.5 a minute in halftime, and 2.2 in the exodus. |
 | The worst tenth | About as in 0.4, or better. With 1.35 times the upload, they are 5% short of it. |
 | Worths of 370, 1,380 and 2,900 | Holds, on real clips: 423, 1,549 and 3,253, at the preset for 32 cores. Over seven clips on four cores, the middle one is 1,363, which is 1% short. |
-| With real browsers, the ladder follows, none stalls, and the export is in sync | It follows, and the export is within 2 ms. **That no browser stalls was not shown.** In one run of an earlier draft, on three cores of an overloaded machine, Chromium stalled twice and Firefox once. Chromium's one skip came before anyone left. A run of the final code **failed**: its export was 25 frames short, of 14,800. It shared those cores with `make test-ladder`, and its encoder said that it was dropping video. Neither browser skipped, and their stalls were not printed. It needs a run on a quiet machine. One with the old controller had no stall. |
+| With real browsers, the ladder follows, none stalls, and the export is in sync | Holds, in one run of 92d2acbd on 16 cores of its own: it fell after 6.0 s, neither browser skipped or stalled, and the export is within 2 ms. **It did not hold under overload.** In one run of an earlier draft, on three cores of an overloaded machine, Chromium stalled twice and Firefox once. Chromium's one skip came before anyone left. A run of the final code **failed**: its export was 25 frames short, of 14,800. It shared those cores with `make test-ladder`, and its encoder said that it was dropping video. Neither browser skipped, and their stalls were not printed. One with the old controller had no stall. |
 | 720p50 faster than live on four cores | Held at 1.2 to 1.4 times, and was not measured again, since the encoder is the same. |
 
 ## What is left

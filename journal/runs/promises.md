@@ -20,6 +20,7 @@ Of the 24 plans that were run at 639f3faf, **23 passed and one failed**. No pict
 | 576bef15 | `TestACDNIsASafetyNet`, `make test-office`, and the five tests of commentaries in `make test-season` | Passed. nginx sent 23.7 MB and the dashboard counted 23.8. The office drew 1.18 copies. |
 | with the mend | `all-lost`; and three outside plans: a match day of 20 viewers under random faults, frozen leaders at a delay of 3 s, and three restarts | Passed. The outside plans missed none of 2,639. |
 | 2684d987 | `match`, `all-lost`, `leaders`, `relays`, `hostile`, `arrivals` | Passed, and none was missed of 13,475. |
+| 92d2acbd | the same six, on 16 cores, run by an author and not by the checker | Passed, and none was missed of 13,498. |
 
 No plan of the audit has the loader, a site, a CDN or a commentary. Those rest on their authors' tests.
 
