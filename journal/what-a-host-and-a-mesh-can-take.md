@@ -84,7 +84,7 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 | --- | --- |
 | `rtc-small-door` | **Missed on three seeds of four** (41 to 44, at ccb41fba, cut to 86 s). Watchers short: 0, 3, 0 and 0. Longest wait: 37, 24, 32 and 11 s. Nobody was under 99%. In the runs that were traced, those who suffered were mostly among the first hundred arrivals, as above. |
 | `rtc-stampede` | **Not run again.** It last left one watcher short, who has not been traced. |
-| `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and has not been simulated on this code. |
+| `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and [in one with a longer halftime](where-the-time-goes.md#what-it-says), at f1692158. It has not been simulated on this code. |
 | 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. |
 | 3,000 of 10,000 | **Held in two runs of three**, of 40 s. |
 | in proportion at 6 Mbps | Held at 333 a second, with and without tickets. **Not run again at 1,000**, where it last missed by 6%. |
