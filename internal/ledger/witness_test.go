@@ -90,6 +90,11 @@ func TestANumberThatAnImageUsesAgainHasAnotherAddress(t *testing.T) {
 	}
 }
 
+// Known issue num-5 (origin): After a rollback to a disk image, a single origin reuses numbers until an encoder, viewer or
+// tracker shows it a later segment. To give them time, it makes a new encoder wait 3 s after each start. It also accepts
+// `--new` with a name that has been used since. After a restore that it does notice, numbers can be reused if you give `match
+// start` with no such witness, while the machine's clock is slow.
+
 func TestAnOldDiskWithNoWitnessReusesNoNumber(t *testing.T) {
 	for name, slow := range map[string]time.Duration{"an image": 0, "a copy on a slow clock": 30 * sec} {
 		t.Run(name, func(t *testing.T) {

@@ -7,7 +7,7 @@ A model that wrote none of the product ran `make audit` once, on 32 cores, in 6 
 **All 52 plans passed.** None of the 55,798 pictures that were checked had a wrong byte, and the audit's own timer was never 100 ms late.
 
 - No viewer missed a base segment that it was owed. In `twins`, where two rival origins sign and the base is not promised, viewers missed 25 of 279.
-- `rollback` showed num-5, as it must: [a single origin](../../docs/known-issues.md#a-single-origin) reuses numbers after its disk is rolled back to an image.
+- `rollback` showed num-5, as it must: [a single origin](../../docs/limits.md#a-single-origin) reuses numbers after its disk is rolled back to an image.
 - `nats` missed nothing. K16 shows in only some runs, so it remains open.
 - `commentaries` and `channels` are new. Each had also passed its only earlier run, on 905c060b.
 

@@ -37,7 +37,7 @@ No picture had a wrong byte, or was late or out of order. Five plans failed, eac
 | `televisions` | Every second segment was missing, and a cache was given a blank. | An entry now holds a group, so each of its segments is looked for, and a cache sends `Layermesh-Last-Resort`. A second run took numbers for seconds, though the encoder had started 2 s late. It now goes by due times. |
 | `stale` | A segment was not on the disk. | It was acknowledged 11 ms into a survey of 20 ms. A survey now begins again then. |
 | `archives` | A relay refused connections. | The plan was 17 s late, and asked 25 ms after starting it. It now waits the 10 s that it meant to. |
-| `replacements` | A blank member never caught up. | Its settings named only retired members, since the plan skipped the guide's last step. That shows only if the first new member leads. It is now [a stated limit](../../docs/known-issues.md#a-group). |
+| `replacements` | A blank member never caught up. | Its settings named only retired members, since the plan skipped the guide's last step. That shows only if the first new member leads. It is now [a stated limit](../../docs/limits.md#a-group). |
 | `lone-archive` | An export had other pictures. | After a hole it has the base until a key frame, as the guide says. The audit now expects exactly that. |
 
 Scripts also used the two new features with `watch`, Chromium and Firefox: wrong, stale and missing `direct` fields, NATs, UDP that came and went, and restarts after 0 to 40 s.

@@ -109,7 +109,7 @@ A verdict comes from reading, unless it says that something was run. No browser 
 | `TestAfterAnOutageAFullRelays...`; the merged tests of two fast viewers | As strict. The first keeps its old run, adds a seed and excuses no failure. The second keeps each limit on its old seeds. |
 | The marks for base-110 and cdn-1; `TestAViewerLosesNoTimeAtTheFullServersOfAName`; `TestABrowserFetchesAndSharesWhatIsNotVideo` | As strict. All were loosened before 2bd5e11, and are restored. |
 | `TestATopLayerWithNoVideo...` (1823e9b) | As strict about the picture. It waits for the same condition, which it used to demand after five segments. |
-| `TestAPageWhoseScriptsBreakOff...` (1823e9b) | As strict as the promise. The case that it now avoids was already [a stated limit](../../docs/known-issues.md#limits). |
+| `TestAPageWhoseScriptsBreakOff...` (1823e9b) | As strict as the promise. The case that it now avoids was already [a stated limit](../../docs/limits.md). |
 
 ## Relays over HTTPS, standby places and the download window (99865c4 to fac1817)
 

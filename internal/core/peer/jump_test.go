@@ -161,6 +161,11 @@ func TestATrackersWordOfAJumpWithMoreNumbersThanDeadlinesSkipsNone(t *testing.T)
 	}
 }
 
+// Known issue jump-1 (time): If a restored origin's numbers jump by just one for each deadline, a tracker's word looks the same
+// as after any outage. A viewer that hears it before any manifest reports the numbers between as skips, one for each deadline.
+// By calculation, that takes a broadcast that had run for under about 13 minutes since its start or last jump, with no pause.
+// To mend it, trackers must be told of the jump, and pass it on.
+
 func TestATrackersWordOfAJumpWithANumberForEachDeadlineSkipsNone(t *testing.T) {
 	if known.Bug(t, "jump-1", `it skipped the unused`) {
 		return

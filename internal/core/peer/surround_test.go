@@ -10,6 +10,9 @@ import (
 	"layermesh/internal/lab/known"
 )
 
+// Known issue new-23 (hostile): In a mesh with little spare upload, dishonest viewers who become all of a viewer's parents can
+// keep it from the picture.
+
 // The cover is 1.4, and those who surround the viewer say so truly.
 func TestManyCannotSurroundAViewerInATightMesh(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "new-23", `it played`) {

@@ -122,6 +122,10 @@ func TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture(t *testing.T) {
 	freezeAmongLiars(t, 3*time.Second)
 }
 
+// Known issue sec-62 (hostile): If the broadcaster runs no relay and the origin freezes for over 4 s, its dishonest children
+// can cost the audience the oldest segments of the backlog. With 100 of them at 12 Mbps, a freeze of 5 s costs one or two
+// segments, and a freeze of 7 s costs three or four. A network outage of 3 s costs one or two.
+
 // With no liars, this costs nothing.
 func TestLiarsTakeNoneOfALongFreezesBacklog(t *testing.T) {
 	if t.Parallel(); !known.Bug(t, "sec-62", `after the freeze the audience had (8[5-9]|9)`) {
@@ -177,6 +181,12 @@ func TestLiarsWhoComeFirstGainNothingByAnyTrick(t *testing.T) {
 		})
 	}
 }
+
+// Known issue sec-34 (hostile): If the broadcaster runs no relay, dishonest viewers who reach the origin first, or as it
+// restarts, can deny the audience the picture. They must either be on more networks than the origin has places (21 for each
+// Mbps, 400 at most), or leave its honest children under about 1.5 copies of the base. After a restart they can probably also
+// withhold the backlog. Fewer can do some harm if they stay connected: at 12 Mbps, 130 of them cost the audience up to a sixth
+// of the segments, and 100 cost it an occasional one.
 
 func TestLiarsOnMoreNetworksThanTheOriginHasPlacesCannotTakeThePicture(t *testing.T) {
 	if t.Parallel(); known.Bug(t, "sec-34", `the audience had`) {

@@ -144,6 +144,10 @@ func TestAnOriginRecoversInAPause(t *testing.T) {
 	}
 }
 
+// Known issue base-50 (base): If the origin has three or more children, and all either claim to have congested downlinks, or
+// have them and no other parent, it concludes that its own uplink is congested. Until a healthy viewer joins, most first visits
+// to its page then get a 503. That lasts 20 s at a time, or longer if the children are lying.
+
 func TestAFewChildrenWithFullDownloadsCannotLowerTheUploadAtAll(t *testing.T) {
 	if known.Bug(t, "base-50", `it fell to`) {
 		return
@@ -165,6 +169,9 @@ func TestChildrenWhoKnowThatTheirOwnDownloadsAreFullDoNotLowerTheUpload(t *testi
 		t.Errorf("it fell to %.2f of its upload", lowest)
 	}
 }
+
+// Known issue base-20 (base): If a busy origin's uplink falls far below `upload_mbps`, viewers can skip a few segments before
+// the origin slows down. Unless it has a relay, it does not slow down at all while one child falsely reports no congestion.
 
 // These receipts are the very ones in TestLiarsCannotFeignAJamPastAFewHonestChildren, so a mend needs other evidence.
 func TestOneChildThatFalselyFindsTheLineClearCannotKeepAFloodGoing(t *testing.T) {

@@ -153,6 +153,12 @@ func TestHowOftenFalseNeedsOfTheNewestSegmentWinOverThreeTenths(t *testing.T) {
 	newFixture(t, 2).wantLiarsHeldTo(0.3, 0)
 }
 
+// Known issue test-7 (hostile): Some attacks exceed their usual limits in a few runs. In one run of ten, a dishonest quarter of
+// the origin's children gets nearly half of its blocks. In one of twenty, false delay reports lower the origin's upload. In one
+// of thirty, parents that advertise video and have none cost newcomers a few segments, or get one of them queued. In about one
+// of six, children who ask without end get the only copy of an upper block. Eleven other faults, some with no attacker, each
+// appear in 1.5% of runs or fewer. Each test records its rate.
+
 func TestHowOftenFalseNeedsOfSegmentsNearlyDueWinNearlyHalf(t *testing.T) {
 	if (known.Rate{Bug: "test-7", Symptom: `the liars were sent 0\.(4|5[01])`, Failed: 100, Of: 1000, Few: 10}).Holds(t) {
 		return

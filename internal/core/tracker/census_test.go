@@ -455,6 +455,9 @@ func TestABlackoutBehindOneCarriersAddressIsShownInFull(t *testing.T) {
 	}
 }
 
+// Known issue K51 (relays): One machine that poses as many viewers can inflate the audience on the dashboard, or fake a
+// blackout there. It looks just like a carrier's NAT.
+
 // The tracker is told the very same as in the test above, so both cannot pass.
 func TestMadeUpAddressesCannotFeignABlackout(t *testing.T) {
 	if known.Bug(t, "K51", `one machine's word`) {

@@ -90,6 +90,9 @@ func TestHowOftenAStrandedViewerMeetsTooFewRealOnesAmongPhantoms(t *testing.T) {
 	}
 }
 
+// Known issue sec-41 (hostile): An attacker on thousands of networks, whose nodes vouch for each other and are there from the
+// start, can hide a small audience from newcomers. That can last a minute, or indefinitely.
+
 func TestThousandsOfNetworksThatVouchForEachOtherCannotHideTheAudience(t *testing.T) {
 	if known.Bug(t, "sec-41", `it met 0\.`) {
 		return

@@ -44,6 +44,9 @@ var links = map[string]func(up, down int) (int, int){
 // best has p2p-media-loader's settings for each audience: see journal/runs/loader.md.
 var best = map[string]string{"mixed": "more-peers+urgent-2+fast-share", "ample": "more-peers+urgent-2+fastest-share"}
 
+// Known issue loader-cpu (loader): A viewer takes about 1.6 times the CPU of p2p-media-loader's. With 40 browsers on 16 cores
+// (`make compare`, under `taskset`), two thirds of the video came from the CDN, where on 32 cores it was 2%.
+
 // Each run prints a row of the tables in journal/runs/loader.md.
 func TestAgainstP2PMediaLoader(t *testing.T) {
 	startInternet(t)

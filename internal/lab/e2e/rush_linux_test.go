@@ -107,6 +107,10 @@ func (all crowds) next(t *testing.T) (sum progress) {
 	return sum
 }
 
+// Known issue frozen-rush (arrivals): When the whole virtual machine that ran `make rush` stalled for seconds at a time,
+// admissions fell to nothing, and viewers tried WebSockets too. It is not known how soon an origin recovers. See
+// journal/what-a-host-and-a-mesh-can-take.md#a-host-that-is-short-of-cpu.
+
 func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	makeRoomForACrowd(t)
 	ladder := slices.Clone(fullLadder)

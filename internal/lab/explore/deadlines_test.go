@@ -48,6 +48,9 @@ func longestRunWhilePlaying(v *record.Viewer, segmentMs float64) (longest int) {
 	return longest
 }
 
+// Known issue base-412 (base): In a mesh with strict NATs, a few liars and upload for the base eight times over, a viewer or
+// two can be told that there is no room. It was seen in one simulated run of 66.
+
 // This audience has strict NATs and a few liars, and upload for the base eight times over.
 func TestSimulatedHowOftenViewersAreToldThatARichMeshHasNoRoom(t *testing.T) {
 	if (known.Rate{Bug: "base-412", Symptom: `told that there is no room`, Failed: 0, Of: 60, Few: 6}).Holds(t) {

@@ -8,6 +8,10 @@ import (
 	"layermesh/internal/lab/known"
 )
 
+// Known issue K43 (strangers): A hundred addresses that each load the page can keep newcomers from loading it for about 20 s. A
+// flood of downloads can limit the origin's seeding to three copies of the stream, and a flood of TLS handshakes can take its
+// spare CPU.
+
 // A hundred addresses that each download the player once cannot be told from a hundred viewers.
 func TestAHundredNewAddressesDoNotKeepANewcomerWaiting(t *testing.T) {
 	if known.Bug(t, "K43", `the player would take`) {

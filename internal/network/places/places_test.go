@@ -21,6 +21,12 @@ func file(t testing.TB, content []byte) string {
 
 func at(m *Map, ip string) mesh.Place { return m.Of(netip.MustParseAddr(ip)) }
 
+// Known issue size-column (sites): In the `sites` file, a column of masks that is headed "Size" is passed over, so each subnet
+// is read as one address.
+
+// Known issue damaged-providers (sites): Flip some bytes of the `providers` file, and start the origin. In 60 trials of 100 it
+// loaded with no warning.
+
 func TestOnePublicAddressIsASiteWithNoSetUp(t *testing.T) {
 	for _, c := range []struct {
 		a, b     string

@@ -168,6 +168,9 @@ func TestTwoInOneHouseMayProbeEachOther(t *testing.T) {
 	}
 }
 
+// Known issue K44 (strangers): A stranger behind the same carrier's NAT looks like another device in the viewer's home. It can
+// make the viewer's computer send a few probes to ports from 32768 up on the home network. A malicious tracker can do the same.
+
 // The viewer is told the very same as in the test above, so both cannot pass.
 func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
 	if known.Bug(t, "K44", `would be probed`) {

@@ -119,6 +119,8 @@ func testARetiredRelaysSecretsOpenNothing(t *testing.T) {
 	wantShutOut(named, had)
 }
 
+// Known issue new-16 (strangers): A retired member keeps the signing key and the tokens, until you change the key and the link.
+
 func TestARetiredMemberCanSignNothing(t *testing.T) {
 	if known.Bug(t, "new-16", `still has the link's key`) {
 		return

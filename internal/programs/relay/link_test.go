@@ -103,6 +103,10 @@ func TestAQueueThatGrowsOnASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
 	lostNothing(t, "at the end", rush(1, 160)[:7])
 }
 
+// Known issue relay-104 (relays): A very long queue at a relay with a slow uplink can cost its viewers their places, because
+// each queued viewer keeps asking, and fetches manifests. In the test, 360 viewers come to an uplink that carries 12 copies of
+// the base. A queue of 160 does no harm there.
+
 func TestAQueueOfThirtyTimesASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
 	if known.Bug(t, "relay-104", `viewer \d played`) {
 		return
@@ -156,6 +160,10 @@ func TestADipToATrickleCostsViewersOnlyWhatTheyDidNotHaveInHand(t *testing.T) {
 		}
 	}
 }
+
+// Known issue relay-102 (relays): If a relay's uplink almost stops for 5 s or more, it queues most of its viewers, the latest
+// first, until the uplink recovers. It cannot tell such a dip from a lasting fall. See
+// journal/relay-slack.md#a-dip-in-the-link.
 
 func TestALinkThatDipsToATricklePutsNobodyOutOfAnEighthOfThePlaces(t *testing.T) {
 	if known.Bug(t, "relay-102", `after \d+s, \d+ are queued`) {

@@ -135,6 +135,9 @@ func TestViewersWhoShareAnAddressKeepTheirPlacesWhenACrowdComes(t *testing.T) {
 	}
 }
 
+// Known issue lim-34 (relays): At a full relay, an address keeps four places, or a sixteenth of them if that is more, and never
+// over half. Its other viewers may lose theirs to viewers at other addresses.
+
 // They ask just as the one stranger does in the test before last, so both cannot pass.
 func TestAnOfficeThatHasFilledARelayKeepsItsPlaces(t *testing.T) {
 	if known.Bug(t, "lim-34", `have the places`) {
@@ -306,6 +309,10 @@ func TestManyCannotFeignAStrainAtARelayThatHasNoViewer(t *testing.T) {
 		t.Errorf("only %d newcomers have a place", placed)
 	}
 }
+
+// Known issue K42 (relays): An attacker with 100 addresses can fill a small relay by fetching the base, so that later viewers
+// stay queued. By fetching HLS, it can leave a television with few segments. If it has most of the addresses at a relay, it can
+// also make the relay's uplink look slow, and the relay then offers few places.
 
 // BenchmarkSiege has this on real sockets, where what a stranger never reads still leaves for the kernel's buffers.
 func TestAHundredAddressesThatTakeEachBaseCannotKeepALatecomerQueued(t *testing.T) {

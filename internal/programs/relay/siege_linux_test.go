@@ -43,7 +43,7 @@ type siege struct {
 // BenchmarkSiege reports what 200 strangers cost two viewers who were there before them,
 // two who come after, and a television. Each of those has an address of its own, or each pair shares one.
 // No viewer may skip. From one address, the latecomers and the television must be served too.
-// "slow-from-100" fails when the latecomers are let in late, which is K42 of the README's known issues.
+// "slow-from-100" fails when the latecomers are let in late, which is the known issue K42.
 func BenchmarkSiege(b *testing.B) {
 	for name, attack := range map[string]func(*siege, *http.Client){
 		"none":    func(s *siege, _ *http.Client) { <-s.ctx.Done() },

@@ -88,6 +88,9 @@ func changes(t *testing.T) map[string][2][]byte {
 	return map[string][2][]byte{"none at first": {clapperFilm(t, 48000, 0, 3, 9, "", "-an"), then()[1]}, "codec": then("-c:a", "mp2"), "track": then("-streamid", "1:400"), "both": then("-c:a", "ac3", "-streamid", "1:400", "-mpegts_flags", "system_b")}
 }
 
+// Known issue busy-feed (tests): `make test SUITE='-run KeepsItsSoundThrough'` once found frames missing, with four runnable
+// threads to a core and perhaps a full disk.
+
 func TestAFileKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
 	t.Parallel()
 	for name, films := range changes(t) {

@@ -9,6 +9,9 @@ import (
 	"layermesh/internal/lab/known"
 )
 
+// Known issue lim-19 (time): A viewer that reaches no tracker for over five hours loses the picture, and reports
+// `clock_unsure`.
+
 func TestAViewerThatReachesNoTrackerForADayKeepsItsPicture(t *testing.T) {
 	if known.Bug(t, "lim-19", `after 5h\S* it plays nothing`) {
 		return

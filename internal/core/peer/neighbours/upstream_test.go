@@ -203,6 +203,9 @@ func TestALargeSurplusOfParentsIsSoonShed(t *testing.T) {
 	}
 }
 
+// Known issue base-303 (base): A viewer with a slow, busy uplink can take seconds to make a new connection to the origin after
+// a failover or a long outage, and miss some of the backlog.
+
 func TestASlowHandshakeWithAnOriginThatIsBackIsLeftToFinish(t *testing.T) {
 	if known.Bug(t, "base-303", `back=true, and it dialled 2`) {
 		return

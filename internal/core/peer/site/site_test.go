@@ -118,6 +118,10 @@ func (f *floor) wantImporters(when string, want ...mesh.Addr) {
 	}
 }
 
+// Known issue few-sharers (sites): Those whom a site's sharers cannot feed have a poor picture for 15 to 45 s before they fetch
+// from outside, and try the site again every two minutes. To see it, put one `watch --upload-mbps 25` and seven `watch
+// --no-upload` behind one NAT with a fast line.
+
 func TestAnOfficeOfAnySizeHasOneLeadAndSoonHasAnother(t *testing.T) {
 	f := newFloor(t, 2*time.Millisecond)
 	const first = script.Crowd + 100

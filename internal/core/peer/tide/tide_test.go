@@ -226,6 +226,9 @@ func TestAFifthOfTheVotesMoveItLittle(t *testing.T) {
 	}
 }
 
+// Known issue sec-39 (hostile): If a fifth of the audience lies about the mesh's capacity, it can shift everyone's quality by
+// an eighth, and sometimes by a sixth.
+
 // Here the parents are drawn freely, so that the liars may be heard more often than others.
 func TestAFifthWhoLieWithinTheBandsMoveItByUnderATenth(t *testing.T) {
 	if known.Bug(t, "sec-39", `moved it by`) {

@@ -73,6 +73,9 @@ func TestMadeUpViewersShutNobodyOutOfTheCDN(t *testing.T) {
 	}
 }
 
+// Known issue new-25 (relays): Made-up viewers at many addresses can shut real ones out of a capped CDN. At one address, they
+// can take away its replays and upper layers, and shut out one viewer in 64.
+
 // These say just what a hundred viewers would, who must be held to the cap.
 func TestMadeUpViewersAtManyAddressesShutNobodyOutOfTheCDN(t *testing.T) {
 	if known.Bug(t, "new-25", `their claims shut out \d+%`) {

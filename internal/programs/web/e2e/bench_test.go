@@ -26,6 +26,9 @@ func (o *origin) addNativeViewers(n int, flags ...string) {
 	}
 }
 
+// Known issue lone-arrival (arrivals): For a page that is hosted elsewhere, a lone arrival's first picture comes about 0.3 s
+// later than in release 0.4, at a round trip of 70 ms. `make bench-browser` shows it.
+
 // BenchmarkJoin opens the link with an empty cache, in a mesh that is running
 // on an origin of 60 Mbps. The origin's bytes are all that leave its TCP port,
 // headers included: the page, the introduction and signalling, but not video.

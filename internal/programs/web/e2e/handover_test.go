@@ -91,6 +91,10 @@ const notingChannels = `{
 	};
 }`
 
+// Known issue early-connections (tests): With 30 copies running at once, `make test SUITE='-run OpensDuringTheDownload'` once
+// ended while `joining`. A page that stalls for 3 s gives up its early connections, while the test holds back the download to
+// wait for one. Given the download, that page plays.
+
 func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 60)

@@ -82,6 +82,9 @@ func TestAnAppsPlayersPlayOnThroughTheOriginsRestart(t *testing.T) {
 	playOn("after the restart")
 }
 
+// Known issue app-start (players): On the local HLS of package `kit`, hls.js stalls once, for up to 0.3 s, in about half of its
+// starts.
+
 // BenchmarkAnAppsFirstPicture times from Start, with the usual delay.
 func BenchmarkAnAppsFirstPicture(b *testing.B) {
 	o := startOrigin(b, small, 10, "DELAY_MS=8000")

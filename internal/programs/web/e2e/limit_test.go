@@ -109,6 +109,10 @@ func (o *origin) hideSite() {
 	}
 }
 
+// Known issue outsider (sites): If the rest of a small audience is one site, a tab outside it that does not share sends up to
+// 21 kbit/s on a thin stream, where it sent 15. It probably keeps dialling the site's viewers, who refuse it. To see it, take
+// `hideSite` out of this test, and about one run in five fails.
+
 // Keepalives do not shrink with the stream, so no share of it bounds them alone.
 func TestATabThatDoesNotShareKeepsToItsAllowanceOnAThinStream(t *testing.T) {
 	t.Parallel()

@@ -78,6 +78,13 @@ func (a *asIs) viewFrom(h home, player string, plain bool) ownTab {
 
 func middle(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
+// Known issue falling-line (loader): Shaka can stall when the viewer's line falls below the rendition's rate, where it would
+// not have without the loader. Run `go test -tags browser -run '^$' -bench LoaderQuality/20-then ./internal/programs/web/e2e`.
+
+// Known issue frozen-cdn (loader): If the CDN stands still for 2.5 s, the loader's shorter buffer can run out, and Shaka and
+// video.js may choose a lower rendition for half a minute. To see it, give three viewers an origin of 4 Mbps and no sharing,
+// and stop nginx with SIGSTOP.
+
 // BenchmarkLoaderQuality gives each player a line with the loader, and a like one without. Half way through, the lines change.
 // With the loader it must choose as well, and stall no more.
 func BenchmarkLoaderQuality(b *testing.B) {

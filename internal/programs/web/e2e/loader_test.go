@@ -97,6 +97,15 @@ func TestTheLoaderCarriesDASHWithTickets(t *testing.T) {
 	}
 }
 
+// Known issue watermark (loader): A variant that goes by a viewer's token is found only by the one file in 64 that the viewer
+// fetches whole, if it has the same length and end as the encoder's.
+
+// Known issue muxed-lock (loader): A CMAF file with its sound inside is locked only by that sound, and the origin does not warn
+// of it.
+
+// Known issue lost-rollout (loader): A lost or restored disk forgets `layermesh rollout`. To keep the mesh off through that,
+// set `rollout_percent` too.
+
 func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, cmaf, "master.m3u8")
@@ -170,6 +179,10 @@ func TestTheLoaderStandsAsideForLowLatencyPartsAndACDNWithNoRanges(t *testing.T)
 		})
 	}
 }
+
+// Known issue busy-loader (tests): With four to six runnable threads to a core, a player has stalled in each of
+// `TheLoaderPlaysOnWith`, `TheLoaderGivesNobody` and `TheLoaderStandsAside`. There was no control to say whether the loader
+// caused that.
 
 func TestTheLoaderPlaysOnWithAFrozenOriginAndWithNoUDP(t *testing.T) {
 	if apart(t) {

@@ -44,10 +44,17 @@ func startLate(t *testing.T, address string) {
 	}
 }
 
+// Known issue small-relay (relays): At a relay of 8 Mbps that was also serving the mesh and two replays, hls.js stayed at the
+// base, and twice ran dry for under 2 s. This was seen once, and not at 12 or 14 Mbps.
+
 func TestRelayStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.T) {
 	o, _ := loneRelay(t)
 	startLate(t, o.link.HLS())
 }
+
+// Known issue relay-105 (relays): Behind a cache, Chromium's built-in HLS player can stop with an error as it starts. If it
+// fetches its first three segments before it plays, it reloads the playlist at once, and gives up when the cached copy has
+// nothing new. Use hls.js, or a relay's own URL. See journal/hls-players.md.
 
 func TestRelayBehindACacheStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.T) {
 	if known.Bug(t, "relay-105", `stopped at first.*Segment queue never had any data`) {
@@ -91,6 +98,9 @@ func climbsBack(t *testing.T, script string) {
 func TestRelayIsCutOffInASegmentAndHLSJSClimbsBackWithTheGuidesSetting(t *testing.T) {
 	climbsBack(t, forgiving)
 }
+
+// Known issue relay-106 (relays): By default, hls.js does not return to a variant on which a segment was cut short, as happens
+// when a relay dies while sending it. It continues at a lower quality. Set its `errorPenaltyExpireMs`.
 
 func TestRelayIsCutOffInASegmentAndHLSJSClimbsBackByDefault(t *testing.T) {
 	if known.Bug(t, "relay-106", `stays on variant 2, .*\[0 0 1\]`) {

@@ -113,6 +113,12 @@ func TestARestingPlayerWithNoPictureDoesNotSayThatItPlays(t *testing.T) {
 	b.insist(`player.state != "playing" && heading.checkVisibility()`)
 }
 
+// Known issue busy-browsers (tests): With four to six runnable threads to a core, these browser tests have failed (`make test
+// SUITE='-run NAME'`), for causes that have not been traced. `FiresOnceAcrossAPause` missed a timed event.
+// `ASlowComputerIsHanded` did not show five segments in a row. In `WhoseOriginStops`, a tab said that it was not keeping up.
+// `GroupsAreReplayedAsTheyWere` rose to the top too late, and in `ASkipCostsOnly` a segment was never drawn. See
+// journal/a-suite-side-by-side.md#browsers-on-overloaded-cores.
+
 func TestTimedDataFiresOnceAcrossAPauseAndOnlyIfItsPictureIsShown(t *testing.T) {
 	t.Parallel()
 	o := startOrigin(t, small, 4, "DELAY_MS=3000")
