@@ -35,7 +35,7 @@ npm-package: player npm-tools ## Pack the <layermesh-player> element and the loa
 	go run ./cmd/layermesh player bin/npm-package/page && rm bin/npm-package/page/built/layermesh-*-*.js
 	mv bin/npm-package/page/built/* bin/npm-package && rm -r bin/npm-package/page
 	cp internal/programs/web/player/package.json internal/programs/web/player/*.d.ts LICENSE bin/npm-package
-	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/embedding.md docs/loader.md >bin/npm-package/README.md # its links lead nowhere from there
+	sed -E 's/\[([^]]*)\]\([^)]*\)/\1/g' docs/developers/embedding.md docs/developers/loader.md >bin/npm-package/README.md # its links lead nowhere from there
 	cd bin/npm-package && npm pkg set version=$$(go run ../../cmd/layermesh version | cut -d' ' -f2) && npm pack --silent --pack-destination $(abspath $(NPM_OUT))
 	rm -r bin/npm-package
 

@@ -1,7 +1,7 @@
 # Journal
 
 Each file is one decision. It opens with what was decided and why, then gives the problem, the options with their numbers, and what failed. It may name code that has since gone:
-[the architecture](../docs/architecture.md) says how things stand, and defines the words.
+[the architecture](../docs/developers/architecture.md) says how things stand, and defines the words.
 
 Entries about a single bug are in [bugs/](bugs/README.md). Long tables of past runs are in [runs/](runs/README.md).
 
@@ -13,7 +13,7 @@ If you read only three, read [packet-overhead](packet-overhead.md), [quality-sel
 ## About the figures
 
 Unless an entry says otherwise, a figure is from one simulated run on seed 1, made while tuning, often of uncommitted code. Differences in efficiency under about 0.01 are noise.
-[docs/lab.md](../docs/lab.md) defines the figures, and [docs/results.md](../docs/results.md) has the current ones.
+[docs/developers/lab.md](../docs/developers/lab.md) defines the figures, and [docs/results.md](../docs/results.md) has the current ones.
 
 - A scenario's *short form* has `ramp_s = 20`, `score_from_s = 50` and `duration_s = 110`, with its events twice as close together and
   halftime at 60 s. Small runs often had a weaker origin or a shorter delay as well, so that a block has nearly as far to go as in a large one.

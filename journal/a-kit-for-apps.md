@@ -1,6 +1,6 @@
 # A kit for apps
 
-**Decided.** [Package `kit`](../docs/apps.md) is a thin cover over `watch.Run` and its local HLS, with an API that gomobile can bind.
+**Decided.** [Package `kit`](../docs/developers/apps.md) is a thin cover over `watch.Run` and its local HLS, with an API that gomobile can bind.
 Before it, apps and televisions could only take a relay's HLS, and so saved the broadcaster nothing.
 
 | question | chosen | rejected |

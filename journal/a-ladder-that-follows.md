@@ -1,7 +1,7 @@
 # A ladder that follows the audience
 
 **Decided:** each member of the origin reads the supply, the tide and the downloads from the census's panel, and advises the encoder of the rates with the best geometric mean picture.
-It falls at once, rises in steps, and rests after a rise that failed. [docs/ladder.md](../docs/ladder.md) has the behaviour, and [the results](../docs/results.md#the-ladder) the final figures.
+It falls at once, rises in steps, and rests after a rise that failed. [docs/operators/ladder.md](../docs/operators/ladder.md) has the behaviour, and [the results](../docs/results.md#the-ladder) the final figures.
 
 ## The problem
 

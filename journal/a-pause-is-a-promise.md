@@ -2,7 +2,7 @@
 
 **Decided.** A viewer is `off_air` only while it holds the origin's signed promise that nothing is due before a time. The origin never takes that back.
 With no promise the viewer says `no_signal`, and reports each deadline as missed. This supersedes [pause-detection](pause-detection.md),
-[time-3](bugs/time-3.md), [time-15](bugs/time-15.md) and [time-80](bugs/time-80.md). The rules are in [the protocol](../docs/protocol.md#pauses).
+[time-3](bugs/time-3.md), [time-15](bugs/time-15.md) and [time-80](bugs/time-80.md). The rules are in [the protocol](../docs/developers/protocol.md#pauses).
 
 ## The problem
 

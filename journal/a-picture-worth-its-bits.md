@@ -8,7 +8,7 @@ Each figure is one run. Two runs of one clip differ by up to 3%, because x264's 
 
 ## The problem
 
-Each layer is a whole rendition, so the main audience carried 2.9 Mbps and saw a picture worth 1,630. Most of the cure is [a ladder that fits the audience](../docs/ladder.md),
+Each layer is a whole rendition, so the main audience carried 2.9 Mbps and saw a picture worth 1,630. Most of the cure is [a ladder that fits the audience](../docs/operators/ladder.md),
 which needs an encoder that can change its rates. The rest is more picture for each bit. Besides, an encoder that was short of CPU dropped whole seconds, and its sound stopped at 7.5 kHz.
 
 ## Settings

@@ -1,7 +1,7 @@
 # Subtitles ride in the base, and no commentary may hold up a picture
 
 **Decided.** A commentary is a signed side object, as in [the first design](second-commentary.md), whose code was ported from cf260e37. Subtitles are boxes of plain text in the base.
-The encoder finds both by itself. [The guide](../docs/languages.md) says how they are used.
+The encoder finds both by itself. [The guide](../docs/operators/languages.md) says how they are used.
 
 **Why.** A broadcaster who tried the product lost the second language and the subtitles. The first design needed a flag for each track, had no subtitles, and exported one sound.
 

@@ -1,6 +1,6 @@
 # The origin's connections outlast its restart
 
-**Decided.** The origin saves each child's DTLS keys. Its next process goes on with them, restarts SCTP inside, and recalls the child. [The manual](../docs/transport.md#the-origins-restart) has the steps.
+**Decided.** The origin saves each child's DTLS keys. Its next process goes on with them, restarts SCTP inside, and recalls the child. [The manual](../docs/developers/transport.md#the-origins-restart) has the steps.
 
 **Problem.** A child needed nine round trips to get back: three for a socket, one for the signals, and five for ICE, DTLS and SCTP. Nobody has new video meanwhile.
 That was the largest single cause of the explorer's failures, and [no order of blocks](a-base-with-little-time.md) had made up for it.

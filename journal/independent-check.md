@@ -12,28 +12,28 @@ disk. It now has the faults that showed those bugs, and neither excuse. The [fin
 
 | | promise | made in | how the record is held to it |
 | --- | --- | --- | --- |
-| 1 | A viewer plays only what the origin signed, and a layer only with all below it. | the design, [security](../docs/security.md) | Each picture's hash is that of the first *n* layers of the random bytes acknowledged under its number, with their due time. |
-| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/transport.md) | No number is missing or repeated. A picture is chosen by its due time and read within 100 ms of it, and nothing is reported over a segment early. Within 1 s of each due time there is a picture, a skip or a `missed`, however the viewer is cut off. Only a frozen one is excused, and one that says it has no stream while the origin is away. |
-| 3 | While upload covers the base, each live viewer gets 99% of it on time. | the design, [lab](../docs/lab.md) | By the lab's definitions of live, owed and rightly queued, written again from their description. |
-| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/ingest.md), [operating](../docs/operating.md) | Each new number is the next; it may jump only if the only disk was lost, or by as many as the encoder says it dropped. After each kill or power cut, the acknowledged bytes are on the disk. One whose disk is lost is still played, if its encoder lives. A repeat gets the same number and due time. |
+| 1 | A viewer plays only what the origin signed, and a layer only with all below it. | the design, [security](../docs/developers/security.md) | Each picture's hash is that of the first *n* layers of the random bytes acknowledged under its number, with their due time. |
+| 2 | Segments come in order. A late one is skipped and reported, never played, and nothing stalls. | the design, [transport](../docs/developers/transport.md) | No number is missing or repeated. A picture is chosen by its due time and read within 100 ms of it, and nothing is reported over a segment early. Within 1 s of each due time there is a picture, a skip or a `missed`, however the viewer is cut off. Only a frozen one is excused, and one that says it has no stream while the origin is away. |
+| 3 | While upload covers the base, each live viewer gets 99% of it on time. | the design, [lab](../docs/developers/lab.md) | By the lab's definitions of live, owed and rightly queued, written again from their description. |
+| 4 | Numbers have no gap or reuse, and nothing acknowledged is lost. An old or empty disk catches up before it answers. | the design, [ingest](../docs/developers/ingest.md), [operating](../docs/operators/operating.md) | Each new number is the next; it may jump only if the only disk was lost, or by as many as the encoder says it dropped. After each kill or power cut, the acknowledged bytes are on the disk. One whose disk is lost is still played, if its encoder lives. A repeat gets the same number and due time. |
 | 5 | A newcomer to a full mesh gets the base or is queued. | the design | Nobody goes ten segments without a picture unless told `queued`. |
 | 6 | The ingest refuses other bytes under a used name, a second encoder, wrong lengths and a wrong token. `/healthz` shows a full disk. | ingest, operating | Ten rounds of probes, most of them soon after a restart. |
 | 7 | Due times are even to 0.2%, and stay in place through an outage. | ingest | Each is compared with the last, and with when the segment was ready. |
 | 8 | The origin resumes under the same link, resumes by itself when space is freed, and exits 0 on SIGTERM. | operating | No process ends unasked, and an able origin accepts a segment within 10 s. A group with a majority accepts each within 3 s. |
-| 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`, while the origin is up. |
+| 9 | A pause in the feed is told as one, and costs no video. | ingest, [protocol](../docs/developers/protocol.md#duties) | No segment is skipped before it is made. From 2 s after the last is due, each viewer that has had time to ask says `off_air`, while the origin is up. |
 | 10 | A viewer is told the state that it is in. | lab, protocol, [pauses](pause-detection.md) | A picture comes only in `playing` or `base_only`. One that can reach only a tracker is never `off_air` while the broadcast goes on. One that arrives in a pause is not `queued` during it. |
 | 11 | Each state has a reason, and it is true. | transport, [pauses](pause-detection.md) | The reason is one of its state's. `no_room` needs a cover under 1.40, `slow_uplink` an upload under the base, and `clock_unsure` or `no_signal` a fault, within 20 s. Nobody stays `off_air` over a segment saved on time. |
 | 12 | Nobody sends more than its limit. | `--upload-mbps`, lab | By the router's count of IP bytes, within 5% over any 10 s. One that shares nothing sends under 15% of what it plays and 50 kbit/s. |
 | 13 | Newcomers cost those who were there first at most two segments. | README | Counted while those alone would have had a cover of 1.40. |
 | 14 | Of two origins with one key and name, one gives way. | operating | Half a minute after viewers know of both, they do not both say `on_air`. |
-| 15 | What `watch` reports as played is written, and a recording is never lost. | [video](../docs/video.md) | ffprobe counts the pictures that came out. |
-| 16 | A relay that lacks the stream says so. | [relays](../docs/relays.md) | Its `/healthz`, with a download too slow for the base. |
+| 15 | What `watch` reports as played is written, and a recording is never lost. | [video](../docs/operators/video.md) | ffprobe counts the pictures that came out. |
+| 16 | A relay that lacks the stream says so. | [relays](../docs/operators/relays.md) | Its `/healthz`, with a download too slow for the base. |
 | 17 | An offer from outside draws no probe of a private address. | security | Each node's kernel counts the probes. Those of a public address show that the offers were heard. |
-| 18 | The page fetches and shares only when asked, under its policy. | [embedding](../docs/embedding.md) | The site's log, the router's count of packets, and Chromium's reports. |
+| 18 | The page fetches and shares only when asked, under its policy. | [embedding](../docs/developers/embedding.md) | The site's log, the router's count of packets, and Chromium's reports. |
 | 19 | HLS has the encoder's pictures, the same from each relay, and outlives one. | relays | Pieces of the pictures are looked for in each segment, and no number may be missing. |
-| 20 | Only a valid ticket is served. | [tickets](../docs/tickets.md) | No picture for the unpaid or an edited link, nor a delay after a ticket ends; `403` for a playlist with no right. |
+| 20 | Only a valid ticket is served. | [tickets](../docs/operators/tickets.md) | No picture for the unpaid or an edited link, nor a delay after a ticket ends; `403` for a playlist with no right. |
 | 21 | The operator's figures are true, and private. | operating | `/metrics` against the processes alive, once the census has had time. |
-| 22 | With no origin, viewers say that they have no signal. | protocol, [group](../docs/group.md) | From 10 s into an outage until its end, the reason is `no_signal`. |
+| 22 | With no origin, viewers say that they have no signal. | protocol, [group](../docs/operators/group.md) | From 10 s into an outage until its end, the reason is `no_signal`. |
 | 23 | A member says that it is well only when it has a majority, and has caught up. | group | Its `/healthz`, twice a second. A 200 is never behind what was acknowledged when it lost its disk, nor behind for a second, nor given 3 s after the majority went. |
 | 24 | Nothing is acknowledged without a majority. | group | No segment is both made and acknowledged while the plan has left none. |
 | 25 | Servers can be changed in mid-match, and an unsafe change is refused. | group | The exit status of each `layermesh group`, and all the other rows meanwhile. |
@@ -226,7 +226,7 @@ segments skipped, of about 780.
 - **Mended after the table:** idle children made a fair share so small that honest ones passed for flooders, and their Needs went unheard. With 400
   from one address, idle ones now cost no skip, and those with false Needs 90. Believing every need of a block that had never left, and not only of
   the base, failed two of the explorer's seeds.
-- **Not mended:** false Needs, and a crowd of downloads. [security.md](../docs/security.md#not-defended) has both. The downloads pass above only
+- **Not mended:** false Needs, and a crowd of downloads. [security.md](../docs/developers/security.md#not-defended) has both. The downloads pass above only
   because their addresses were already known to be heavy: in one run from 100 new ones, the newcomer got 503 and had no picture in 10 s.
 - The fives are single skips of single viewers. We suspect the busy machine, and have not shown it.
 - `make kick-off` **fails** at 39a0cc4, with the mend and without: the origin sent 60.2 and 60.3 Mbps for 5 s. All 66,000 were introduced, and no base

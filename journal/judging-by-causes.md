@@ -3,7 +3,7 @@
 **Decided:** two versions of the mesh are compared on saved scenarios, each on 12 to 24 seeds, by rank tests for each cause and each scenario.
 A part of the same runs, against a saved baseline, takes the place of the simulations that had to pass or fail on chosen seeds. Only safety is still demanded of a single run.
 
-All figures are simulated. [The lab's guide](../docs/lab.md#comparing-two-versions) says how to use it.
+All figures are simulated. [The lab's guide](../docs/developers/lab.md#comparing-two-versions) says how to use it.
 
 ## The problem
 

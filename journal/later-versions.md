@@ -1,6 +1,6 @@
 # Room for later versions
 
-**Decided.** Any message may have additions that a reader skips, and a node talks to any version from its least. [The protocol](../docs/protocol.md#later-versions) has the rules.
+**Decided.** Any message may have additions that a reader skips, and a node talks to any version from its least. [The protocol](../docs/developers/protocol.md#later-versions) has the rules.
 Until now each change to a message needed a new version, which turned away every open page and every installed app, and all servers had to stop together.
 
 | question | chosen | rejected |

@@ -1,7 +1,7 @@
 # A loader that never makes playback worse
 
 **Decided.** The loader stands between a player and its own network code. It holds a request while the mesh works, makes ranges by the player's own means, and tells the player the time that the CDN would have taken.
-It stays off any line that has no room for it. [docs/loader.md](../docs/loader.md) is the guide, and [the runs](runs/loader.md) have every figure.
+It stays off any line that has no room for it. [docs/developers/loader.md](../docs/developers/loader.md) is the guide, and [the runs](runs/loader.md) have every figure.
 
 ## Where it attaches
 

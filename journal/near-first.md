@@ -1,6 +1,6 @@
 # Near first
 
-**Decided.** A site fetches as one viewer, and a viewer keeps two parents outside its provider. [The guide](../docs/sites.md) says how to use it, and [the results](../docs/results.md#sites-and-providers) have the figures.
+**Decided.** A site fetches as one viewer, and a viewer keeps two parents outside its provider. [The guide](../docs/operators/sites.md) says how to use it, and [the results](../docs/results.md#sites-and-providers) have the figures.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decided.** A viewer keeps bounds on the origin's time from each tracker or relay that has answered, and goes by the interval that most of them agree on.
 Nothing else moves its time. If it cannot bound the time, it says `clock_unsure` and plays nothing. This supersedes the guesses in [time-2](bugs/time-2.md), and the reckoning
-from manifests in [time-6](bugs/time-6.md). The rules are in [the protocol](../docs/protocol.md#the-time).
+from manifests in [time-6](bugs/time-6.md). The rules are in [the protocol](../docs/developers/protocol.md#the-time).
 
 ## The problem
 

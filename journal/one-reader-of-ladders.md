@@ -1,7 +1,7 @@
 # One reader of ladders
 
 **Decided.** `video/playlist` opens a ladder, chooses from it and follows its tracks, for both encoding and passthrough. A follower holds a *track*, which is known by what it is, and not an address.
-Whatever goes wrong at one address, it looks at the track's others, and takes one only when it can say where its place is there. [The guide](../docs/playlists.md) has the rules.
+Whatever goes wrong at one address, it looks at the track's others, and takes one only when it can say where its place is there. [The guide](../docs/operators/playlists.md) has the rules.
 
 ## The problem
 

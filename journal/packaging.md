@@ -1,7 +1,7 @@
 # A package whose guide is its test
 
 **Decided.** `make dist` uses nfpm for the Debian package, run by its version so that `go.mod` never sees it, and tar and zip for the archives. `make test-deb` takes the first
-block of commands from [the guide](../docs/operating.md) and runs it, word for word, on a clean Debian under systemd. The old guide had a user, a key and two units to
+block of commands from [the guide](../docs/operators/operating.md) and runs it, word for word, on a clean Debian under systemd. The old guide had a user, a key and two units to
 make by hand, and its units had never been run under systemd.
 
 | question | chosen | rejected |

@@ -54,7 +54,7 @@ Closing the loop on the sockets' backlog would also catch a shared core or an ov
 
 ## Strangers
 
-An independent checker's attack found two faults. [security.md](../docs/security.md#relays-and-tickets) has the set-up, and what is left.
+An independent checker's attack found two faults. [security.md](../docs/developers/security.md#relays-and-tickets) has the set-up, and what is left.
 
 | before | mend |
 | --- | --- |

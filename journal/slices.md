@@ -64,6 +64,6 @@ At 10,000 it is now 0.75, which still misses 0.80. A block of 36 kB takes such a
 Under a shared URL, a full mesh would give a viewer the signer's advert or watermark without any request that could show it. So the last block, of 4 kB or more, never comes from the mesh,
 and its range is open, so that the length shows too. That costs 2 to 3% of the saving where upload is ample, and nothing where it is short. It also makes every file need the viewer's token.
 
-A mark that leaves a file's length and last block alone shows only in a file that is bought whole, in a range that happens to cover it, or to [the signer's second session](../docs/as-is.md). No rule short of fetching every byte finds it at once.
+A mark that leaves a file's length and last block alone shows only in a file that is bought whole, in a range that happens to cover it, or to [the signer's second session](../docs/operators/as-is.md). No rule short of fetching every byte finds it at once.
 At first only a viewer's first file was bought whole. In Chromium behind nginx, a viewer whose files began to have one byte changed in the middle was then given 20 unmarked files of 20, with no end in sight.
 So one file in 64 is now bought whole. That costs at most 1.6% of the saving, and adds as much to what comes twice. The runs in this entry are too short to show either.

@@ -1,6 +1,6 @@
 # The race for the base
 
-**Decided.** At a delay of 4 s or less and a net cover under about 2, the base travels on [granted lanes](../docs/architecture.md#lanes), in place of standing requests. Everywhere else pull stays,
+**Decided.** At a delay of 4 s or less and a net cover under about 2, the base travels on [granted lanes](../docs/developers/architecture.md#lanes), in place of standing requests. Everywhere else pull stays,
 and so do admission and the standing requests for manifests and upper layers. [Their repairs have since been mended](mending-the-base.md). Two wider designs were built, and lost:
 
 | design | commit | verdict |

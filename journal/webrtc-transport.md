@@ -1,7 +1,7 @@
 # Carrying the mesh over WebRTC
 
 **Decided.** A node's address is the hash of its own Ed25519 key. Signals carry fields, not SDP. SCTP has a least window of 18 kB. Each reader runs
-the core under a mutex, with no queue. [docs/transport.md](../docs/transport.md) has the specification.
+the core under a mutex, with no queue. [docs/developers/transport.md](../docs/developers/transport.md) has the specification.
 
 | question | chosen | rejected |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 // Package kit puts a layermesh viewer inside an app or a television. A [Session] joins a stream from its link, and serves it
 // as HLS to the device's own player. It shares nothing until it is given consent.
 //
-// The API has only what gomobile can bind. See docs/apps.md.
+// The API has only what gomobile can bind. See docs/developers/apps.md.
 package kit
 
 import (
@@ -23,7 +23,7 @@ const LeastUploadKbps = 100
 
 // Tickets gets tickets for a broadcast that is not open to all.
 type Tickets interface {
-	// Ticket asks the broadcaster's site for one, as docs/tickets.md describes. It may block, and is called again
+	// Ticket asks the broadcaster's site for one, as docs/operators/tickets.md describes. It may block, and is called again
 	// before each expires. The text of an error is shown to the viewer.
 	Ticket(broadcast, key string) (string, error)
 }

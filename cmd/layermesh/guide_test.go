@@ -15,7 +15,7 @@ import (
 
 // The first segment fixes the ladder for good, so an encoder that is left from the last broadcast must not be heard.
 func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
-	guide, _ := os.ReadFile("../../docs/operating.md")
+	guide, _ := os.ReadFile("../../docs/operators/operating.md")
 	steps := regexp.MustCompile("```sh\n([^`]*)sudo -u layermesh layermesh origin --config \\S+ (--new .*)").FindStringSubmatch(string(guide))
 	if steps == nil {
 		t.Fatal("the guide has no such command")
@@ -39,7 +39,7 @@ func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
 
 // An alert on a figure's value cannot fire once the figure has gone, as all do if the origin dies or has another token.
 func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
-	guide, _ := os.ReadFile("../../docs/operating.md")
+	guide, _ := os.ReadFile("../../docs/operators/operating.md")
 	alerts, _ := os.ReadFile("../../packaging/monitoring/alerts.yml")
 	guide = append(guide, alerts...)
 	for _, pattern := range []string{`alert: \w+\s+expr: absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
@@ -51,7 +51,7 @@ func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
 
 // Each unit keeps its service to one folder, so the advice to use another disk must say where to put it.
 func TestTheGuideNamesTheFoldersThatTheServicesCanWrite(t *testing.T) {
-	guide, _ := os.ReadFile("../../docs/operating.md")
+	guide, _ := os.ReadFile("../../docs/operators/operating.md")
 	for _, service := range []string{"origin", "encode"} {
 		unit, _ := os.ReadFile("../../packaging/systemd/layermesh-" + service + ".service")
 		folder := "/var/lib/"

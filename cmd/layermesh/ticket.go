@@ -69,7 +69,7 @@ func (c *ticketCmd) check(rule ticket.Rule, holder ed25519.PublicKey, stdout io.
 		term.Expires = min(term.Expires, until)
 	}
 	if err = cmp.Or(err, term.At(time.Duration(time.Now().UnixNano()))); err != nil {
-		return fmt.Errorf("%w; see docs/tickets.md, and use the audience %q", err, rule.Audience)
+		return fmt.Errorf("%w; see docs/operators/tickets.md, and use the audience %q", err, rule.Audience)
 	}
 	_, err = fmt.Fprintf(stdout, "Valid until %s.\n", time.Unix(0, int64(term.Expires)).UTC().Format(time.RFC3339))
 	return err

@@ -75,7 +75,7 @@ func writtenAfter(pipe *os.File, last time.Time) time.Time {
 	return time.Now()
 }
 
-// Promise 2: never played late. docs/lab.md counts a picture as late from 100 ms after it is due.
+// Promise 2: never played late. docs/developers/lab.md counts a picture as late from 100 ms after it is due.
 func TestWatchHandsAReadyPlayerNothingLate(t *testing.T) {
 	came, _, report := throughAPipe(t, 6, func(int) {})
 	for _, p := range reportedPlays(report) {

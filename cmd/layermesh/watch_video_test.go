@@ -80,7 +80,7 @@ func reportedPlays(lines []byte) (plays []watch.PlayLine) {
 	return plays
 }
 
-// docs/ingest.md: "a layer may be empty".
+// docs/developers/ingest.md: "a layer may be empty".
 func TestWatchOutlivesAnEmptyUpperLayer(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()

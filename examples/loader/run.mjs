@@ -1,4 +1,4 @@
-// A broadcaster's own live stream, CDN and page, and beside them all that layermesh adds. See docs/loader.md.
+// A broadcaster's own live stream, CDN and page, and beside them all that layermesh adds. See docs/developers/loader.md.
 //
 //   node run.mjs LAYERMESH_PROGRAM
 

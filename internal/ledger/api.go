@@ -3,7 +3,7 @@
 // One origin by itself is a group of one.
 //
 // A [Ledger] has no clock, socket or goroutine, so the simulator runs the same code as a real origin.
-// docs/group.md says what a group promises, and journal/the-ledger.md why it keeps those promises.
+// docs/operators/group.md says what a group promises, and journal/the-ledger.md why it keeps those promises.
 package ledger
 
 import (

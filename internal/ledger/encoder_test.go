@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/ledger"
 )
 
-// encoder keeps the rules of docs/ingest.md.
+// encoder keeps the rules of docs/developers/ingest.md.
 type encoder struct {
 	w       *world
 	name    string

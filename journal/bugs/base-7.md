@@ -16,7 +16,7 @@ Over 40 seeds of 20 stalls each, 8 viewers are under 99%, where 41 were.
 | A viewer went on sending to every parent. Each lost message doubled that connection's wait, and the next could not pass it. | While three parents, or any if it suspects its uplink, have requests that nothing later has overtaken, it sends those nothing. |
 | It invited children and asked for addresses while choked. | It does neither, unless it is nearly alone. |
 | A connection that had ended went on resending blocks for 5 s. | One that still has blocks queued 0.5 s after the goodbye is closed, in the transport and in the simulator. |
-| **The simulator was wrong.** It timed a repair from when the buffer would empty, and kept that time when the uplink recovered. So a stall of 3 s could silence a connection for 9. | A repair is due no later than 3 s after the buffer does empty, as `docs/lab.md` says. |
+| **The simulator was wrong.** It timed a repair from when the buffer would empty, and kept that time when the uplink recovered. So a stall of 3 s could silence a connection for 9. | A repair is due no later than 3 s after the buffer does empty, as `docs/developers/lab.md` says. |
 
 | viewers under 99% | before | the first mend alone | the simulator's alone | all |
 | --- | --- | --- | --- | --- |

@@ -13,4 +13,4 @@ Listing only what is held was rejected: one missed segment would stop a playlist
 **Tests.** `TestASegmentThatEveryServerMissedCanBeFetchedThroughAProxy`, `TestABlankIsBlackAndIsNotCachedInPlaceOfTheVideo`. With real nginx before a lone relay that lost the mesh for 10 s, hls.js met no error and did not stall.
 
 **Cost, and limits.** The blank is unsigned, but HLS is outside the first promise, and it stands only for a skip. A crowd showed more faults: [relay-12](relay-12.md).
-A CDN that is not set up as [the guide](../../docs/relays.md#televisions) says still passes the 404 on. No television has been tried.
+A CDN that is not set up as [the guide](../../docs/operators/relays.md#televisions) says still passes the 404 on. No television has been tried.

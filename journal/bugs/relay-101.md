@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | segments at the ladder's rate | 4 of 10 | 1 of 10 |
 | 7% over | 1 of 1 | 0 of 1 |
-| 15% over, which [an encoder must not be](../../docs/ingest.md) | 0 of 5 | 3 of 6 |
+| 15% over, which [an encoder must not be](../../docs/developers/ingest.md) | 0 of 5 | 3 of 6 |
 
 So that mend helps within the rules, and stays, though it probably brought the last row.
 

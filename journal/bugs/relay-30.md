@@ -2,7 +2,7 @@
 
 **Found by** a model's independent test of the packages, relays and page.
 
-**How it showed.** The link named one relay, which was full. A second server was put behind that name, as [relays.md](../../docs/relays.md) advises. A newcomer got a place there at once. The four who were queued stayed so, beside 89 free places.
+**How it showed.** The link named one relay, which was full. A second server was put behind that name, as [relays.md](../../docs/operators/relays.md) advises. A newcomer got a place there at once. The four who were queued stayed so, beside 89 free places.
 
 **Cause.** With only one relay in the link, a queued viewer kept its socket for good, and so its server.
 

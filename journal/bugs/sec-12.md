@@ -17,7 +17,7 @@ See `TestANeighbourCannotEndADialThroughAnother`, `TestAForgedOfferNeitherHoldsU
 
 **Last.** A seal did not say when it was made. So a neighbour that once carried an Offer between two could play it again, and end their dial, take the place of their answer, or have a dial wait on it.
 Remembering Offers would not do, since a carrier can keep one back, and a time would leave a window as wide as the two clocks' doubt. Now a seal has a serial number, so an older Offer never replaces a later one.
-And no dial is given up for an Offer until the far end has shown, in a session that only the dial's own carrier knows, that it is really making one. [The transport](../../docs/transport.md#signals) has the rules.
+And no dial is given up for an Offer until the far end has shown, in a session that only the dial's own carrier knows, that it is really making one. [The transport](../../docs/developers/transport.md#signals) has the rules.
 The lower address does not send its Offer again to whoever brings it the other's: that would tell a past carrier the new session.
 See `TestAPastCarrierCannotEndADialWithAnOldOffer`, and `TestNoOrderOfOldOffersKeepsTwoViewersApart`, which draws 600 orders of dials, signals and old Offers.
 

@@ -1,7 +1,7 @@
 # Results on many machines
 
 Every run that was made on rented machines, whatever came of it. The figures are from a second scorer, written apart from ours, and are defined in
-[lab.md](../../docs/lab.md); [swarm.md](../../docs/swarm.md) says how to run one, and [the journal](../swarm.md) what was learned.
+[lab.md](../../docs/developers/lab.md); [swarm.md](../../docs/developers/swarm.md) says how to run one, and [the journal](../swarm.md) what was learned.
 
 The machines are virtual, with AMD EPYC processors and 4 GiB a core. Their traffic passes through tunnels that use their own cores,
 with packets of up to 60,000 bytes, and their speed varies from one to another and from run to run. Each figure is from one run.
@@ -80,7 +80,7 @@ itself needs, so they were given back unused. Nothing is known about the swarm o
 
 ## 200,000 on real sockets, with shortened payloads
 
-The whole of `cup-final` was run twice, with [64 bytes of each block on the sockets](../../docs/swarm.md#shortened-payloads). Each time its viewers sent
+The whole of `cup-final` was run twice, with [64 bytes of each block on the sockets](../../docs/developers/swarm.md#shortened-payloads). Each time its viewers sent
 eight billion messages, none of which a host dropped, and each viewer verified every block at full size. **The first run fell short, and the second, on
 screened machines, held.** Both are within 0.003 of `sim`'s efficiency, and neither had a violation.
 

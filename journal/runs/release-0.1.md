@@ -1,7 +1,7 @@
 # Release 0.1
 
 These are on the plain wire, and simulated except where they say otherwise. [docs/results.md](../../docs/results.md) has the present figures, and
-[docs/lab.md](../../docs/lab.md) defines them. Each is from one run, on a seed that was not tuned on, unless marked.
+[docs/developers/lab.md](../../docs/developers/lab.md) defines them. Each is from one run, on a seed that was not tuned on, unless marked.
 
 ## The targets
 

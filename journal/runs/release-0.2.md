@@ -1,6 +1,6 @@
 # Results of release 0.2, and on the way to 0.3
 
-How the project stands. [lab.md](../../docs/lab.md) defines the figures, and [journal/runs/](README.md) has every run. Each figure is from one run on a
+How the project stands. [lab.md](../../docs/developers/lab.md) defines the figures, and [journal/runs/](README.md) has every run. Each figure is from one run on a
 seed that was not tuned on, unless it says otherwise. **Bold figures miss their targets.**
 
 ## The mesh, and a CDN

@@ -122,7 +122,7 @@ A verdict comes from reading, unless it says that something was run. Runs were i
 | `TestAViewersFirstPictureFromARelay...ShortSilence` | **Weaker, and hides a loss.** Run without its new wait, it fails in all five phases: a fast viewer skips two or three segments if 2.5 s of silence follow its first picture. It passes at 99865c4. |
 | `TestFourSlowDownloadsAreNoStrain` | **Weaker, and hides a small loss.** It lost its mark as a known bug, but the old demand still fails. Run: 54 places fall to 2, twice, for 3 or 4 s, and a newcomer waits 2 s longer. |
 | `TestAViewerInTheQueueOfARelayThatIsGoneSaysSo`; `TestTheMeshMakesWay...` | Weaker, with no loss of picture. The first allows other reasons before `no_signal`, by the same deadline. The second has a thin link in place of none. |
-| `TestItTakesTheLayersThatItsDownloadCarries` | New, then made weaker: a narrow download may start 2 s later. [The guide](../../docs/relays.md) states that wait. |
+| `TestItTakesTheLayersThatItsDownloadCarries` | New, then made weaker: a narrow download may start 2 s later. [The guide](../../docs/operators/relays.md) states that wait. |
 | `TestManyCannotFeignAStrain...`; the rest of `relay/places_test.go` | As strict on the whole. The old workload must now pass, under another name. Tests of sockets, and `TestAStrainThatDrewHalf...`, are gone with their rules. |
 | `BenchmarkSiege` | Its viewers have an address each, as was meant. Its author saw it fail when they shared one, and **no test holds that case**: among 100 strangers, one of two viewers at an address loses its place. |
 | `network/fallback`, `intake_test.go`, and the tests of relays' sockets, referrals, reserves and counting | Gone with their rules. Two promises have no direct successor: that the mesh does not rush to the relays after a pause, and that a viewer finds a server with room behind a full one's name. |
@@ -197,7 +197,7 @@ These were model-reviewed at 3fdee07, by a second model that wrote none of them.
 | --- | --- |
 | The audit's plans that existed at 4beecc4 | No fault, timing, audience or numeric limit changed. `no_signal` is a new check, and the check of `428` went with the Standby header. The television now asks as a cache does, so the audit no longer sees what a direct player is given. |
 | A lost or copied disk, for one origin | As loose as the promise: any jump is allowed, and reuse still fails. A jump is not required, only that no number is used again. After a jump, due times rightly need not follow the numbers. |
-| `410` | **Looser than need be.** After a lost disk any number of fresh segments may get it for 10 s, where [the guide](../../docs/ingest.md) says two or so, and the records have at most four. Any segment that is 5 s old may get it, even if the origin was dead or frozen. A refused segment is owed to nobody. In `match`, this hides one that was refused with a second left, after the 3 s hold that is said to lose no video. |
+| `410` | **Looser than need be.** After a lost disk any number of fresh segments may get it for 10 s, where [the guide](../../docs/developers/ingest.md) says two or so, and the records have at most four. Any segment that is 5 s old may get it, even if the origin was dead or frozen. A refused segment is owed to nobody. In `match`, this hides one that was refused with a second left, after the 3 s hold that is said to lose no video. |
 | Reports across a jump | **Looser than need be.** When disk and encoder are both lost, a viewer may pass over any number since the previous loss, however old. With the report of a segment 16 s older than the loss taken out, the record fails only the check of deadlines. The records also pass if only segments that were not yet due at the loss are excused. |
 | `off_air` in a pause | **Looser than need be.** It is not checked for 10 s after the origin returns. The records also pass with 4 s, which gives `match` 1,176 more checks. |
 | `rollback` | **A little wider than need be.** The two `410`s and the later end follow from the jump. But reuse is excused from 46 s, and begins at 49.5 s, so this plan would not notice the loss of the 3 s hold. The excuse for an uneven due time now also covers one that is far from its place, which the record does not have. |

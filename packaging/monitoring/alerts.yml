@@ -1,4 +1,4 @@
-# Prometheus's rules for layermesh. docs/monitoring.md explains each cause. There is a label `channel` only if there are several.
+# Prometheus's rules for layermesh. docs/operators/monitoring.md explains each cause. There is a label `channel` only if there are several.
 groups:
   - name: layermesh
     rules:

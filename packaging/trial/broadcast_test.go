@@ -155,7 +155,7 @@ func TestTheChartBroadcastsThroughFaultsAndPrometheusSeesThem(t *testing.T) {
 	}
 	watch(t, "third-viewer", files["link"]).playsOn("after every member was killed")
 
-	for name := range k.pods { // as docs/kubernetes.md has it, for another broadcast
+	for name := range k.pods { // as docs/operators/kubernetes.md has it, for another broadcast
 		k.delete(name, syscall.SIGTERM)
 	}
 	k.setSecret(release+"-secrets", nil)

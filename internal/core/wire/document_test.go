@@ -22,7 +22,7 @@ import (
 // examples reads the examples in the protocol's document. On each line the bytes
 // come first, and two spaces or more set off the commentary.
 func examples(t *testing.T) map[string][]byte {
-	document, err := os.ReadFile("../../../docs/protocol.md")
+	document, err := os.ReadFile("../../../docs/developers/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}

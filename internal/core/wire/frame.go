@@ -1,5 +1,5 @@
 // Package wire encodes and decodes the protocol's messages, which
-// docs/protocol.md specifies. Decoding never panics, and what it allocates is
+// docs/developers/protocol.md specifies. Decoding never panics, and what it allocates is
 // bounded whatever the input.
 package wire
 

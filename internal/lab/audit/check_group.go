@@ -10,7 +10,7 @@ import (
 // noticeMs is how long a member may take to find that it is out of touch. The dashboard's is the documented figure.
 const noticeMs = 3000
 
-// checkGroup holds each member's answers to docs/group.md.
+// checkGroup holds each member's answers to docs/operators/group.md.
 func (c *checker) checkGroup(events []event) {
 	if c.plan.members == 0 {
 		return

@@ -34,7 +34,7 @@ type ack struct {
 	reuses   bool // its number was another's
 }
 
-// checkIngest holds the origin to docs/ingest.md and docs/operating.md.
+// checkIngest holds the origin to docs/developers/ingest.md and docs/operators/operating.md.
 func (c *checker) checkIngest(events []event) {
 	var (
 		last     *ack

@@ -12,7 +12,7 @@ import (
 // stages ranks the orders, and the states that they lead to.
 var stages = map[string]int{"schedule": 1, "scheduled": 1, "start": 2, "live": 2, "end": 3, "ended": 3}
 
-// checkProgramme holds the operator's orders, and each programme that a member gave, to docs/matches.md.
+// checkProgramme holds the operator's orders, and each programme that a member gave, to docs/operators/matches.md.
 func (c *checker) checkProgramme(events []event) {
 	var confirmed []event
 	var between spans // from a confirmed end until the next order to start

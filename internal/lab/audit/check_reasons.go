@@ -5,11 +5,11 @@ package main
 const (
 	// latelyMs is how long a fault may go on explaining what a viewer is told.
 	latelyMs = queueAfterMs
-	// wireCover is the cover under which docs/lab.md lets a mesh on WebRTC be called full.
+	// wireCover is the cover under which docs/developers/lab.md lets a mesh on WebRTC be called full.
 	wireCover = 1.40
 )
 
-// stateOf is the table of docs/transport.md.
+// stateOf is the table of docs/developers/transport.md.
 var stateOf = map[string]string{
 	"starting": "joining", "resuming": "joining", "playing": "playing", "base_only": "base_only", "paused": "off_air",
 	"no_room": "queued", "not_receiving": "queued", "slow_uplink": "queued", "clock_unsure": "queued", "no_signal": "queued", "in_line": "queued",

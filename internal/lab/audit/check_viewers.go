@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// These limits are the ones that docs/lab.md gives for a simulated run.
+// These limits are the ones that docs/developers/lab.md gives for a simulated run.
 const (
 	lateMs       = 100    // the latest that a segment may be played
 	reportMs     = 1000   // the latest that a skip may be reported

@@ -30,11 +30,11 @@ const (
 
 var (
 	client = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{}}
-	// patient waits as long as docs/ingest.md says to for a segment's answer.
+	// patient waits as long as docs/developers/ingest.md says to for a segment's answer.
 	patient = http.Client{Timeout: 5 * time.Second, Transport: client.Transport}
 )
 
-// encoder feeds an origin random layers. Until it is given members, it follows the docs/ingest.md
+// encoder feeds an origin random layers. Until it is given members, it follows the docs/developers/ingest.md
 // of release 0.2, which must keep working.
 type encoder struct {
 	*recorder

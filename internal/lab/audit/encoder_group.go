@@ -12,7 +12,7 @@ import (
 // deafMs is how long a member may leave a question unanswered before the encoder tries the next.
 const deafMs = 500
 
-// handOverToGroup is handOver as docs/ingest.md describes it today, for an encoder that is given every member.
+// handOverToGroup is handOver as docs/developers/ingest.md describes it today, for an encoder that is given every member.
 func (e *encoder) handOverToGroup(ctx context.Context, f *feed, backlog <-chan segment) {
 	var kept []segment
 	acks, skipped, turn := 0, 0, 0

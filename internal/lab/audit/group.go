@@ -46,7 +46,7 @@ func upTo(n int) (numbers []int) {
 // originGroup sets up, operates and questions the members of a world's group.
 type originGroup struct{ *world }
 
-// setUp gives a member a disk and settings, as docs/group.md says to. The first makes the secrets.
+// setUp gives a member a disk and settings, as docs/operators/group.md says to. The first makes the secrets.
 func (g originGroup) setUp(m int, members []int) {
 	var listed []string
 	for _, other := range members {

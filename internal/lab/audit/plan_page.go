@@ -25,7 +25,7 @@ say("loaded");
 for (;;) player[await (await fetch("/next")).text()]();
 `
 
-// site embeds the player as docs/embedding.md says, with no autoplay and under its policy.
+// site embeds the player as docs/developers/embedding.md says, with no autoplay and under its policy.
 type site struct {
 	orders chan string
 

@@ -31,7 +31,7 @@ type finished struct {
 
 const failedRuns = "failed"
 
-// Measures are defined in docs/lab.md.
+// Measures are defined in docs/developers/lab.md.
 var Measures = []Measure{
 	{failedRuns, 1, 0, 0, failed},
 	{"missed_%", 1, 0, 3, func(f finished) float64 { return 100 * (1 - f.Figures["base_on_time"]) }},

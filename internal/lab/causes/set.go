@@ -1,7 +1,7 @@
 // Package causes tells whether a change made the mesh better or worse. It runs saved scenarios, each on
 // many seeds, and compares two programs' results for each cause of trouble.
 //
-// Any change to the core deals every run's luck afresh, so one run shows nothing. See docs/lab.md.
+// Any change to the core deals every run's luck afresh, so one run shows nothing. See docs/developers/lab.md.
 package causes
 
 import (

@@ -26,9 +26,9 @@ type cache struct {
 	process *process
 }
 
-// start runs it with the settings that docs/cdn.md gives, and any more.
+// start runs it with the settings that docs/operators/cdn.md gives, and any more.
 func (c *cache) start(more string) {
-	guide, err := os.ReadFile("../../../docs/cdn.md")
+	guide, err := os.ReadFile("../../../docs/operators/cdn.md")
 	c.must(err)
 	text, err := os.ReadFile(filepath.Join(c.data(0), "pull.url"))
 	c.must(err)

@@ -119,7 +119,7 @@ func (g *group) await(what string, holds func() bool) {
 func (g *group) data(i int) string     { return filepath.Join(g.dir, fmt.Sprint("member", i)) }
 func (g *group) settings(i int) string { return g.data(i) + ".toml" }
 
-// newGroup sets one up as docs/group.md says, and returns once it is on air. The logs of a test that fails are kept.
+// newGroup sets one up as docs/operators/group.md says, and returns once it is on air. The logs of a test that fails are kept.
 func newGroup(t *testing.T, settings ...string) *group {
 	dir, err := os.MkdirTemp("", "failover-")
 	g := &group{T: t, dir: dir, due: map[int]int64{}}

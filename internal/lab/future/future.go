@@ -11,7 +11,7 @@ import (
 	"layermesh/internal/core/wire"
 )
 
-// These are written out, and not taken from package wire, because they are what docs/protocol.md promises.
+// These are written out, and not taken from package wire, because they are what docs/developers/protocol.md promises.
 const (
 	additionsFlag = 0x40
 	firstOwn      = 0x80 // of the transport's kinds

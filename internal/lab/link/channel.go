@@ -1,7 +1,7 @@
 package link
 
 // A viewer with UDP visits a tracker by a data channel, as package rtc does. The sizes are
-// the tracker's packets to real browsers, as the kernel counted them: see docs/lab.md.
+// the tracker's packets to real browsers, as the kernel counted them: see docs/developers/lab.md.
 
 import (
 	"time"

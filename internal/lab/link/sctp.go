@@ -1,7 +1,7 @@
 package link
 
 // How the WebRTC wire carries a message: in packets, through one buffer, under a
-// congestion window, and again if they are lost. docs/lab.md lists the figures.
+// congestion window, and again if they are lost. docs/developers/lab.md lists the figures.
 
 import (
 	"encoding/binary"

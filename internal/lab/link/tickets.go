@@ -1,6 +1,6 @@
 package link
 
-// What tickets add to the WebRTC wire: see docs/tickets.md. Every one is taken to be good.
+// What tickets add to the WebRTC wire: see docs/operators/tickets.md. Every one is taken to be good.
 
 import (
 	"encoding/binary"

@@ -1,7 +1,7 @@
 package link
 
 // On the WebRTC wire, a tracker is at the far end of a socket. The sizes are the
-// origin's packets as the kernel counted them: see docs/lab.md.
+// origin's packets as the kernel counted them: see docs/developers/lab.md.
 
 import (
 	"slices"

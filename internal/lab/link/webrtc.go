@@ -64,7 +64,7 @@ const (
 	fruitlessChecks = 7
 	sweepEvery      = 500 * time.Millisecond
 
-	// The rest are the transport's own limits: see docs/transport.md.
+	// The rest are the transport's own limits: see docs/developers/transport.md.
 	handshakeTimeout = 10 * time.Second
 	fairHandshake    = 3 * time.Second
 	resumeTimeout    = 1500 * time.Millisecond

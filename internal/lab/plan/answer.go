@@ -26,7 +26,7 @@ const (
 	largestRun = 300_000
 )
 
-// Answer is a plan. docs/planning.md explains each field.
+// Answer is a plan. docs/operators/planning.md explains each field.
 type Answer struct {
 	Audience  *Audience `json:"audience"`
 	Broadcast Broadcast `json:"broadcast"`
@@ -250,9 +250,9 @@ func (p *Answer) conclude(all []swarm, results [][]measured) {
 // remarks are on what a broadcaster might not expect.
 func (p *Answer) remarks() (notes []string) {
 	b := p.Broadcast
-	copies := 1.3 // as in docs/operating.md
+	copies := 1.3 // as in docs/operators/operating.md
 	if b.AsIs {
-		copies = 6 // as in docs/as-is.md
+		copies = 6 // as in docs/operators/as-is.md
 	}
 	if want := math.Ceil(copies * b.totalKbps() / 1000); b.OriginMbps < want {
 		notes = append(notes, fmt.Sprintf("The origin has too little upload to seed this ladder well. Try --origin-mbps %.0f.", want))

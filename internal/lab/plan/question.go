@@ -1,5 +1,5 @@
 // Package plan says beforehand what a broadcast will be like, and what it will save. It simulates samples of the audience,
-// and works out the servers from what real ones were measured to carry. docs/planning.md is its manual.
+// and works out the servers from what real ones were measured to carry. docs/operators/planning.md is its manual.
 package plan
 
 import (

@@ -86,10 +86,10 @@ func explain(text []byte, err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q; remove it, or see docs/lab.md for its spelling", line, strings.Join(first.Key(), "."))
+		return fmt.Errorf("line %d: unknown key %q; remove it, or see docs/developers/lab.md for its spelling", line, strings.Join(first.Key(), "."))
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return fmt.Errorf("%w; see docs/lab.md for the format", textfile.ExplainTOML(text, bad))
+		return fmt.Errorf("%w; see docs/developers/lab.md for the format", textfile.ExplainTOML(text, bad))
 	}
 	return err
 }

@@ -1,7 +1,7 @@
 // Package scenario reads the description of an audience, and resolves it into
 // a [Plan] that says what happens to every viewer and when.
 //
-// The format is described in docs/lab.md.
+// The format is described in docs/developers/lab.md.
 package scenario
 
 import (

@@ -1,7 +1,7 @@
 // Package score judges a run from its record alone: how close it came to what
 // the audience's links allowed, and whether every promise was kept.
 //
-// Each figure and violation is defined in docs/lab.md. Times here are
+// Each figure and violation is defined in docs/developers/lab.md. Times here are
 // milliseconds and rates kbit/s, as in a record.
 package score
 

@@ -31,7 +31,7 @@ func ParseTarget(text string) (Target, error) {
 	}
 	t := Target{strings.TrimSpace(figure), atLeast, x}
 	if !slices.ContainsFunc(Glossary, func(term Term) bool { return term.Name == t.Figure }) {
-		return Target{}, fmt.Errorf("there is no figure %q; see docs/lab.md for their names", t.Figure)
+		return Target{}, fmt.Errorf("there is no figure %q; see docs/developers/lab.md for their names", t.Figure)
 	}
 	return t, nil
 }

@@ -2,7 +2,7 @@
 // emulated viewers in each process.
 //
 // A swarm is the same program on every host of a [HostList]. One machine is the
-// special case in which [Supervise] starts the hosts. docs/swarm.md is the guide.
+// special case in which [Supervise] starts the hosts. docs/developers/swarm.md is the guide.
 package swarm
 
 import (

@@ -49,7 +49,7 @@ func anchors(text string) (names []string) {
 }
 
 func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
-	for _, doc := range glob("*.md", "docs/*.md", "journal/*.md", "journal/*/*.md") {
+	for _, doc := range glob("*.md", "docs/*.md", "docs/*/*.md", "journal/*.md", "journal/*/*.md") {
 		for _, m := range link.FindAllStringSubmatch(read(t, doc), -1) {
 			target, anchor := path.Join(path.Dir(doc), cmp.Or(m[1], path.Base(doc))), m[2]
 			if !exists(target) || anchor != "" && !slices.Contains(anchors(read(t, target)), anchor) {
@@ -61,7 +61,7 @@ func TestLinksInDocumentsLeadSomewhere(t *testing.T) {
 
 // The journal is left out, since it speaks of code that has been removed.
 func TestCodeThatDocumentsNameIsThere(t *testing.T) {
-	for _, doc := range glob("*.md", "docs/*.md") {
+	for _, doc := range glob("*.md", "docs/*.md", "docs/*/*.md") {
 		for _, m := range sourceFile.FindAllStringSubmatch(read(t, doc), -1) {
 			file, function := m[1], m[2]
 			if !exists(file) {

@@ -103,7 +103,7 @@ func sources(t *testing.T) map[string]*ast.File {
 // layering reads the table of folders in the architecture's document, and returns
 // for each folder under internal the others that it may import.
 func layering(t *testing.T) map[string][]string {
-	_, table, _ := strings.Cut(read(t, "docs/architecture.md"), "| under `internal/` |")
+	_, table, _ := strings.Cut(read(t, "docs/developers/architecture.md"), "| under `internal/` |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	may := map[string][]string{}
 	for _, row := range strings.Split(table, "\n")[2:] {
@@ -137,7 +137,7 @@ func forbids(may map[string][]string, file, imported string) string {
 			return "the core imports only the core below it"
 		}
 	case from != "" && to != "" && !slices.Contains(may[from], to):
-		return "the table in docs/architecture.md does not allow it"
+		return "the table in docs/developers/architecture.md does not allow it"
 	case to == "lab" && (dir == "kit" || dir == "cmd/layermesh" && slices.Contains(productCommands, path.Base(file))):
 		return "the product never imports the lab"
 	}
@@ -148,7 +148,7 @@ func TestImportsPointDown(t *testing.T) {
 	may := layering(t)
 	for name, file := range sources(t) {
 		if f := family(name); f != "" && may[f] == nil {
-			t.Errorf("%s is in no folder of the table in docs/architecture.md", name)
+			t.Errorf("%s is in no folder of the table in docs/developers/architecture.md", name)
 		}
 		for _, spec := range file.Imports {
 			imported, _ := strconv.Unquote(spec.Path.Value)

@@ -21,7 +21,7 @@ import (
 	"layermesh/internal/ledger/store"
 )
 
-// These tests make their own requests, as an encoder that is written from docs/ingest.md would.
+// These tests make their own requests, as an encoder that is written from docs/developers/ingest.md would.
 
 const token = "a token of some length"
 

@@ -1,5 +1,5 @@
 // Package ingest carries segments from an encoder to the origin over HTTP, as
-// docs/ingest.md lays down: [Handler] is the origin's end, and [Feed] with
+// docs/developers/ingest.md lays down: [Handler] is the origin's end, and [Feed] with
 // [Client] the encoder's. [Synthesize] stands in for both.
 package ingest
 

@@ -36,7 +36,7 @@ func (s *shelf) Allow(_ *http.Request, _, bytes int) bool {
 
 // nginx takes a server for dead, to live viewers too, after any status that it is told to try elsewhere.
 func TestNoAnswerToAReplayIsAFailureToTheGuidesNginx(t *testing.T) {
-	guide, err := os.ReadFile("../../../docs/cdn.md")
+	guide, err := os.ReadFile("../../../docs/operators/cdn.md")
 	failures := regexp.MustCompile(`proxy_next_upstream .*`).Find(guide)
 	if failures == nil {
 		t.Fatal("the guide has no such settings", err)
@@ -57,7 +57,7 @@ func TestNoAnswerToAReplayIsAFailureToTheGuidesNginx(t *testing.T) {
 
 // Members that are restarted in turn have all failed within the 10 s for which nginx remembers that.
 func TestTheGuidesNginxNeverLeavesEveryMemberOut(t *testing.T) {
-	guide, err := os.ReadFile("../../../docs/cdn.md")
+	guide, err := os.ReadFile("../../../docs/operators/cdn.md")
 	if !regexp.MustCompile(`server live\S+ backup max_fails=0;`).Match(guide) {
 		t.Error("it has no server of last resort", err)
 	}

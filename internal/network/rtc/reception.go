@@ -1,7 +1,7 @@
 package rtc
 
 // A viewer can visit a tracker by a data channel straight to its UDP port, for a third of what a WebSocket costs.
-// docs/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
+// docs/developers/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
 
 import (
 	"cmp"

@@ -1,5 +1,5 @@
 // Package ticket decides who may watch a broadcast that is not open to all, as
-// docs/tickets.md specifies.
+// docs/operators/tickets.md specifies.
 //
 // A ticket is a JSON Web Token, signed by the broadcaster's site over a viewer's public
 // key. A [Rule] checks one offline, and a [Holder] keeps a viewer's own fresh. Nothing

@@ -48,7 +48,7 @@ func TestAnOfferKeepsWhatMattersAndLittleElse(t *testing.T) {
 		t.Errorf("read as %+v", sample)
 	}
 	if n := len(envelope(msgRelay, 100, offer)); n != 148 {
-		t.Errorf("%d bytes of SDP became %d, but docs/transport.md says 148", len(chromium), n)
+		t.Errorf("%d bytes of SDP became %d, but docs/developers/transport.md says 148", len(chromium), n)
 	}
 }
 

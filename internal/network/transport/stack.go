@@ -1,5 +1,5 @@
 // Package transport carries the mesh's frames between real nodes, as
-// docs/transport.md specifies: who a node is, how two of them meet through a
+// docs/developers/transport.md specifies: who a node is, how two of them meet through a
 // third, and how frames fit into messages.
 //
 // It does no I/O of its own. A [Stack] supplies data channels and sockets, so

@@ -2,7 +2,7 @@ package transport
 
 // A page has a second to spare while its peer downloads, and a handshake takes most of that. The page knows nothing
 // of the protocol, so a tracker ushers it: it takes plain SDP, finds contacts, and signals to them in the page's name.
-// The peer then adopts the connections. docs/transport.md has the messages.
+// The peer then adopts the connections. docs/developers/transport.md has the messages.
 
 import (
 	"crypto/ed25519"

@@ -56,7 +56,7 @@ func judgeAsIs(f facts) (found []Finding) {
 }
 
 func unshared(title, note string) Finding {
-	return finding(PartlyUnshared, Warn, title, "%s", sentence(note)).so(`See "What is not shared" in docs/as-is.md.`)
+	return finding(PartlyUnshared, Warn, title, "%s", sentence(note)).so(`See "What is not shared" in docs/operators/as-is.md.`)
 }
 
 // judgeTrack adds what is wrong with one swarm to what has been found in others.

@@ -45,7 +45,7 @@ var levels = []Level{Good, Idle, Warn, Bad}
 // Cause names one thing that can be wrong. The page, the metrics and the log all use these names.
 type Cause string
 
-// The causes. docs/monitoring.md explains each.
+// The causes. docs/operators/monitoring.md explains each.
 const (
 	NoMajority       Cause = "no_majority"
 	OriginFailing    Cause = "origin_failing"

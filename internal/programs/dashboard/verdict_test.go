@@ -214,7 +214,7 @@ func TestTheOriginsOwnTroubleComesWithItsRemedy(t *testing.T) {
 }
 
 func TestTheGuideExplainsEveryCauseAndMetric(t *testing.T) {
-	guide, err := os.ReadFile("../../../docs/monitoring.md")
+	guide, err := os.ReadFile("../../../docs/operators/monitoring.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -232,7 +232,7 @@ func TestTheGuideExplainsEveryCauseAndMetric(t *testing.T) {
 	}
 	for _, name := range names {
 		if !strings.Contains(string(guide), "`"+name+"`") && !strings.Contains(string(guide), "`"+name+"{") {
-			t.Errorf("docs/monitoring.md lacks %s", name)
+			t.Errorf("docs/operators/monitoring.md lacks %s", name)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func judgeList(list tracks.List) Finding {
 	for _, t := range list.Tracks {
 		names = append(names, t.Name)
 	}
-	const see = `See the encoder's log, and "What is not shared" in docs/as-is.md.`
+	const see = `See the encoder's log, and "What is not shared" in docs/operators/as-is.md.`
 	switch {
 	case len(names) == 0 || strings.HasPrefix(list.Note, tracks.Withheld):
 		return fail("%s", list.Note).so(see)

@@ -241,7 +241,7 @@ func excuseRoot(f Finding, cfg settings.Config, ownerOf func(path string) (user 
 
 func judgeSaving(dir string, space float64, took, segment time.Duration) Finding {
 	if took = took.Round(time.Millisecond); took.Seconds() > syncShare*segment.Seconds() {
-		return fail("%s takes %v to save a segment of %v", dir, took, segment).so("Move the folder to a local disk that nothing else keeps busy, as docs/operating.md says.")
+		return fail("%s takes %v to save a segment of %v", dir, took, segment).so("Move the folder to a local disk that nothing else keeps busy, as docs/operators/operating.md says.")
 	}
 	return ok("%s has %.1f GB free, and saves a segment in %v", dir, space/1e9, took)
 }

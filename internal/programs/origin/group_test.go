@@ -28,7 +28,7 @@ import (
 	"layermesh/internal/programs/watch"
 )
 
-// team is a group of origins, set up as docs/group.md says.
+// team is a group of origins, set up as docs/operators/group.md says.
 type team struct {
 	*testing.T
 	cfgs    []settings.Config

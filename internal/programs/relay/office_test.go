@@ -37,7 +37,7 @@ func (c officeConn) Accept(answer transport.Description) {
 	}
 }
 
-// docs/relays.md: a relay is a parent for a viewer on a network that blocks UDP, which "is owed the same five promises".
+// docs/operators/relays.md: a relay is a parent for a viewer on a network that blocks UDP, which "is owed the same five promises".
 func TestColleaguesBehindOneFirewallGetThePicture(t *testing.T) {
 	memnet.Test(t, testColleaguesBehindOneFirewallGetThePicture)
 }

@@ -11,7 +11,7 @@
 //	commentary.go  the sound that the mesh does not carry
 //	link.go     how much its link really carries
 //
-// The viewers' side is in package cdn, and docs/relays.md explains the whole.
+// The viewers' side is in package cdn, and docs/operators/relays.md explains the whole.
 package relay
 
 import (

@@ -46,7 +46,7 @@ func (f *feed) next(seq uint32, blocks bool) {
 	}
 }
 
-// docs/relays.md: /healthz gives 503 while a relay lacks the stream.
+// docs/operators/relays.md: /healthz gives 503 while a relay lacks the stream.
 func TestARelayIsUnwellWithoutTheBaseButNotForOneThatIsLostToEveryone(t *testing.T) {
 	f := newFeed()
 	for seq := uint32(2); seq < 30; seq++ {

@@ -21,7 +21,7 @@ const (
 	sumWaits = 3 * time.Second
 )
 
-// Summary is how a match went. docs/summary.md explains each figure.
+// Summary is how a match went. docs/operators/summary.md explains each figure.
 type Summary struct {
 	Match uint32    `json:"match"` // 0 for a broadcast with no programme
 	Title string    `json:"title"`

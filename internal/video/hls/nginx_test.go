@@ -32,7 +32,7 @@ func behindNginx(t *testing.T, a, b site) site {
 		addresses = append(addresses, web.Listener.Addr().String())
 	}
 	own, dir := ports.Loopback(), t.TempDir()
-	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../docs/relays.md"))), "```nginx")
+	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../docs/operators/relays.md"))), "```nginx")
 	config, _, _ = strings.Cut(config, "```")
 	config = strings.NewReplacer("/var/cache/nginx/hls", "cache", "relay1.example.org:443", addresses[0], "relay2.example.org:443", addresses[1],
 		"server {", "server { listen "+own+";").Replace(config)

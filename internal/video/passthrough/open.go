@@ -1,7 +1,7 @@
 // Package passthrough makes a broadcast's segments from an existing HLS ladder, with no encoding.
 //
 // Each rendition becomes a layer. Its pictures are cut at key frames, whatever the length of the playlist's own segments,
-// and are matched with those of the others, and with the sound, by their timestamps. docs/passthrough.md says what fits.
+// and are matched with those of the others, and with the sound, by their timestamps. docs/operators/passthrough.md says what fits.
 //
 //	open.go    what the input offers, and which sound; choose.go, which renditions; fit.go, whether they fit
 //	source.go  one playlist's pictures and sound; demux.go reads its segments, with h264.go and elementary.go, or cmaf.go

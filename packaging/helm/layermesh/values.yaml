@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps, and ../example.yaml has values to start from.
+# docs/operators/kubernetes.md has the steps, and ../example.yaml has values to start from.
 
 # Build it from the Dockerfile, and push it to a registry of your own.
 image: ""

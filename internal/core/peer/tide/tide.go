@@ -12,7 +12,7 @@
 // The product is lowered at once while the parents say that the mesh is behind (load.go).
 //
 // Both are tied to measurements in every round, so a lie cannot add up over time. One that
-// is far from the truth is left out. One that is near is not: docs/security.md says what it costs.
+// is far from the truth is left out. One that is near is not: docs/developers/security.md says what it costs.
 package tide
 
 import (

@@ -30,7 +30,7 @@ type command struct {
 
 func main() {
 	var c command
-	kong.Parse(&c, kong.Name("scripts/compare"), kong.Description("Compare two versions of the mesh, cause by cause. See docs/lab.md."))
+	kong.Parse(&c, kong.Name("scripts/compare"), kong.Description("Compare two versions of the mesh, cause by cause. See docs/developers/lab.md."))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	err := c.run(ctx, os.Stdout, os.Stderr)
 	stop()

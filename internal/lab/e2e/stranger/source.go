@@ -21,7 +21,7 @@ import (
 
 var be = binary.BigEndian
 
-// The messages of docs/transport.md that a stranger has use for.
+// The messages of docs/developers/transport.md that a stranger has use for.
 const (
 	msgChallenge = 0x82
 	msgProof     = 0x83

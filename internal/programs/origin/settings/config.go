@@ -86,7 +86,7 @@ type Config struct {
 	// Trackers keep introducing viewers while the origin is away, and keep the broadcast's time for one that is rebooted. They are off because
 	// each needs a server. Turn them on for a crowd that arrives faster than the origin can admit it. journal/kick-off.md has that rate.
 	Trackers []string `toml:"trackers"`
-	// Sites and Providers keep more traffic off the internet: see docs/sites.md. They are empty because each needs a file of your own, and a site
+	// Sites and Providers keep more traffic off the internet: see docs/operators/sites.md. They are empty because each needs a file of your own, and a site
 	// with one public address needs neither. Set Providers for any large audience. journal/near-first.md has what it gains.
 	Sites     string `toml:"sites"`
 	Providers string `toml:"providers"`

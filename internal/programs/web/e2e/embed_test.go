@@ -24,7 +24,7 @@ import (
 // project is where `make test-embed` makes a fresh Vite project, with the package and testdata/site in it.
 const project = "../../../../bin/embed"
 
-// strictly serves a folder under the policy that docs/embedding.md gives, with nothing else allowed but the site's own styles.
+// strictly serves a folder under the policy that docs/developers/embedding.md gives, with nothing else allowed but the site's own styles.
 func strictly(o *origin, folder string) string {
 	policy := "default-src 'none'; style-src 'self'; img-src 'self' data:; require-trusted-types-for 'script'; trusted-types layermesh; " +
 		"script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; media-src blob:; connect-src 'self' " + o.link.Socket(0)

@@ -18,7 +18,7 @@ import (
 
 // guideConfig returns what the guide gives for nginx, before two relays.
 func guideConfig(a, b, own string) string {
-	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../../docs/relays.md"))), "```nginx")
+	_, config, _ := strings.Cut(string(must(os.ReadFile("../../../../docs/operators/relays.md"))), "```nginx")
 	config, _, _ = strings.Cut(config, "```")
 	return strings.NewReplacer("/var/cache/nginx/hls", "cache", "relay1.example.org:443", a, "relay2.example.org:443", b,
 		"server {", "server { listen "+own+";").Replace(config)

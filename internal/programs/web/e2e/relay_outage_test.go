@@ -131,7 +131,7 @@ func TestRelayFreezesAndTheOriginDiesUnderTelevisionsBehindACache(t *testing.T) 
 	playOn("after an outage of the origin")
 }
 
-// A limit of that player, which keeps only the last three of the segments that are new: see docs/relays.md.
+// A limit of that player, which keeps only the last three of the segments that are new: see docs/operators/relays.md.
 func TestRelayCannotKeepChromiumsOwnPlayerGoingThroughAStallThatHLSJSOutlasts(t *testing.T) {
 	o, r := loneRelay(t)
 	own, other := newTelevision(t, o.link.HLS(), true), newTelevision(t, o.link.HLS(), false)

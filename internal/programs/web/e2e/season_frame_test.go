@@ -47,7 +47,7 @@ type season struct {
 	fed map[uint32][][]byte // the layers of each segment that was acknowledged
 }
 
-// newSeason sets up the servers, as docs/group.md says.
+// newSeason sets up the servers, as docs/operators/group.md says.
 func newSeason(t *testing.T) *season {
 	s := &season{T: t, relay: newAddress(), tabs: map[string]tab{}, fed: map[uint32][][]byte{}}
 	addresses := []string{newAddress(), newAddress(), newAddress()}

@@ -1,4 +1,4 @@
-// Tells the site of a segment's timed data, each piece as its picture is shown. docs/timed-data.md gives the format.
+// Tells the site of a segment's timed data, each piece as its picture is shown. docs/developers/timed-data.md gives the format.
 
 import { Latecomer } from "./breaks.js";
 import { messages } from "./cmaf.js";

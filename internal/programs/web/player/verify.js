@@ -1,7 +1,7 @@
 // The checks of a manifest and of the time, for the segments that are played before there is a peer.
 //
 // This is the only logic that is written twice. Go's is in core/stream and core/peer/clock, and both are held to
-// ../testdata/vectors.json. docs/protocol.md gives the bytes. Times are in ms.
+// ../testdata/vectors.json. docs/developers/protocol.md gives the bytes. Times are in ms.
 
 // Each version has so many bytes before its extras.
 /** @type {Record<number, number>} */
