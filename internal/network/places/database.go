@@ -54,6 +54,9 @@ func openDatabase(path string) (*database, error) {
 	if err != nil {
 		return nil, fmt.Errorf("it is not a whole .mmdb file; unpack the download, and give the file that ends in .mmdb (%w)", err)
 	}
+	if err := verify(reader); err != nil {
+		return nil, fmt.Errorf("it is damaged; download it again (%w)", err)
+	}
 	seen := 0
 	for r := range reader.Networks() {
 		if providerIn(r) != 0 {
@@ -63,6 +66,13 @@ func openDatabase(path string) (*database, error) {
 		}
 	}
 	return nil, fmt.Errorf("it is of the type %q, which names no providers; use one of autonomous systems, such as GeoLite2-ASN.mmdb", reader.Metadata.DatabaseType)
+}
+
+// verify checks the whole structure. The format has no checksum, so damage that leaves a valid number or pointer passes.
+func verify(reader *maxminddb.Reader) error {
+	// The library insists on a description, which the format does not, and some publishers give none.
+	reader.Metadata.Description = map[string]string{"en": "providers"}
+	return reader.Verify()
 }
 
 // find returns an address's provider, or 0.

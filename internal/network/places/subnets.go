@@ -201,6 +201,9 @@ func readSubnets(path string) (subnets, error) {
 		}
 	}
 	c, err := columnsOf(heading, rows[first])
+	if err == nil && c.mask < 0 {
+		c.mask, err = unnamedMasks(c, heading, rows[first:])
+	}
 	s, lines := subnets{sites: map[netip.Prefix]uint64{}}, map[netip.Prefix]int{}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if !rows[i].isRemark(c, heading) {
