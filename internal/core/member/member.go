@@ -76,7 +76,7 @@ func (m *Member) Announce(now mesh.Time, seg stream.Segment) {
 	m.Seeder.SetAudience(m.Tracker.Census(now).Audience)
 	if m.newest == nil || seg.Seq >= m.newest.Seq {
 		m.newest = seg.Manifest
-		m.Tracker.Announce(seg.Mark())
+		m.Tracker.Announce(seg.Mark(), seg.Jumped())
 		m.tell(m.manifest(), m.lone...)
 		m.steer(now)
 	}

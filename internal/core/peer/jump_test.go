@@ -9,7 +9,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 )
 
 // An origin that is back at once, on an old copy of its disk, passes over numbers (journal/one-rule-for-signing.md).
@@ -161,15 +160,8 @@ func TestATrackersWordOfAJumpWithMoreNumbersThanDeadlinesSkipsNone(t *testing.T)
 	}
 }
 
-// Known issue jump-1 (time): If a restored origin's numbers jump by just one for each deadline, a tracker's word looks the same
-// as after any outage. A viewer that hears it before any manifest reports the numbers between as skips, one for each deadline.
-// By calculation, that takes a broadcast that had run for under about 13 minutes since its start or last jump, with no pause.
-// To mend it, trackers must be told of the jump, and pass it on.
-
 func TestATrackersWordOfAJumpWithANumberForEachDeadlineSkipsNone(t *testing.T) {
-	if known.Bug(t, "jump-1", `it skipped the unused`) {
-		return
-	}
+	t.Parallel()
 	if skips := skipsOfAJumpHeardOf(t, 0); len(skips) > 0 {
 		t.Errorf("it skipped the unused %v", skips)
 	}

@@ -197,7 +197,7 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Contacts: v.contacts()})
+		v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Jumped: v.live().Jumped(), Contacts: v.contacts()})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {

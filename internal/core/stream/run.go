@@ -54,9 +54,14 @@ func (h Heading) After(last Heading, c Contents) Heading {
 	return h
 }
 
-// Jumped reports whether the segment's run began with a jump in the numbers. An origin that has lost count of
+// Jumped returns the first number of the segment's run if that began with a jump in the numbers, or else 0. An origin that has lost count of
 // its breaks takes every number so far for one, so the count is then the run's first number, which it never is otherwise.
-func (h Heading) Jumped() bool { return h.Run.Count > 0 && h.Breaks == h.Seq-h.Run.Count+1 }
+func (h Heading) Jumped() uint32 {
+	if h.Run.Count == 0 || h.Breaks != h.Seq-h.Run.Count+1 {
+		return 0
+	}
+	return h.Breaks
+}
 
 // Length returns how long the segment's video lasts.
 func (h Heading) Length() time.Duration {

@@ -61,8 +61,20 @@ func TestAnIntroductionNamesTheOriginsNewestSegmentWhateverViewersSay(t *testing
 		t.Errorf("before the broadcast it named %+v", m.Newest)
 	}
 	newest := d.show.Segment(d.show.First).Mark()
-	if d.Announce(newest); d.hello(bob, wire.Hello{}).Newest != newest {
+	if d.Announce(newest, 0); d.hello(bob, wire.Hello{}).Newest != newest {
 		t.Errorf("it did not name %+v", newest)
+	}
+}
+
+func TestAnIntroductionTellsOfTheLastJumpAndIsNoLongerForIt(t *testing.T) {
+	d := newFixture(t, 0)
+	for i := range mesh.Addr(50) {
+		d.hello(ann+i, wire.Hello{Upload: mesh.Mbps})
+	}
+	d.Announce(stream.Mark{Seq: 300}, 300)
+	d.Announce(stream.Mark{Seq: 301}, 0) // a later run, whose manifests do not show it
+	if m := d.hello(ann, wire.Hello{}); m.Jumped != 300 || len(m.Contacts) != wire.MaxContacts-1 {
+		t.Errorf("it told of a jump to %d, with %d contacts", m.Jumped, len(m.Contacts))
 	}
 }
 

@@ -31,6 +31,32 @@ func fields(msg []byte) (rest []byte, ok bool) {
 	return msg[2+int(msg[1]):], true
 }
 
+// addition returns the number in a message's addition of some kind, or 0 if it has none.
+func addition(msg []byte, kind byte) uint32 {
+	rest, ok := fields(msg)
+	if !ok || msg[0]&additionsFlag == 0 {
+		return 0
+	}
+	for r := (reader{rest: msg[2 : len(msg)-len(rest)]}); r.more(); {
+		k, n := r.u8(), r.uvarint()
+		if n > uint64(len(r.rest)) {
+			break
+		}
+		if value := r.take(int(n)); k == kind && n == 4 {
+			return be.Uint32(value)
+		}
+	}
+	return 0
+}
+
+// beginWith starts a message that has one addition, unless its number is 0.
+func beginWith(b []byte, message Kind, kind byte, number uint32) []byte {
+	if number == 0 {
+		return message.Append(b)
+	}
+	return be.AppendUint32(append(b, byte(message)|additionsFlag, 1+1+4, kind, 4), number)
+}
+
 // Plain returns a message, of the mesh or of its transport, without its additions. It is empty if the message ends within those.
 func Plain(msg []byte) []byte {
 	if len(msg) == 0 || msg[0]&additionsFlag == 0 {

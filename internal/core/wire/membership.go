@@ -182,9 +182,16 @@ type Introduction struct {
 	Floor    int           // the lowest rank that it counts, for viewers to remind it of after a restart
 	Ward     int           // that the viewer's source is in
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
+	Jumped   uint32        // the first number after the origin's last jump, or 0. It is an addition, and takes the room of one contact
 	Contacts []mesh.Addr
 	Where    Whereabouts
 }
+
+// jumpAddition is the kind of the addition that has Jumped.
+const jumpAddition = 1
+
+// Room returns how many contacts it can have, and be no longer than a Hello.
+func (m *Introduction) Room() int { return m.Where.Room() - int(flagByte(m.Jumped != 0)) }
 
 // Wards is how many parts the sources are put in, by a keyed hash, so that a capped CDN can be shared among them.
 const Wards = 64
@@ -206,7 +213,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
-	b = appendInstant(be.AppendUint32(be.AppendUint64(append(b, byte(KindIntroduction)), m.Nonce), m.Clock), m.Time)
+	b = appendInstant(be.AppendUint32(be.AppendUint64(beginWith(b, KindIntroduction, jumpAddition, m.Jumped), m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
 	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor)|promptBit*flagByte(m.Prompt))
 	return m.Where.append(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
@@ -224,5 +231,8 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	r.require(m.Floor <= Ranks)
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Where, m.Contacts = r.whereabouts(m.Contacts)
+	if !r.bad {
+		m.Jumped = addition(f.Head, jumpAddition)
+	}
 	return r.end()
 }

@@ -61,6 +61,7 @@ var (
 		&wire.Hello{First: true, Seeded: true, Stranded: true, Parent: math.MaxUint64, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1},
 		&wire.Introduction{Time: script.Start, ComeBack: time.Hour, OnPanel: true, Floor: wire.Ranks, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Contacts: everyone},
 		&wire.Introduction{Contacts: everyone[3:], Where: wire.Whereabouts{Site: 1, Provider: math.MaxUint64, Mate: 3}}, &wire.Introduction{Where: wire.Whereabouts{Provider: 2}},
+		&wire.Introduction{Jumped: 300, Contacts: everyone[1:]},
 		&wire.Hello{First: true, Circle: wire.CircleOf(126), Follows: true}, &wire.Contacts{Far: everyone}, &wire.Badge{Tag: math.MaxUint32, Answer: true},
 		&wire.Mate{}, &wire.Mate{Word: wire.Beat, Tag: 1, Shares: true, Lead: wire.Lead{Addr: 2, Since: 3, Fit: true, Count: 4, Layers: stream.MaxLayers, Had: 5}, Named: everyone[:wire.MaxNamed]},
 		&wire.Credential{Key: [32]byte{1}, Signature: [64]byte{63: 2}},

@@ -56,6 +56,7 @@ type process struct {
 	joined mesh.Time               // when it last had a majority
 	shelf  shelf
 	newest stream.Mark
+	jumped uint32      // the first number after the last jump
 	called []mesh.Addr // the lone trackers
 	led    bool        // after the ledger's last call
 	listed bool        // the list of servers has been posted, or it has asked for that
@@ -300,7 +301,7 @@ func (p *process) Announce(seg stream.Segment) {
 		seg = p.env.verifier.add(seg)
 		p.core.Announce(clock, seg)
 		if seg.Seq >= p.newest.Seq {
-			p.newest = seg.Mark()
+			p.newest, p.jumped = seg.Mark(), max(p.jumped, seg.Jumped())
 			p.pingTrackers()
 		}
 		p.shelf.add(seg)

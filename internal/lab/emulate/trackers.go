@@ -58,7 +58,7 @@ func (p *process) callTrackers() {
 
 func (p *process) pingTrackers() {
 	for _, to := range p.called {
-		p.link.Ping(to, transport.Ping{Newest: p.newest, Clock: p.clockName()})
+		p.link.Ping(to, transport.Ping{Newest: p.newest, Jumped: p.jumped, Clock: p.clockName()})
 	}
 }
 

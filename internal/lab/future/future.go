@@ -24,7 +24,7 @@ const (
 )
 
 var (
-	addition = []byte("\x01\x04soon")
+	addition = []byte("\x7f\x04soon")
 
 	// versioned has the kinds whose second byte is the version.
 	versioned = []byte{byte(wire.KindSubscribe), byte(wire.KindInvite), byte(wire.KindHello), challenge, proof}
@@ -55,6 +55,10 @@ func Message(today []byte) []byte {
 		}
 		msg = append(wire.AppendPiggyback(nil, rider), Message(rest.Head)...)
 	}
+	added := addition
+	if msg[0]&additionsFlag != 0 {
+		added, msg = slices.Concat(addition, msg[2:2+int(msg[1])]), wire.Plain(msg)
+	}
 	if slices.Contains(versioned, msg[0]) {
 		msg[1] = wire.Version + 1
 	}
@@ -66,7 +70,7 @@ func Message(today []byte) []byte {
 	if wire.KindOf(f) == wire.KindHello {
 		msg = append(msg, make([]byte, 8)...) // its Introductions are longer
 	}
-	return slices.Concat([]byte{msg[0] | additionsFlag, byte(len(addition))}, addition, msg[1:])
+	return slices.Concat([]byte{msg[0] | additionsFlag, byte(len(added))}, added, msg[1:])
 }
 
 // Ridden is [Message] for one between neighbours. If it has no piggyback, it is given one of an unknown kind.

@@ -19,9 +19,9 @@ const (
 	// mostOrigins is a large group, and the sockets that its members' last lives have left open.
 	mostOrigins = 16
 
-	// An origin's ping has its time, a flag, and a segment's number and due time. Its pongs carry
+	// An origin's ping has its time, a segment's number and due time, a flag, and its last jump. Its pongs carry
 	// the tracker's clock, and its later pings give that back, with the name of its own.
-	originPingLen = pingLen + 1
+	originPingLen = pingLen + 1 + 4
 	timedPingLen  = originPingLen + 8 + 4
 	originPongLen = 1 + 8
 )
@@ -30,15 +30,16 @@ const (
 type Ping struct {
 	Time   mesh.Time
 	Newest stream.Mark
+	Jumped uint32 // the first number after its last jump, or 0
 	// Since is the earliest that this can have been on the tracker's clock. It is 0
 	// in the first pings on a socket, which may be from an origin on another clock.
 	Since mesh.Time
 	Clock uint32 // the name of the origin's, if Since is set
 }
 
-// Announce tells the lone trackers at once of the origin's newest segment.
-func (e *Endpoint) Announce(now mesh.Time, newest stream.Mark) {
-	e.newest = newest
+// Announce tells the lone trackers at once of the origin's newest segment, and its last jump.
+func (e *Endpoint) Announce(now mesh.Time, newest stream.Mark, jumped uint32) {
+	e.newest, e.jumped = newest, jumped
 	e.pingAll(now)
 }
 
@@ -65,7 +66,7 @@ func (l *line) originsNews(now mesh.Time, ping []byte) []byte {
 	if l.e.withdrawn {
 		serving = 0
 	}
-	if ping = append(ping, serving); l.timed {
+	if ping = be.AppendUint32(append(ping, serving), l.e.jumped); l.timed {
 		ping = be.AppendUint32(be.AppendUint64(ping, uint64(now+l.ahead)), l.e.site.loop.ClockName())
 	}
 	l.pace.pinged(now)
@@ -172,6 +173,7 @@ func (sb *SignalServer) admitOrigin(now mesh.Time, v *visitor) {
 func (sb *SignalServer) originPinged(now mesh.Time, v *visitor, msg []byte) {
 	send(v.pipe, be.AppendUint64([]byte{msgPong}, uint64(now)))
 	p := Ping{Time: mesh.Time(be.Uint64(msg[1:])), Newest: stream.Mark{Seq: be.Uint32(msg[9:]), Due: mesh.Time(be.Uint64(msg[13:]))}}
+	p.Jumped = be.Uint32(msg[pingLen+1:])
 	if len(msg) == timedPingLen {
 		p.Since, p.Clock = min(mesh.Time(be.Uint64(msg[originPingLen:])), now), be.Uint32(msg[originPingLen+8:])
 	}

@@ -14,7 +14,7 @@ func TestTrackersAreToldOfEachSegmentAtOnce(t *testing.T) {
 	r.site.loop.Do(func(now mesh.Time) {
 		r.lines[0].pipe, r.lines[0].ready = socket, true
 		for seq := range uint32(3) { // with no pong between them
-			r.Announce(now, stream.Mark{Seq: seq, Due: now})
+			r.Announce(now, stream.Mark{Seq: seq, Due: now}, 0)
 			if n := len(socket.sent); n == 0 || socket.sent[n-1][0] != msgPing || be.Uint32(socket.sent[n-1][9:]) != seq {
 				t.Errorf("after segment %d, the tracker has been sent %x", seq, socket.sent)
 			}

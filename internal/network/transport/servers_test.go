@@ -88,7 +88,7 @@ func TestALoneTrackerSpreadsOffersOverTheOriginsThatCanFeedAChild(t *testing.T) 
 	public, key, _ := ed25519.GenerateKey(nil)
 	r := newRigFor(t, streamlink.Link{Stream: stream.Identity{Key: public}, Trackers: []string{"http://a"}})
 	ping := func(p *pipe, newest uint32, serving byte) *pipe {
-		p.Message(Control, slices.Concat([]byte{msgPing, 8: 0}, be.AppendUint32(nil, newest), make([]byte, 8), []byte{serving}))
+		p.Message(Control, slices.Concat([]byte{msgPing, 8: 0}, be.AppendUint32(nil, newest), make([]byte, 8), []byte{serving, 0, 0, 0, 0}))
 		return p
 	}
 	origin := func(newest uint32, serving byte) *pipe {

@@ -55,7 +55,13 @@ func testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 	t.Cleanup(apart.Load().Close)
 	must(origin.put(t, 0))
 	newest := must(origin.put(t, 1)).Seq
+	awaitEachTracker(t, origin, "the newest segment, the clock, and a seat", func(m wire.Introduction) bool {
+		return m.Newest.Seq == newest && m.OnPanel && m.Clock == origin.seat.Status().Format.Clock
+	})
+}
 
+// awaitEachTracker asks each until its answer will do.
+func awaitEachTracker(t *testing.T, origin running, want string, willDo func(wire.Introduction) bool) {
 	stack, loop, named := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})), node.NewLoop(), caller{}
 	defer stack.Close()
 	defer loop.Stop()
@@ -67,9 +73,9 @@ func testEveryTrackerNamesTheClockAndTheNewestSegmentAndKnowsThePanel(t *testing
 	defer loop.Do(func(mesh.Time) { endpoint.Close() })
 	hello := wire.Hello{Stream: origin.Link().Stream.Tag()}
 	for i := range origin.Link().Trackers {
-		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); got.Newest.Seq != newest || !got.OnPanel || got.Clock != origin.seat.Status().Format.Clock; time.Sleep(200 * time.Millisecond) {
+		for deadline, got := time.Now().Add(time.Minute), (wire.Introduction{}); !willDo(got); time.Sleep(200 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("tracker %d says %+v; want segment %d, the clock, and a seat", i, got, newest)
+				t.Fatalf("tracker %d says %+v; want %s", i, got, want)
 			}
 			loop.Do(func(mesh.Time) {
 				got = named[mesh.Tracker(i)]
@@ -108,9 +114,12 @@ func testATrackerIsAWitnessForABlankDisk(t *testing.T) {
 	used := handInRun(t, first, "a", 0, 25)[24].Seq
 	first.stop()
 	cfg.Data = t.TempDir()
-	if got := handInRun(t, start(t, cfg, false).found(t).released(t), "b", 0, 1)[0].Seq; got <= used {
+	second := start(t, cfg, false).found(t).released(t)
+	got := handInRun(t, second, "b", 0, 1)[0].Seq
+	if got <= used {
 		t.Fatalf("%d numbers had been used, and the blank disk went on with %d", used, got)
 	}
+	awaitEachTracker(t, second, "word of the jump", func(m wire.Introduction) bool { return m.Jumped == got })
 }
 
 func TestOneOfTwoOriginsStopsAndSaysWhy(t *testing.T) {

@@ -168,7 +168,7 @@ func (o *origin) setServing(now mesh.Time, serving bool) {
 
 func (o *origin) announce(now mesh.Time, seg stream.Segment) {
 	o.Announce(now, seg)
-	o.endpoint.Announce(now, seg.Mark())
+	o.endpoint.Announce(now, seg.Mark(), 0)
 }
 
 func (o *origin) post(now mesh.Time, b stream.Bulletin) {

@@ -39,7 +39,9 @@ func (p *Parent) take(now mesh.Time, r request, body []byte) verdict {
 			return wrong
 		}
 		p.Clock.ObserveRange(r.from.voter, r.at, now, t.Clock, t.Earliest, t.Latest)
-		p.Timetable.Hear(now, t.Newest)
+		if !p.Window.IsOpen() { // otherwise it waits for the manifest, which shows whether the numbers have jumped
+			p.Timetable.Hear(now, t.Newest)
+		}
 		return p.takeNews(now, r.from, t.News)
 	}
 	return p.takeBlocks(r, body)

@@ -149,8 +149,8 @@ func (g *presence) follow(news keeper.Signed, st ledger.Status, ahead time.Durat
 		g.advise(now, st.Format)
 		if st.Last != g.last {
 			g.last = st.Last
-			g.Tracker.Announce(st.Last)
-			g.endpoint.Announce(now, st.Last)
+			g.Tracker.Announce(st.Last, st.Jumped)
+			g.endpoint.Announce(now, st.Last, st.Jumped)
 		}
 		for _, n := range news.Notices {
 			g.Notify(now, n)

@@ -48,7 +48,7 @@ func New(now mesh.Time, cfg tracker.Config, net Network, rng *rand.Rand) *Tracke
 
 // Ping takes one from an origin that can feed a child.
 func (t *Tracker) Ping(now mesh.Time, p transport.Ping) {
-	if t.Announce(p.Newest); p.Since == 0 {
+	if t.Announce(p.Newest, p.Jumped); p.Since == 0 {
 		t.timed = false
 		return
 	}
