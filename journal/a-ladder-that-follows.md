@@ -98,3 +98,42 @@ Nobody skipped a segment. In the first run, seven of the eleven who had the top 
 [A second entry](a-ladder-that-holds-still.md) changes how it falls, when it rises, and when it has a middle. It says what is left.
 
 The first figures at 2,500 viewers were of 7ab7b9f6, in the history. It also has a cap for phones that was not kept.
+
+## The rules in full
+
+These are the rules of release 0.5. [The manual](../docs/operators/ladder.md) has what an operator needs of them.
+
+| when | the ladder |
+| --- | --- |
+| the viewers' uploads can no longer carry it | comes down within about six seconds, or a dozen in a small audience with standalone trackers. If the supply is still falling, it allows for that. |
+| they can carry more | rises by at most 15% at a time, with at least ten seconds between steps, until it uses 93% of the supply. The last step waits until that has been steady for 40 s. |
+| a fifth of the viewers could take more than the base, but not the top | gains a middle rendition of 500 to 1,400 kbit/s, or comes down to fit them, whichever gives the better picture |
+| there is room for 3,850 kbit/s in all, and about 6% could not take the top | gains a middle rendition of at least 700, and keeps a top of at least 2,500 |
+| it has come down to fit narrow downloads, and the supply is back | rises past them, so they may have only the base for a step or two, until there is room for a middle rendition |
+| a rise turns out to be too much | goes back, and waits two minutes before it tries again. The wait doubles each time, up to 16 minutes. |
+| the mesh cannot carry even 1.3 Mbps | keeps a top of about 870 kbit/s, which only some viewers get |
+| the CDN may send every viewer the top (`cdn_fill = "all"`) | rises to the limit, or as far as `cdn_mbps` pays for |
+| nobody is watching | rises to the limit, for the archive's sake |
+| the origin has just started, the feed has just come back, or no viewer is reporting | holds |
+
+It is never more than two thirds of a member's upload. Relays count through the upload that they add to the mesh. Televisions, and viewers who have no neighbours, have no say in the supply.
+
+The aim is the best **geometric mean** picture, by which doubling one viewer's bitrate makes up for halving another's. So where upload is scarce, a few narrow downloads are left with the base,
+though a fixed ladder of three would give them more. A viewer's own cap counts as a narrow download, and so does the default on mobile data.
+From about a seventh of the audience up, each viewer who is left with the base counts several times over.
+Fix the rates if those viewers matter more to you than the rest.
+
+### How it knows
+
+Each viewer on the census's panel reports the supply and the tide, and its own download if that has kept it from the top. This is three bytes in a message
+that it sends anyway, so the cost does not grow with the audience. In an audience of up to 150, viewers also report a fall in the supply at once. Every member of a group has the whole census, and advises from the rates of the newest segment.
+So a change of leader or of encoder needs no hand-over, and nothing is kept on disk.
+
+Viewers can lie, and a machine can make viewers up. These bounds hold:
+
+- Whatever is said, the base does not change, the top is at least 400 kbit/s, the total is within the limit, and it rises no faster than above.
+- The supply and the tide are medians. Liars who have under a third of the say cannot move them more than 1% beyond what some honest viewer reports, however they time their reports.
+- One public address has the say of one viewer, or of a twentieth of all the addresses if that is more. A viewer has none for its first 12 s.
+- False reports of narrow downloads count as true ones would. A tenth of the say can lower the top by at most 22%. They can raise it by a ninth, and it comes back if the tide does not cover that.
+
+Lies that viewers tell each other lower the tide itself, as the security page describes, and the ladder then follows it down.

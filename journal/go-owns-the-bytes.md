@@ -100,3 +100,41 @@ The estimate had been 900 lines fewer. The guessing did go, but speaking five pr
 - Live DASH that is opened again is joined wherever ffmpeg joins it, so may repeat. To keep the last time across openings would leave a packager whose clock had begun again off air for good.
 - If only the sound's clock jumps, the sound is lost until the two agree again. The log and the dashboard say that there is none.
 - The tests' senders are ffmpeg and gortmplib, and their camera is gortsplib's server. OBS itself, real cameras, capture cards and multicast have not been tried.
+
+## The rules in full
+
+These are the rules of release 0.5. [The manual](../docs/operators/video.md) has what an operator needs of them.
+
+### Live or on demand
+
+After an interruption, a live feed resumes from the present, but an on-demand video must resume where it stopped. An HLS playlist says which kind it is. For anything else on the web, the encoder decides from the server's response:
+
+| the response | the encoder treats it as |
+| --- | --- |
+| has no length | live |
+| supports range requests, or has a length and either a date or an `ETag` | on demand |
+| has a length and nothing more | unknown: it stops, and asks for `--live` or `--film` |
+
+### When something goes wrong
+
+| problem | what the encoder does |
+| --- | --- |
+| A live feed drops, or sends no frame for 4 s. | It logs an error and waits for the feed. After a stall, it drops about a second of stale video. Viewers see that the broadcast is off air, and resume by themselves. |
+| A source sends no first frame for 30 s, or a live playlist has run dry for two segments and 4 s. | It disconnects, and then connects or listens again. It plays an HLS playlist to the last frame, and continues from the next segment. If a live playlist is by then over 10 s and six segments ahead, it skips to the present with a warning, unless the playlist comes in bursts, as from a cache. |
+| A sender connects, but sends nothing for 6 s. | It disconnects that sender. The real sender never has to wait. |
+| The codec, header or track changes. | It starts another decoder, and stays on air. This works in MPEG-TS, RTMP, FLV, HLS and live DASH. |
+| The audio starts late, stops or cannot be decoded. | It continues with the video, and warns after 4 s of silence. The audio is heard as soon as it arrives. |
+| The timestamps jump back, or forward by over 10 s (0.8 s in a playlist). | It continues without a gap. A silent still image that lasts longer than that is therefore cut short. |
+| Only the audio's timestamps jump, or only the video's, by over 2 s. | In MPEG-TS, RTMP, FLV and playlists, it waits a second for the other's to follow, and then puts the two back in sync. In MP4 segments or a separate audio playlist, it believes a forward jump that could be a gap, of up to five minutes. |
+| A few frames or audio packets have wrong timestamps. | It drops only those. |
+| A playlist or one of its segments cannot be fetched. | It tries again, and tries any backup. It logs each segment that it leaves out. |
+| The download of an on-demand video is interrupted. | It resumes from the same byte when the server is back. A holding page counts as an outage. |
+| The input cannot be used. | It logs the cause. It exits for a file, or for a device or pipe that has not yet worked. On the network it keeps waiting, so that a stranger's packet cannot end a broadcast. |
+| The audio decoder of a live feed is killed, or hangs for 4 s. | It starts another. The video continues meanwhile. |
+| The video decoder of a live feed hangs. | It opens the feed again. For MPEG-TS or FLV on standard input, it starts another decoder after 10 s. |
+| A decoder of a file or on-demand video is killed, or gives nothing for 30 s. | It logs an error, decodes the video again from the start, and resumes at the same frame. That can take minutes late in a long video. |
+| Another encoder begins the match with other layers. | With no `--layers-kbps`, it opens its feed again, and makes those. Otherwise it exits. |
+| An encoding ffmpeg is killed, or hangs for 10 s. | It logs an error, and restarts its ffmpeg processes. A file or on-demand video resumes after the last segment that went out. |
+| The encoder is busy over 90% of the time. | It changes to a quicker preset. If it cannot, it warns every ten segments. |
+| The encoder falls 2 s behind live. | It drops a second of video, and logs an error each time. A file or on-demand video waits instead. |
+| The origin is down or cannot keep up. | It keeps each segment for as long as viewers could still play it, and tells the origin how many it dropped. |

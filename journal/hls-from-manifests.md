@@ -87,3 +87,22 @@ Serving costs about what it did. A relay with one core, TLS and packets of 1,500
 | this | 1,539, 1,714, 1,655 |
 
 The ranges overlap, although each segment takes one request where it took two. A variant's playlist is 1,151 bytes, or 232 gzipped.
+
+## Each tag
+
+These are the rules of release 0.5. [The manual](../docs/operators/relays.md#televisions) has what an operator needs of them.
+
+| in a playlist | meaning |
+| --- | --- |
+| The segments | The last 12 s, and at least six segments. Each is listed a quarter of a second after it is due in the mesh. Those of a group are listed as one, when the last is due, so that each begins with a key frame. |
+| `EXT-X-MEDIA-SEQUENCE` | A count of what has been listed. Numbers that are empty or were skipped after an outage are not listed. |
+| `EXT-X-ENDLIST` | The end of a match. The next match has new playlists at the same URLs. Until then, the master playlist returns `503`. |
+| `EXT-X-DATERANGE` | The feed's timed data. |
+| `EXT-X-DISCONTINUITY`, and its sequence | A pause, an outage, a change of encoder, a group that was cut short, or a change between frame rates such as 60 and 59.94. |
+| `EXT-X-PROGRAM-DATE-TIME` | The due time of the first segment after the last discontinuity, plus the durations since. |
+| `EXT-X-MEDIA` | The broadcast's commentaries and subtitles, as they are when the player starts. |
+| Captions | CC1 and CC3 are always declared, even if the feed has none. |
+
+Playlists are gzipped for clients that accept it. A page on any site may read them and the segments, with any request headers. Timestamps and continuity counters continue from one segment to the next, even across variants. The master playlist takes `AVERAGE-BANDWIDTH` from the ladder. `BANDWIDTH` is 1.35 times that, or the highest rate that the relay has seen if that is more. It omits the size and frame rate of any rendition that the relay has never received. If the ladder changes in a match, every variant goes on at its URL. One whose rendition has gone carries the rendition below it, and is not offered to new players.
+
+A relay that missed the last segments before a pause or a match's end fetches their base from the archive. If it is not listed, or there is no rewind, it cannot. It then sends a cache to another relay, and after 12 s it ends the match with blanks in their place.

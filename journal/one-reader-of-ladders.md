@@ -1,7 +1,7 @@
 # One reader of ladders
 
 **Decided.** `video/playlist` opens a ladder, chooses from it and follows its tracks, for both encoding and passthrough. A follower holds a *track*, which is known by what it is, and not an address.
-Whatever goes wrong at one address, it looks at the track's others, and takes one only when it can say where its place is there. [The guide](../docs/operators/playlists.md) has the rules.
+Whatever goes wrong at one address, it looks at the track's others, and takes one only when it can say where its place is there. [The guide](../docs/operators/passthrough.md#reading-a-playlist) has the rules.
 
 ## The problem
 
@@ -60,3 +60,67 @@ Three more came from reading the code, and were then shown by new streams:
 - A server that hangs is noticed after 3 s. With segments of 1 s that is more than a broadcast has in hand, so it pauses, though it loses nothing.
 - A list that is overdue has its master read every 1 to 5 s, which on some servers opens a session each time.
 - In a real run with MPEG-TS, a lesser variant of another size stood in for 10 s. One picture was lost at each change. With MP4, none was.
+
+## The rules in full
+
+These are the rules of release 0.5. [The manual](../docs/operators/passthrough.md#reading-a-playlist) has what an operator needs of them.
+
+### Where it starts
+
+A finished playlist is played whole. A live one is joined three segments from its end, whatever its `EXT-X-START` says.
+
+Unless `Last-Modified` shows that a live playlist has just been written, the encoder first waits for it to grow, so it never plays what a stopped packager has left. With `--live`, it does the same for a finished playlist. If the playlist is not there yet, the encoder logs the cause and waits.
+
+### Which variant
+
+Encoding takes the SDR variant with the highest `SCORE`, or else the highest `BANDWIDTH`. It takes HDR only if there is nothing else, and warns that the colours will be wrong. To choose another variant, give its own URL. Passthrough takes several.
+
+Audio-only and I-frame variants are passed over. The audio is the rendition with `DEFAULT=YES`, or else the first with `AUTOSELECT=YES`, or else the first. Audio description comes last. `--sound-track` chooses another.
+
+### Tags
+
+| tag | what the encoder does |
+| --- | --- |
+| `EXT-X-DEFINE` | It replaces variables from `VALUE`, `IMPORT` and `QUERYPARAM`. A URL that needs an undefined one is refused. |
+| `EXT-X-MAP`, `EXT-X-BYTERANGE` | The header can change at any segment. The server need not support ranges. A live list of ranges may keep `EXT-X-MEDIA-SEQUENCE` at 0 as it slides, as ffmpeg's does. |
+| `EXT-X-GAP` | It takes the segment from a backup, or else leaves it out with a warning. |
+| `EXT-X-PART`, `EXT-X-PRELOAD-HINT` | It reads only whole segments, so a low-latency playlist has the usual delay. |
+| `EXT-X-SKIP` | It never asks for a delta update, but reads one that a cache gives it. |
+| `EXT-X-DATERANGE` | It carries the range as timed data. |
+| `EXT-X-CONTENT-STEERING` | It starts on `PATHWAY-ID`, and uses the other pathways as backups. It does not ask the steering server. |
+| unknown tags and attributes | It ignores them. |
+
+These are **not carried**, and each is logged as a warning:
+
+- other camera angles and `EXT-X-SESSION-DATA`
+- each `EXT-X-CUE-OUT`, `EXT-X-CUE-IN`, `EXT-X-CUE`, `EXT-X-SCTE35`, `EXT-OATCLS-SCTE35` and `EXT-X-SPLICEPOINT-SCTE35`
+- date ranges in a playlist that has no `EXT-X-PROGRAM-DATE-TIME`, and any attribute that holds a `QUERYPARAM` variable
+- DASH's event streams
+
+### Backups and new URLs
+
+A variant is a backup if it has the `STABLE-VARIANT-ID` of an earlier one, or the same picture and a `BANDWIDTH` within 3%. An audio rendition is a backup of the same one in another group.
+
+The encoder tries the backups, and then reads the master playlist again, when:
+
+- a playlist or a segment fails twice in a row, as when a token, cookie or session expires
+- a playlist ends, or has not grown for one and a half target durations and half a second
+
+It finds its place in the other playlist by the segments' bytes. If those differ, it goes by `EXT-X-PROGRAM-DATE-TIME`, so give your playlists dates if a second encoder makes the backup. Without dates it goes by sequence numbers, or else waits for the new playlist to grow and goes by the clock. That can repeat or lose a segment or two, and the log says so. It stays on a backup until that fails in turn.
+
+If the best variant and its backups fail for 2 s, or the master playlist drops them, encoding takes the next best, and looks for the best again every 10 s.
+
+### When something goes wrong
+
+| problem | what the encoder does |
+| --- | --- |
+| A playlist cannot be fetched, or is empty, or is an error page with status 200. | It warns, and waits. Segments that have expired by then are counted in another warning. |
+| A live segment cannot be fetched, or is empty, an error page, or wrongly encrypted. | It tries at least four times, until the segment is 2.5 target durations old (1.5 for a 404 or 410). A target duration counts as at least 1.5 s here. It then leaves the segment out with a warning, but only if it can fetch a later one. |
+| The same, in a finished playlist. | It tries 60 times, or four for a 404 or 410. |
+| A segment ends inside an MPEG-TS packet or an MP4 box. | It tries again likewise, and then plays what there is, with a warning. |
+| A server sends nothing for a target duration and 1 s, or for 3 s if that is more. | It asks again, and waits twice as long, up to 20 s. |
+| A server sends `Retry-After`. | It waits that long, up to 30 s. A 429 pauses every request to that host. Any other status pauses only that URL. |
+| A cache serves an old copy of a playlist. | It ignores the copy, asks with `Cache-Control: no-cache`, and warns if that lasts. |
+| A packager restarts. | It follows the new playlist, with a warning. It tells that from an old copy by `Last-Modified`, `EXT-X-PROGRAM-DATE-TIME` and the segments' bytes, and less surely without dates. |
+
+A segment is known by its sequence number, so its name can hold a token that changes. The encoder follows redirects and keeps cookies. Like a player, it does not copy the master playlist's query to other URLs unless `EXT-X-DEFINE` says so.

@@ -51,3 +51,17 @@ That is four to six times ffmpeg's copy, and a hundredth of encoding. It include
 ## Not done
 
 HE-AAC is refused, for want of an encoder to test it with. No packager but ffmpeg's was tried.
+
+## What it does at each fault
+
+These are the rules of release 0.5. [The manual](../docs/operators/passthrough.md#passthrough) has what an operator needs of them.
+
+| problem | what the encoder does |
+| --- | --- |
+| The timestamps jump, for example at an advertisement. | It continues without a gap. If that cuts a segment short, it holds the last frame in silence until the segment ends. |
+| A segment does not begin with a keyframe. | It drops video until the next keyframe, and logs an error. It exits after five such segments in a row. |
+| An upper rendition is missing, or over 2 s late. | It substitutes the rendition below, and logs an error. |
+| The audio is missing, or changes format. | It substitutes silence, and logs an error. |
+| The audio drifts from the video by more than 50 ms and more than one frame. | It puts the audio back in sync. |
+| The base stops, or a live playlist ends. | It waits, and viewers see that the broadcast is off air. It resumes by itself, dropping the oldest video if much has piled up, unless the playlist comes in bursts. |
+| A rendition's playlist or segments fail. | It tries any backup, and reads the master playlist again. |

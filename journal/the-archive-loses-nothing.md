@@ -44,3 +44,16 @@ By then `archive_failing` has shown for as long as the last gigabyte took to fil
 - At first, the archive stopped with 1 GB free, and left that to the ledger's backlog. That saved no room, and caused [archive-21](bugs/archive-21.md) and [archive-22](bugs/archive-22.md). It now warns there.
 - An independent test objected that a broadcast with no programme is not recorded once titled matches fill the limit. Protecting its newest hours would let a test pattern delete matches, and the origin cannot tell the two apart. The order stands, and `archive_full` says so.
 - A wrong guess: on a drive with a flush of 150 ms, the feed was often late, and the archive's batches were blamed. Its rest was raised from three times a batch's length to fifteen, and the feed was still late. A trace showed that the dashboard's total was being synced every second. With that left out, eight runs side by side had 101 to 115 segments acknowledged, against 101 to 113 before the redesign. The ledger alone needs nearly all of that drive. The archive lost none, where it had lost 23 to 33.
+
+## The rules in full
+
+These are the rules of release 0.5. [The manual](../docs/operators/archive.md#disk-space) has what an operator needs of them.
+
+| free space | what happens |
+| --- | --- |
+| under 1 GB on the archive's disk | The dashboard shows `archive_failing`. You have about half an hour at 4 Mbps. |
+| under 128 MB there | The archive stops adding, and new video waits in the ledger. A member that restarts cannot copy what it has missed, so its `/healthz` answers `503` unless two others hold that. |
+| none on the ledger's disk | On Linux, the ledger uses room that it has reserved: 32 MB, plus `history_s` of video up to 1 GB. `df` counts that room, but no file shows it. |
+| under 16 MB, with the reserve | The broadcast goes on, and what is waiting is kept. **Newer video is kept for only `history_s`.** |
+
+Every member keeps its own archive. One that was down, or has lost its disk, copies what it lacks of every broadcast from the others. It uses up to a sixth of `upload_mbps`, or three times the stream's bitrate if that is more. During a match, it takes at most a quarter of a line's time, and waits whenever the live video is late. A full archive takes at least four hours with the default settings. Wait for its `/healthz` to answer `200` before you replace the next member.

@@ -71,3 +71,31 @@ That credit now has the ID of the report that it stands in for, and is taken off
 
 A CDN answers televisions from its cache, so a relay sees one request for all of them. Counting them would take a playlist address for each, which is never cached, for a sample at least.
 That would undo what lets a cache ride out the loss of every relay, and was not built.
+
+## The rules in full
+
+These are the rules of release 0.5. [The manual](../docs/operators/summary.md) has what an operator needs of them.
+
+### Doubts
+
+If a summary may not be whole, it opens with the reasons, which the JSON has in `doubts`. It has none only if all of these hold:
+
+- The match is sealed, or is still going on under a ledger that has seen all of it. Matches of release 0.4 and earlier have no seal.
+- Each of its minutes has a sound file, and the disk has taken the latest figures.
+- An origin was running to hear the last reports, at some time from 8 s to a minute after viewers saw the last frame. So leave it on for a minute after `match end`.
+- The data folder has not been restored, moved or copied since the match began, unless its count had been closed by then. That happens ten minutes into the next match, when it can have no more replays or late reports.
+- In a group, every member has answered.
+
+### What is stored
+
+`summaries/` in the data folder has a small file of totals for each minute of a match. It contains no address, key or ticket, and no figures for any individual viewer. It lists the reports of the last 4 s by a keyed hash, so that none is counted twice after a restart. A match uses between a few hundred kilobytes and a few megabytes, and is never deleted.
+
+The totals are synced to disk every second, and before a summary is given. Each viewer repeats its last report with its next one, so they survive a crash or a power cut. A disk that takes over about 70 ms to save them gets them less often, down to every 30 s, and a crash can then lose the reports since the last save.
+
+### In a group
+
+Members forward every report to each other, so they all give the same summary. A member that was down or lost its disk copies each minute, of every broadcast, from whichever member counted the most in it.
+
+When a member returns, the others also pass it the recent reports that it missed, so its count of that minute is whole. Each report is counted once.
+
+A member that is cut off from the majority refuses to give a summary. It takes no reports either, so its viewers keep them for another member.

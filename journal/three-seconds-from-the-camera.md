@@ -38,3 +38,18 @@ With spare cores, the staged run then took 2.85 s, and 2.90 at worst.
 
 A stall of over a quarter of the delay moves the timetable, and it takes minutes to come back. On cores that were shared with other work, the staged runs took 3.3 to 3.6 s for that reason.
 The encoder could drop a segment when the origin says that it is early. It cannot yet tell that from a playlist's burst, which must be kept.
+
+## What each delay costs
+
+These figures were simulated before release 0.5. [The results](../docs/results.md) have the current ones.
+
+| `delay_ms` | `segment_ms` | efficiency | changes of quality a minute | 99% of the base's blocks arrive within | base buffered |
+| --- | --- | --- | --- | --- | --- |
+| 2000 | 500 | 0.733 | 1.9 | 1.10 s | under 1 s |
+| 3000 | 500 | 0.828 | 0.9 | 1.29 s | 1.7 s |
+| 4000 | 1000 | 0.835 | 1.1 | 1.69 s | 2.3 s |
+| 8000 | 1000 | 0.838 | 1.1 | 3.32 s | 4.7 s |
+
+The last column is the delay minus the column before it. It is roughly the longest stall or failover that viewers will not notice.
+
+Each row is one simulated run of `rtc-cup-final`, with 5,000 viewers, a 40 Mbps origin, 5% churn and seed 5. The runs lasted 56 s, and the last 14 s were scored. At a delay of 8 s, the run lasted 75 s, and the last 20 s were scored.

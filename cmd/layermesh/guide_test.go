@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +42,8 @@ func TestTheGuidesWayToNameABroadcastLetsNoOldEncoderFeedIt(t *testing.T) {
 func TestTheGuidesAlertsOutliveTheOrigin(t *testing.T) {
 	guide, _ := os.ReadFile("../../docs/operators/operating.md")
 	alerts, _ := os.ReadFile("../../packaging/monitoring/alerts.yml")
-	guide = append(guide, alerts...)
+	failures, _ := os.ReadFile("../../docs/operators/failures.md")
+	guide = slices.Concat(guide, alerts, failures)
 	for _, pattern := range []string{`alert: \w+\s+expr: absent\(layermesh_status\)`, `Back up the key,\s.*admin\.token`, `data folder with only .*admin\.token`} {
 		if !regexp.MustCompile(pattern).Match(guide) {
 			t.Errorf("the guide has nothing like %s", pattern)

@@ -8,4 +8,4 @@
 
 **Mend.** HLS gets each segment as the viewer hands it over, before that queue. **Test.** `TestHLSDoesNotWaitForARecording`.
 
-**Limit.** With `-o`, the report is still of the file: it waits for the disk, as [the guide](../../docs/operators/video.md#skips) says.
+**Limit.** With `-o`, the report is still of the file: it waits for the disk, as [the guide](../../docs/operators/watching.md#skips) says.

@@ -71,7 +71,7 @@ func (d loneDisk) restoreInPlace() {
 func (d loneDisk) touch() { shell("chown -R 0 %[1]s; chmod -R go-w %[1]s", dataDir) }
 
 // prepare leaves a data folder with only the encoder's token in it, as
-// docs/operators/operating.md says to after a lost disk.
+// docs/operators/failures.md says to after a lost disk.
 func (d loneDisk) prepare() {
 	shell("rm -rf %[1]s; mkdir %[1]s; echo %[2]s >%[1]s/ingest.token; sync -f %[1]s", dataDir, token)
 }

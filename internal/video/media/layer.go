@@ -3,7 +3,7 @@
 //
 // Each layer is a CMAF track of H.264: a rendition of the segment, or more pictures for
 // the rendition below it. The base has a second track, of AAC. A viewer shows the highest
-// rendition that it can decode. docs/operators/video.md gives the format for other encoders.
+// rendition that it can decode. docs/developers/formats.md gives the format for other encoders.
 package media
 
 import (

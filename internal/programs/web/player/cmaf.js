@@ -1,4 +1,4 @@
-// Finds the tracks in a segment's layers. docs/operators/video.md gives their format.
+// Finds the tracks in a segment's layers. docs/developers/formats.md gives their format.
 
 // High profile at level 4.2 covers 1080p at 60 frames a second.
 export const TYPES = { video: 'video/mp4; codecs="avc1.64002a"', sound: 'audio/mp4; codecs="mp4a.40.2"' };
