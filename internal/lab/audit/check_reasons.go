@@ -9,7 +9,7 @@ const (
 	wireCover = 1.40
 )
 
-// stateOf is the table of docs/developers/transport.md.
+// stateOf is the table of docs/developers/apps.md.
 var stateOf = map[string]string{
 	"starting": "joining", "resuming": "joining", "playing": "playing", "base_only": "base_only", "paused": "off_air",
 	"no_room": "queued", "not_receiving": "queued", "slow_uplink": "queued", "clock_unsure": "queued", "no_signal": "queued", "in_line": "queued",

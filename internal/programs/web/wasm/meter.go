@@ -9,7 +9,7 @@ import (
 )
 
 // A browser counts what it sends only in reports that are slow to come and dear to make, so
-// the page reckons it up, at the prices in docs/developers/transport.md.
+// the page reckons it up, at these prices.
 const (
 	packetHeaders  = 93
 	tcpHeaders     = 52
