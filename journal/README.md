@@ -91,6 +91,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [take-overs](take-overs.md) | A standby's segment goes out only if the broadcast has not had the moment that it shows. |
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
 | [as-is-streams](as-is-streams.md) | A broadcaster's own files are read as two viewers, locked with their own last bytes, and carried by swarms that are replaced and never mended. |
+| [the-lock](the-lock.md) | A file's key is made from its own coded picture and its ETag, and the encoder reads with two viewers' tokens. What that cannot find is proved. |
 | [channels](channels.md) | Several broadcasts share one origin's ports, key, upload and door, each under an address of its own. |
 | [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
 | [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |

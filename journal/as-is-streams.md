@@ -1,7 +1,7 @@
 # Carrying a broadcaster's stream as it is
 
 An encoder follows the broadcaster's HLS or DASH as two viewers, and hands over the files that both were given. The channel's ledger keeps the renditions, and each member runs a swarm for each, which is replaced whenever it cannot go on.
-Every file travels under a key made from its own last bytes, so only those whom the CDN admits can read it. This entry is about the servers. The figures are real unless they say otherwise.
+Every file travels under a key made from its own last bytes, so only those whom the CDN admits can read it. This entry is about the servers. [The lock](the-lock.md) supersedes what it says of the key, the cipher and tokens. The figures are real unless they say otherwise.
 
 ## The mesh must not open a closed CDN
 

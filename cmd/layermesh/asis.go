@@ -1,16 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
+	"regexp"
 	"strings"
 
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/asis"
 	"layermesh/internal/programs/lineup"
-	"layermesh/internal/video/encode"
+	"layermesh/internal/video/feed"
+	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/playlist"
 )
 
@@ -19,6 +23,9 @@ type asIsFlags struct {
 	// AsIs keeps the broadcaster's player, DRM and CDN, and takes load off that CDN. It is off because only a page with the loader can
 	// play such a stream. Turn it on if you already publish HLS or DASH. See journal/as-is-streams.md.
 	AsIs bool `help:"Share the files of a live HLS or DASH stream as they are, for the loader in your own player. Needs no ffmpeg and no keys."`
+
+	Second        string `placeholder:"URL" help:"With --as-is, the same stream's address for another viewer, with a token of its own. What differs between the two is not shared."`
+	SecondHeaders string `placeholder:"TEXT" help:"That viewer's headers, such as 'Cookie: token=...', in place of any -headers and -cookies."`
 }
 
 func (c *encodeCmd) carryAsIs(ctx context.Context, log *slog.Logger) (err error) {
@@ -28,6 +35,8 @@ func (c *encodeCmd) carryAsIs(ctx context.Context, log *slog.Logger) (err error)
 	cfg := asis.Config{Log: log}
 	if cfg.Sessions, err = c.sessions(); err != nil {
 		return err
+	} else if c.Second+c.SecondHeaders == c.Input {
+		log.Warn("--second is the same address, so a watermark that goes by a token would be found only by each viewer; if yours have tokens, give another's")
 	}
 	token, err := c.token()
 	if err != nil {
@@ -46,20 +55,46 @@ func (c *encodeCmd) carryAsIs(ctx context.Context, log *slog.Logger) (err error)
 
 // sessions returns two viewers' of the input.
 func (c *encodeCmd) sessions() (both [2]*playlist.Session, err error) {
-	if !strings.HasPrefix(c.Input, "http://") && !strings.HasPrefix(c.Input, "https://") {
-		return both, errors.New("--as-is must see the stream as viewers do; give the address of its .m3u8 or .mpd on your CDN")
+	first := source.Config{Input: c.Input, Options: c.FFArgs}
+	second := source.Config{Input: cmp.Or(c.Second, c.Input), Options: c.FFArgs}
+	if c.SecondHeaders != "" {
+		second.Options = append(withoutCredentials(c.FFArgs), "-headers", c.SecondHeaders)
 	}
-	for i := range both {
-		settings, err := c.source(encode.Config{})
+	for i, viewer := range []source.Config{first, second} {
+		if !strings.HasPrefix(viewer.Input, "http://") && !strings.HasPrefix(viewer.Input, "https://") {
+			return both, errors.New("--as-is must see the stream as viewers do; give the address of its .m3u8 or .mpd on your CDN")
+		}
+		input, err := feed.Config{Config: viewer}.Source()
 		if err != nil {
 			return both, err
 		}
-		input, _ := settings.Source() // which has just been checked
 		address, err := playlist.Address(input.Address())
 		if err != nil {
 			return both, err
+		} else if c.Second+c.SecondHeaders == "" && (mayHaveToken(address) || len(withoutCredentials(c.FFArgs)) < len(c.FFArgs)) {
+			return both, errors.New("this address or its headers may have a viewer's token, by which a CDN can choose a watermark; " +
+				"give another viewer's with --second URL or --second-headers TEXT, or the same address again if everyone has that")
 		}
 		both[i] = playlist.NewSession(&input.Web, address)
 	}
 	return both, nil
+}
+
+// tokenInPath matches a folder that has a value, or is longer than an ID usually is.
+var tokenInPath = regexp.MustCompile(`=|[^/]{40}`)
+
+func mayHaveToken(address *url.URL) bool {
+	return address.RawQuery != "" || address.User != nil || tokenInPath.MatchString(address.Path)
+}
+
+// withoutCredentials returns some options but for those that may say who is asking.
+func withoutCredentials(options []string) (rest []string) {
+	for i := 0; i < len(options); i++ {
+		if name, _, _ := strings.Cut(options[i], ":"); name == "-headers" || name == "-cookies" {
+			i++
+		} else {
+			rest = append(rest, options[i])
+		}
+	}
+	return rest
 }

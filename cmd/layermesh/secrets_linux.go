@@ -23,7 +23,7 @@ func arguments() []string {
 }
 
 // secretFlags take a value that other users of the machine must not see.
-var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check"}
+var secretFlags = []string{"--token", "--secret", "--hls-secret", "--ticket-url", "--ice", "--check", "--second", "--second-headers"}
 
 // publicLen returns how much of the i'th argument anyone may read.
 func publicLen(args []string, i int) int {

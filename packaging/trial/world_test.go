@@ -48,7 +48,13 @@ func startWorld(t *testing.T) {
 	start(t, "pebble", "export PEBBLE_VA_NOSLEEP=1 PEBBLE_WFE_NONCEREJECT=0; "+outside+"pebble -config pebble.json")
 	start(t, "stun", outside+"turnserver -n --stun-only --no-cli --no-tls --no-dtls --log-file=stdout --pidfile stun.pid")
 	start(t, "packager", "exec "+pattern+"-b:v 500k -hls_time 2 -hls_flags delete_segments+temp_file -hls_segment_type fmp4 -master_pl_name master.m3u8 hls/video.m3u8")
-	server := &http.Server{Addr: ":8000", Handler: http.FileServer(http.Dir(filepath.Join(work, "hls")))}
+	files := http.FileServer(http.Dir(filepath.Join(work, "hls")))
+	server := &http.Server{Addr: ":8000", Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if filepath.Ext(r.URL.Path) == ".m4s" {
+			w.Header().Set("ETag", `"`+r.URL.Path+`"`) // each is written once
+		}
+		files.ServeHTTP(w, r)
+	})}
 	go server.ListenAndServe()
 	t.Cleanup(func() { server.Close() })
 

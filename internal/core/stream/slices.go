@@ -6,13 +6,15 @@ package stream
 import (
 	"bytes"
 	"slices"
+	"strconv"
 )
 
 // Slices is how many layers a sliced stream has. The mesh follows its supply in steps of one.
 const Slices = MaxLayers
 
-// TailLen is how many of a file's last bytes every viewer buys from the CDN. They show that the file is its own, and make the file's key.
-const TailLen = 4096
+// A file's tail is its last bytes, which every viewer buys from the CDN. They show that the file is its own, and make the file's key.
+// It has at least LeastTail.
+const LeastTail = 4096
 
 // SlicedLadder returns the ladder of files that average so many kbit/s.
 func SlicedLadder(kbps int) []int {
@@ -42,7 +44,18 @@ func (h Heading) File() string {
 	return FileName(h.Extras)
 }
 
-// FileName returns the one in a sliced segment's extras. Whatever follows a zero byte is a later version's.
+// FileExtras returns a sliced segment's: its file's name and the length of its tail, each ended by a zero byte. Whatever follows is a later version's.
+func FileExtras(name string, tail int) string { return name + "\x00" + strconv.Itoa(tail) + "\x00" }
+
+// FileTail returns the length that a sliced segment's extras give, or 0.
+func FileTail(extras []byte) int {
+	_, rest, _ := bytes.Cut(extras, []byte{0})
+	rest, _, _ = bytes.Cut(rest, []byte{0})
+	tail, _ := strconv.ParseUint(string(rest), 10, 30)
+	return int(tail)
+}
+
+// FileName returns the one in a sliced segment's extras.
 func FileName(extras []byte) string {
 	name, _, _ := bytes.Cut(extras, []byte{0})
 	return string(name)

@@ -60,6 +60,9 @@ func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
 			c.requests.Add(1)
 			w = counted{w, &c.bytes}
 		}
+		if strings.HasSuffix(r.URL.Path, ".m4s") {
+			w.Header().Set("ETag", `"`+r.URL.Path+`"`) // each is written once
+		}
 		files.ServeHTTP(w, r)
 	})}
 	go server.Serve(listener)

@@ -147,6 +147,9 @@ func (l *loader) GetRange(r files.Range) {
 	})
 }
 
+// Cost implements [files.Driver]. Its files are not locked.
+func (*loader) Cost(r files.Range) int { return r.To - r.From }
+
 // CancelRange implements [files.Driver].
 func (l *loader) CancelRange(r files.Range) {
 	l.hangUp(l.ranges[r])

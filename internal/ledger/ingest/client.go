@@ -59,7 +59,7 @@ type Segment struct {
 	Layers [][]byte
 	Source ledger.Source
 	Ladder []int  // the rates at which it was made, if they are not [Client.Ladder]
-	File   string // its name, if it is one of a CDN's files, and so its only layer
+	File   string // as from [stream.FileExtras], if it is one of a CDN's files, and so its only layer
 }
 
 func (s Segment) id() string { return fmt.Sprint(s.Feed, "/", s.Index) }

@@ -3,6 +3,7 @@ package tracks
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/hex"
 	"reflect"
 	"slices"
@@ -88,21 +89,47 @@ func TestTheListIsAskedOfTheCDNAndThenOfTheMembers(t *testing.T) {
 
 // The expected bytes are those of sha256sum and `openssl enc -aes-128-ctr`.
 func TestAnyPartOfAFileCanBeLockedAlone(t *testing.T) {
-	file := bytes.Repeat([]byte("0123456789"), 1000)
-	k := NewKey("v1/seg5.m4s", len(file), file)
-	locked := bytes.Clone(file)
-	k.XOR(locked, 0)
-	if got := hex.EncodeToString(k[:]) + " " + hex.EncodeToString(locked[9992:]); got != "5d77777e9c8d5992c53ec06e3667a66a ab7b28a936fd7c9b" {
-		t.Errorf("got %s", got)
-	}
-	for _, offset := range []int{1, 15, 16, 17, 5000, 9999} {
-		part := bytes.Clone(file[offset:])
-		if k.XOR(part, offset); !bytes.Equal(part, locked[offset:]) {
-			t.Errorf("from %d, it differs", offset)
+	for _, size := range []int{1, recordLen - 1, recordLen, recordLen + 1, 3 * recordLen, 10_000} {
+		plain, f := bytes.Repeat([]byte("0123456789"), 2000)[:size], File{"v1/seg5.m4s", `"a"`, size}
+		for _, tailAt := range []int{0, size / 2, size - 1, size / recordLen * recordLen % size} {
+			locked, extras := f.Lock(plain, tailAt)
+			if got := PlainOffset(len(locked) - stream.FileTail([]byte(extras))); got != tailAt || stream.FileName([]byte(extras)) != f.Name {
+				t.Fatalf("of %d bytes, the tail at %d is said by %q to be at %d", size, tailAt, extras, got)
+			}
+			k := f.Key(plain[tailAt:])
+			if opened, err := k.Open(locked); err != nil || !bytes.Equal(opened, plain) {
+				t.Fatalf("%d bytes did not open: %v", size, err)
+			}
+			edges := []int{0, 1, recordLen, sealedLen - 1, sealedLen, sealedLen + 1, 2 * sealedLen, len(locked) - 1, len(locked)}
+			for _, from := range edges {
+				for _, to := range edges {
+					if from < to && to <= len(locked) {
+						if a, b, spare := Records(from, to, len(locked)); !bytes.Equal(k.Seal(plain[a:b], a)[spare:][:to-from], locked[from:to]) {
+							t.Errorf("of %d bytes, those from %d to %d differ", size, from, to)
+						}
+					}
+				}
+			}
 		}
 	}
-	if tail := file[len(file)-TailLen:]; NewKey("v1/seg5.m4s", len(file), tail) != k || NewKey("v1/seg5.m4s", len(file)+1, tail) == k || NewKey("v1/seg6.m4s", len(file), tail) == k {
-		t.Error("the key is not of the name, the size and the tail")
+}
+
+// The digest is from Python's package cryptography, given docs/developers/protocol.md.
+func TestTheLockIsAsDocumented(t *testing.T) {
+	locked, extras := File{"v1/seg5.m4s", `"a"`, 10_000}.Lock(bytes.Repeat([]byte("0123456789"), 1000), 5000)
+	if sum := sha256.Sum256(locked); hex.EncodeToString(sum[:16]) != "c73d9a0c737df4a27ea083dcce85ec69" || extras != "v1/seg5.m4s\x005032\x00" {
+		t.Errorf("got %x and %q", sum, extras)
+	}
+}
+
+func TestAFileOpensOnlyToItsOwnNameETagSizeAndTail(t *testing.T) {
+	plain := bytes.Repeat([]byte("0123456789"), 1000)
+	f, tail := File{"5.ts", `"a"`, len(plain)}, plain[5000:]
+	locked, _ := f.Lock(plain, 5000)
+	for i, k := range []Key{File{"6.ts", f.ETag, f.Size}.Key(tail), File{f.Name, `"b"`, f.Size}.Key(tail), File{f.Name, f.ETag, f.Size + 1}.Key(tail), f.Key(tail[1:])} {
+		if _, err := k.Open(locked); err == nil {
+			t.Errorf("key %d opens it", i)
+		}
 	}
 }
 

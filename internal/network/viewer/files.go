@@ -18,7 +18,8 @@ import (
 // Loader is somebody else's player. It sees files as its CDN has them. No call may block, or call back before it returns.
 type Loader interface {
 	// Get begins a request by the player's own means, which is to end in [Files.Answer] unless it is cancelled.
-	Get(id int, r files.Range)
+	// If the file should end with the range, that is to be left open.
+	Get(id int, name string, from, to int, last bool)
 	Cancel(id int)
 	// Done ends the wait for a file. With no bytes, the player is to load it by itself.
 	Done(name string, verdict files.Verdict, file []byte, fromMesh int)
@@ -51,10 +52,10 @@ func (f Files) Unwant(name string) {
 	})
 }
 
-// Answer ends a request. It keeps the body, and writes to it.
-func (f Files) Answer(id int, outcome files.Outcome, body []byte) {
+// Answer ends a request. It may keep the body.
+func (f Files) Answer(id int, outcome files.Outcome, etag string, body []byte) {
 	f.loop.Do(func(now mesh.Time) {
-		f.locks.answer(id, outcome, body, func(r files.Range, o files.Outcome, body []byte) { f.peer.AnswerRange(now, r, o, body) })
+		f.locks.answer(id, outcome, etag, body, func(r files.Range, o files.Outcome, body []byte) { f.peer.AnswerRange(now, r, o, body) })
 	})
 }
 
@@ -81,7 +82,13 @@ type purchase struct {
 func (l *locks) GetRange(r files.Range) {
 	l.ids++
 	l.open = append(l.open, &purchase{Range: r, id: l.ids})
-	l.Get(l.ids, r)
+	from, to, _ := tracks.Records(r.From, r.To, r.Size)
+	l.Get(l.ids, r.Name, from, to, r.Last())
+}
+
+func (*locks) Cost(r files.Range) int {
+	from, to, _ := tracks.Records(r.From, r.To, r.Size)
+	return to - from
 }
 
 func (l *locks) CancelRange(r files.Range) {
@@ -98,33 +105,48 @@ func (l *locks) remove(match func(*purchase) bool) (p *purchase) {
 	return p
 }
 
-func (l *locks) answer(id int, outcome files.Outcome, body []byte, tell func(files.Range, files.Outcome, []byte)) {
+func (l *locks) answer(id int, outcome files.Outcome, etag string, body []byte, tell func(files.Range, files.Outcome, []byte)) {
 	p := l.remove(func(p *purchase) bool { return p.id == id && !p.answered })
 	if p == nil {
 		return
 	}
-	if outcome == files.Failed || outcome == files.Entire && (p.From > 0 || !p.Last) {
+	if outcome == files.Failed || outcome == files.Entire && (p.From > 0 || !p.Last()) {
 		tell(p.Range, outcome, body) // the peer checks none of it
 		return
 	}
-	if p.answered, p.body, l.open = true, body, append(l.open, p); p.Last {
-		l.keys[p.Name] = tracks.NewKey(p.Name, p.From+len(body), body)
+	from, to, _ := tracks.Records(p.From, p.To, p.Size)
+	tailAt := tracks.PlainOffset(p.Size - p.Tail)
+	if len(body) != to-from || p.Last() && (tailAt < from || tailAt > to) {
+		tell(p.Range, files.Partial, nil) // which is not as signed
+		return
 	}
-	for name := p.Name; ; {
+	if p.answered, p.body, l.open = true, body, append(l.open, p); p.Last() {
+		l.keys[p.Name] = tracks.File{Name: p.Name, ETag: etag, Size: to}.Key(body[tailAt-from:])
+	}
+	l.release(p.Name, tell)
+}
+
+// release locks the answers that a file has had, once its key is known, and passes them on.
+func (l *locks) release(name string, tell func(files.Range, files.Outcome, []byte)) {
+	for {
 		key, known := l.keys[name]
-		if p = l.remove(func(p *purchase) bool { return known && p.Name == name && p.answered }); p == nil {
+		p := l.remove(func(p *purchase) bool { return known && p.Name == name && p.answered })
+		if p == nil {
 			return
 		}
-		key.XOR(p.body, p.From)
-		tell(p.Range, files.Partial, p.body)
+		from, _, spare := tracks.Records(p.From, p.To, p.Size)
+		tell(p.Range, files.Partial, key.Seal(p.body, from)[spare:][:p.To-p.From])
 	}
 }
 
 func (l *locks) Done(r files.Result) {
 	file := bytes.Join(r.Blocks, nil)
 	if r.Verdict == files.Whole {
-		l.keys[r.Name].XOR(file, 0)
+		var err error
+		if file, err = l.keys[r.Name].Open(file); err != nil {
+			file, r.Verdict, r.FromMesh = nil, files.Differs, 0
+		}
 	}
 	delete(l.keys, r.Name)
-	l.Loader.Done(r.Name, r.Verdict, file, r.FromMesh)
+	l.Loader.Done(r.Name, r.Verdict, file, tracks.PlainOffset(r.FromMesh))
 }

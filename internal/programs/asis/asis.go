@@ -4,6 +4,7 @@
 //	trial.go    what is found of one before it is offered
 //	track.go    following it; viewer.go reads its list
 //	compare.go  whether a file is the same for everyone
+//	tail.go     which of its bytes make its key
 //	pattern.go  how its files' names begin and end; measure.go, their length and rate
 package asis
 
@@ -37,7 +38,7 @@ const (
 
 // Config says what to follow, and where to send it.
 type Config struct {
-	// Sessions are two viewers' of the one stream, which share no cookies or connections.
+	// Sessions are two viewers' of the one stream, which share no tokens, cookies or connections.
 	Sessions [2]*playlist.Session
 	// Dial returns a client of the channel's ingest or, given a name, of a track's.
 	Dial func(track string) (*ingest.Client, error)

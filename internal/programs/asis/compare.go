@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 	"layermesh/internal/video/playlist"
 )
 
-// Each file is fetched as two viewers, with their own cookies, sessions and connections, and is signed only if both were given the same.
-// That finds what a server does for each session. What it does by a viewer's own token is found by that viewer: see [tracks.NewKey].
+// Each file is fetched as two viewers, with their own tokens, cookies and connections, and is signed only if both were given the same.
+// That finds what a server does for everyone. What it does for only some is found by each of those, from its ETag: see [tracks.Key].
 
 // settleFor is how long a file that differs is given, in case its packager was still writing it.
 const settleFor = 300 * time.Millisecond
@@ -24,7 +25,25 @@ const settleFor = 300 * time.Millisecond
 var (
 	errDiffers  = errors.New("two viewers were given different bytes")
 	errPersonal = errors.New("a second viewer is not given this file")
+	errUntagged = errors.New("its server gives no strong ETag, without which a viewer cannot tell that a shared file is its own; turn those on, and any compression of video off")
+	errRetagged = errors.New("its server gives two ETags for the same bytes, so viewers would take them for a watermark; have every server make the same")
 )
+
+// version is a file as one viewer was given it.
+type version struct {
+	data []byte
+	etag string
+}
+
+// vouches says why two equal copies cannot be shared, or returns nil.
+func (v version) vouches(other version) error {
+	if v.etag == "" || strings.HasPrefix(v.etag, "W/") { // a weak one may stay the same while the bytes do not (RFC 9110, 8.8.1)
+		return errUntagged
+	} else if v.etag != other.etag {
+		return errRetagged
+	}
+	return nil
+}
 
 // counterpart returns the second viewer's address for a file. Its cache may be behind, so it waits until a time for that.
 func (t *track) counterpart(ctx context.Context, f playlist.File, parts int, until time.Time) (playlist.File, error) {
@@ -42,32 +61,32 @@ func (t *track) counterpart(ctx context.Context, f playlist.File, parts int, unt
 	}
 }
 
-// fetch returns a file's bytes, if they are the same for both viewers. A list may name one a moment before its server has it.
-func (t *track) fetch(ctx context.Context, f playlist.File, parts int, patience time.Duration) ([]byte, error) {
+// fetch returns a file, if it is the same for both viewers. A list may name one a moment before its server has it.
+func (t *track) fetch(ctx context.Context, f playlist.File, parts int, patience time.Duration) (version, error) {
 	until := time.Now().Add(patience)
 	theirs, err := t.counterpart(ctx, f, parts, until)
 	if err != nil {
-		return nil, err
+		return version{}, err
 	}
 	for differed := false; ; {
-		var other []byte
+		var own, other version
 		var failure error
 		var second sync.WaitGroup
-		second.Go(func() { other, failure = t.second.Fetch(ctx, theirs) })
-		data, err := t.first.Fetch(ctx, f)
+		second.Go(func() { other.data, other.etag, failure = t.second.Fetch(ctx, theirs) })
+		own.data, own.etag, err = t.first.Fetch(ctx, f)
 		second.Wait()
 		switch err = cmp.Or(err, failure); {
 		case err != nil && (time.Now().After(until) || !sleep(ctx, pollEvery)):
-			return nil, err
+			return version{}, err
 		case err != nil:
-		case bytes.Equal(data, other):
-			return data, nil
-		case bytes.HasPrefix(data, other) || bytes.HasPrefix(other, data): // it is still being written
+		case bytes.Equal(own.data, other.data):
+			return own, own.vouches(other)
+		case bytes.HasPrefix(own.data, other.data) || bytes.HasPrefix(other.data, own.data): // it is still being written
 			if time.Now().After(until) || !sleep(ctx, pollEvery) {
-				return nil, errors.New("it was still growing")
+				return version{}, errors.New("it was still growing")
 			}
 		case differed:
-			return nil, fmt.Errorf("%w for %.80s, as with watermarks or adverts that are not marked", errDiffers, path.Base(f.Path))
+			return version{}, fmt.Errorf("%w for %.80s, as with watermarks or adverts that are not marked", errDiffers, path.Base(f.Path))
 		default:
 			differed = sleep(ctx, settleFor)
 		}

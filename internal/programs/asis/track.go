@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -171,25 +172,43 @@ func lasting(files []playlist.File) (sum time.Duration) {
 // carry hands over one file, if it is one of the track's and the same for everyone.
 func (t *track) carry(ctx context.Context, f playlist.File, ready time.Time, hasParts bool) error {
 	pattern, err := t.patternFor(ctx, f)
-	name, fits := pattern.Name(f.Path, f.Offset)
-	if err != nil || !fits {
+	if err != nil || !fits(pattern, f.Path) {
 		return err
 	}
 	t.measure.listed(f.Length)
-	data, err := t.fetch(ctx, f, pattern.Parts(), t.measure.length(0)/2)
+	locked, extras, err := t.lock(ctx, f, pattern, t.measure.length(0)/2)
 	if err != nil {
 		return err
-	} else if len(data) > stream.MaxSegmentBytes || len(name) > stream.MaxExtrasLen {
-		return fmt.Errorf("a file has over %d MiB, or a name of over %d bytes; make the segments shorter", stream.MaxSegmentBytes>>20, stream.MaxExtrasLen)
 	}
-	t.measure.fetched(len(data), f.Length)
+	t.measure.fetched(len(locked), f.Length)
 	t.propose(pattern, f, hasParts)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.feed != nil && t.stream.maySign() {
-		t.feed.AddSegment(ingest.Segment{Layers: [][]byte{data}, Ladder: []int{t.measure.kbps}, File: name, Ready: ready})
+		t.feed.AddSegment(ingest.Segment{Layers: [][]byte{locked}, Ladder: []int{t.measure.kbps}, File: extras, Ready: ready})
 	}
 	return nil
+}
+
+// lock fetches a file, and returns it as it is to travel.
+func (t *track) lock(ctx context.Context, f playlist.File, pattern tracks.Pattern, patience time.Duration) (locked []byte, extras string, _ error) {
+	v, err := t.fetch(ctx, f, pattern.Parts(), patience)
+	if err != nil {
+		return nil, "", err
+	}
+	at, err := tailAt(v.data, f.Chained, func() ([]byte, error) {
+		header, _, err := t.first.Fetch(ctx, f.Header())
+		return header, err
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	name, _ := pattern.Name(f.Path, f.Offset)
+	locked, extras = tracks.File{Name: name, ETag: v.etag, Size: len(v.data)}.Lock(v.data, at)
+	if len(locked) > stream.MaxSegmentBytes || len(extras) > stream.MaxExtrasLen || strings.Contains(name, "\x00") {
+		err = fmt.Errorf("a file has about %d MiB or more, or a name that is too long or odd; make the segments shorter", stream.MaxSegmentBytes>>20)
+	}
+	return locked, extras, err
 }
 
 // patternFor returns the one that viewers have been given, unless the files no longer fit that.

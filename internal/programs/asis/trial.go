@@ -21,8 +21,12 @@ var (
 	errFinished = errors.New("it has ended, and only a live stream can be shared")
 	errNameless = errors.New("its files' paths do not tell them apart, from each other or from another rendition's; have the packager number them, and name the rendition")
 	errNoRanges = errors.New("its server ignores requests for a range of bytes, without which nothing can be saved; turn those on, and any compression of video off")
+	errGrows    = errors.New("its segments are ranges of one file, whose ETag changes as it grows, so a viewer cannot tell that they are its own; have the packager write a file for each")
 	errRenamed  = errors.New("each viewer is given other names for its files, as with a session's number in them, so no two would ask for the same")
 )
+
+// lastingFaults are those that a trial finds only by fetching several files, and will probably find again.
+var lastingFaults = []error{errDiffers, errNoRanges, errGrows, errUntagged, errRetagged, errUnread, errNoPicture}
 
 // pass repeats a track's trial, and reports whether it has passed before the context ended.
 func (t *track) pass(ctx context.Context) bool {
@@ -37,7 +41,7 @@ func (t *track) pass(ctx context.Context) bool {
 			return true
 		}
 		wait := failingEvery
-		if errors.Is(err, errDiffers) || err == errNoRanges { // such a trial has fetched several files
+		if slices.ContainsFunc(lastingFaults, func(fault error) bool { return errors.Is(err, fault) }) {
 			wait = differsFor / 2
 		}
 		sleep(ctx, wait)
@@ -61,7 +65,7 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 		t.measure.listed(f.Length)
 	}
 	for _, f := range shared {
-		data, failure := t.fetch(ctx, f, pattern.Parts(), 0)
+		data, _, failure := t.lock(ctx, f, pattern, 0)
 		if err = failure; errors.Is(err, errDiffers) {
 			return err
 		} else if err == nil { // the oldest may have gone, and the newest may not have come
@@ -70,8 +74,8 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 	}
 	if t.measure.kbps == 0 {
 		return err
-	} else if ranged, err := t.first.HasRanges(ctx, shared[len(shared)-2]); err == nil && !ranged {
-		return errNoRanges
+	} else if err := t.probe(ctx, shared[len(shared)-2]); err != nil {
+		return err
 	}
 	if files, err = t.list(ctx); err != nil { // the first file that is signed sets the timetable, so that must not be one that has waited for the trial
 		return err
@@ -81,6 +85,21 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 		t.see(f, time.Now())
 	}
 	t.propose(pattern, shared[len(shared)-1], files.Parts)
+	return nil
+}
+
+// probe asks for a range of a file, as viewers will. If the file is itself a range of one that is growing, it asks again when that has grown.
+func (t *track) probe(ctx context.Context, f playlist.File) error {
+	ranged, etag, err := t.first.Probe(ctx, f)
+	if err != nil {
+		return nil
+	} else if !ranged {
+		return errNoRanges
+	} else if f.Offset != tracks.Whole && sleep(ctx, f.Length*3/2) {
+		if _, later, err := t.first.Probe(ctx, f); err == nil && later != etag {
+			return errGrows
+		}
+	}
 	return nil
 }
 

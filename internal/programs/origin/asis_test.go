@@ -52,6 +52,8 @@ func between(from, to int) func(int) bool { return func(n int) bool { return n >
 
 func at(tags map[int]string) func(int) string { return func(n int) string { return tags[n] } }
 
+func tagged(etag string) func([]byte, int) string { return func([]byte, int) string { return etag } }
+
 func TestEveryKindOfStreamIsCarriedAsItIs(t *testing.T) {
 	lasting := func(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
 	for name, c := range map[string]struct {
@@ -62,10 +64,10 @@ func TestEveryKindOfStreamIsCarriedAsItIs(t *testing.T) {
 		"CMAF behind tokens": {packaging{token: "secret"}, "v720/seg*.m4s", 3 * time.Second},
 		"with DRM":           {packaging{head: `#EXT-X-KEY:METHOD=SAMPLE-AES,URI="skd://k",KEYFORMAT="com.apple.streamingkeydelivery"`}, "v720/seg*.m4s", 3 * time.Second},
 		"MPEG-TS in AES-128": {packaging{
-			head: `#EXT-X-KEY:METHOD=AES-128,URI="nobody-may-have-this"`, length: lasting(3840 * time.Millisecond),
+			head: `#EXT-X-KEY:METHOD=AES-128,URI="nobody-may-have-this"`, opaque: true, length: lasting(3840 * time.Millisecond),
 			name: func(height, n, _ int) string { return fmt.Sprintf("s%d%d.ts", height/360, n) },
 		}, "s2*.ts", 5760 * time.Millisecond},
-		"byte ranges":      {packaging{ranged: true}, "all7*.mp4", 3 * time.Second},
+		"byte ranges":      {packaging{ranged: true, etag: tagged(`"whole"`)}, "all7*.mp4", 3 * time.Second},
 		"numbered folders": {packaging{name: func(height, n, _ int) string { return fmt.Sprintf("%dp/%d/part.ts", height, n) }}, "720p/*/part.ts", 3 * time.Second},
 		"discontinuities":  {packaging{tags: func(int) string { return "#EXT-X-DISCONTINUITY" }, length: lasting(1920 * time.Millisecond)}, "v720/seg*.m4s", 3 * time.Second},
 		"a DASH timeline":  {packaging{dash: "timeline", token: "secret"}, "v720/seg*.m4s", 3 * time.Second},
@@ -126,14 +128,17 @@ func TestEachViewersOwnAdvertsAreLeftOut(t *testing.T) {
 }
 
 func TestAStreamThatDiffersBetweenViewersIsNeverShared(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		r, _ := carrying(t, packaging{personal: func(n int) bool { return n%4 == 2 }}) // as a watermark that has two versions often agrees
-		awaitList(t, r.Link(), func(l tracks.List) bool { return strings.Contains(l.Note, "different bytes") })
-		time.Sleep(time.Minute)
-		if l := listOf(r.Link()); l.Rollout != 0 || len(l.Tracks) > 0 || len(r.lodgers.all()) > 0 || !slices.Equal(r.causes(), []dashboard.Cause{dashboard.StreamDiffers}) {
-			t.Errorf("the list is %+v, and the dashboard has %v", l, r.causes())
-		}
-	})
+	some := func(n int) bool { return n%4 == 2 } // as a watermark that has two versions often agrees
+	for name, how := range map[string]packaging{"by the session": {personal: some}, "by the token, in one byte": {marked: some, etag: tagged(`"same"`)}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			r, _ := carrying(t, how)
+			awaitList(t, r.Link(), func(l tracks.List) bool { return strings.Contains(l.Note, "different bytes") })
+			time.Sleep(time.Minute)
+			if l := listOf(r.Link()); l.Rollout != 0 || len(l.Tracks) > 0 || len(r.lodgers.all()) > 0 || !slices.Equal(r.causes(), []dashboard.Cause{dashboard.StreamDiffers}) {
+				t.Errorf("the list is %+v, and the dashboard has %v", l, r.causes())
+			}
+		})
+	}
 }
 
 func TestAnUnmarkedDifferenceStopsAllSharing(t *testing.T) {
@@ -148,10 +153,16 @@ func TestAnUnmarkedDifferenceStopsAllSharing(t *testing.T) {
 
 func TestWhatCannotBeSharedIsNamed(t *testing.T) {
 	for words, how := range map[string]packaging{
-		"low-latency parts": {head: "#EXT-X-PART-INF:PART-TARGET=0.5"},
-		"ignores requests":  {noRanges: true},
-		"other names":       {name: func(height, n, session int) string { return fmt.Sprintf("w%d_%d_%d.ts", session, height, n) }},
-		"tell them apart":   {name: func(height, _, _ int) string { return fmt.Sprintf("v%d/next", height) }},
+		"low-latency parts":        {head: "#EXT-X-PART-INF:PART-TARGET=0.5"},
+		"no strong ETag":           {etag: tagged("")},
+		"strong ETag":              {etag: tagged(`W/"weak"`)},
+		"two ETags":                {etag: func(_ []byte, session int) string { return fmt.Sprintf(`"%d"`, session) }},
+		"as it grows":              {ranged: true},
+		"not fragmented MP4":       {opaque: true},
+		"too little coded picture": {padded: func(int) int { return 100 }},
+		"ignores requests":         {noRanges: true},
+		"other names":              {name: func(height, n, session int) string { return fmt.Sprintf("w%d_%d_%d.ts", session, height, n) }},
+		"tell them apart":          {name: func(height, _, _ int) string { return fmt.Sprintf("v%d/next", height) }},
 	} {
 		memnet.Run(t, words, func(t *testing.T) {
 			r, p := carrying(t, how)
@@ -168,9 +179,9 @@ func TestWhatCannotBeSharedIsNamed(t *testing.T) {
 	}
 }
 
-func TestAFileThatEndsInPaddingIsLeftToTheCDN(t *testing.T) {
+func TestAFileThatIsMostlyPaddingIsLeftToTheCDN(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
-		r, p := carrying(t, packaging{padded: between(15, 17)})
+		r, p := carrying(t, packaging{padded: func(n int) int { return map[int]int{14: 30, 15: 70, 16: 150}[n] }})
 		if missed := joinSwarm(t, awaitList(t, r.Link(), hasTracks(2)).Tracks[0]).missed(t, p, 360, 13, 20); !slices.Equal(missed, []int{15, 16}) {
 			t.Errorf("%v did not come", missed)
 		}

@@ -31,6 +31,7 @@ import (
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/ts"
 )
 
 // packager is a broadcaster's live stream and its CDN. File n is listed once its time has come, and a window of six are.
@@ -43,7 +44,7 @@ type packager struct {
 	sessions int
 }
 
-// packaging says what the stream is like. Its zero value is CMAF in files of 2 s.
+// packaging says what the stream is like. Its zero value has files of 2 s, which are MPEG-TS whatever their names.
 type packaging struct {
 	heights  []int
 	length   func(n int) time.Duration
@@ -51,17 +52,20 @@ type packaging struct {
 	tags     func(n int) string // before a file's
 	head     string             // of each list
 	personal func(n int) bool   // the file is made for each session
-	padded   func(n int) bool
+	padded   func(n int) int    // so many of its last packets are null
+	marked   func(n int) bool   // one byte amid the file goes by the token
+	etag     func(body []byte, session int) string
+	opaque   bool   // its files are in no container that can be read
 	ranged   bool   // each rendition is one file
 	dash     string // "timeline" or "template"
-	token    string // that every request must have
+	token    string // with which every request's must begin
 	noRanges bool
 	slow     time.Duration // for which each file is held up
 	backup   bool          // another packager makes each rendition too
 	down     bool          // and the first has stopped
 }
 
-const fileLen = 30_000
+const fileLen = 160 * ts.PacketLen
 
 func newPackager(t *testing.T, how packaging) *packager {
 	p := &packager{began: time.Now().Add(-20 * time.Second).Truncate(time.Second), packaging: how}
@@ -70,6 +74,9 @@ func newPackager(t *testing.T, how packaging) *packager {
 	}
 	if p.length == nil {
 		p.length = func(int) time.Duration { return 2 * time.Second }
+	}
+	if p.etag == nil {
+		p.etag = func(body []byte, _ int) string { return fmt.Sprintf(`"%x"`, sha256.Sum256(body)) }
 	}
 	if p.name == nil {
 		p.name = func(height, n, _ int) string { return fmt.Sprintf("v%d/seg%d.m4s", height, n) }
@@ -104,8 +111,12 @@ func (p *packager) bytes(height, n, session int) []byte {
 	}
 	file := make([]byte, fileLen)
 	rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, height, n, session))).Read(file)
-	if p.padded != nil && p.padded(n) {
-		clear(file[fileLen-tracks.TailLen:])
+	for i, packet := range slices.Collect(slices.Chunk(file, ts.PacketLen)) {
+		if p.padded != nil && i >= fileLen/ts.PacketLen-p.padded(n) {
+			clear(packet[copy(packet, "\x47\x1f\xff\x10"):])
+		} else if !p.opaque {
+			copy(packet, "\x47\x41\x00\x10\x00\x00\x01\xe0")
+		}
 	}
 	return file
 }
@@ -120,7 +131,7 @@ func (p *packager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if plain {
 		r.Header.Del("Range")
 	}
-	if r.FormValue("t") != p.token {
+	if !strings.HasPrefix(r.FormValue("t"), p.token) {
 		http.Error(w, "no", http.StatusForbidden)
 	} else if body == nil {
 		http.NotFound(w, r)
@@ -137,8 +148,9 @@ func (p *packager) answer(w http.ResponseWriter, r *http.Request) []byte {
 		p.sessions++
 		http.SetCookie(w, &http.Cookie{Name: "session", Value: fmt.Sprint(p.sessions), Path: "/"})
 	}
+	token := []byte("?t=" + r.FormValue("t"))
 	if name == "master" {
-		return p.master()
+		return bytes.ReplaceAll(p.master(), []byte("?t="+p.token), token)
 	}
 	name, second := strings.CutPrefix(name, "backup/")
 	if p.down && !second {
@@ -151,13 +163,16 @@ func (p *packager) answer(w http.ResponseWriter, r *http.Request) []byte {
 			if p.ranged && name == fmt.Sprint("all", height, ".mp4") {
 				all = append(all, p.bytes(height, n, session)...)
 			} else if name == p.name(height, n, session) && n >= made-10 {
-				all = p.bytes(height, n, session)
+				if all = p.bytes(height, n, session); p.marked != nil && p.marked(n) {
+					all[fileLen/2+100] = token[len(token)-1]
+				}
 			}
 		}
 		if name == fmt.Sprint(height, ".m3u8") {
-			return p.list(height, session)
+			return bytes.ReplaceAll(p.list(height, session), []byte("?t="+p.token), token)
 		} else if all != nil {
-			all[0] += map[bool]byte{true: 1}[second != p.down] // it has other bytes than the one in use
+			all[10] += map[bool]byte{true: 1}[second != p.down] // it has other bytes than the one in use
+			w.Header().Set("ETag", p.etag(all, session))
 			return all
 		}
 	}
@@ -213,7 +228,7 @@ func (p *packager) manifest() []byte {
 func (p *packager) follow(t *testing.T, channel string, admins []string, home settings.Config) (stop func() error) {
 	cfg := asis.Config{Log: quiet}
 	for i := range cfg.Sessions {
-		cfg.Sessions[i] = playlist.NewSession(&playlist.Client{HTTP: &http.Client{Jar: must(cookiejar.New(nil))}}, must(url.Parse(p.url)))
+		cfg.Sessions[i] = playlist.NewSession(&playlist.Client{HTTP: &http.Client{Jar: must(cookiejar.New(nil))}}, must(url.Parse(fmt.Sprint(p.url, i))))
 	}
 	token := must(ingest.ReadToken(path.Join(home.Home(), folder.IngestTokenFile)))
 	cfg.Dial = func(track string) (*ingest.Client, error) {
@@ -267,13 +282,13 @@ func hasTracks(n int) func(tracks.List) bool {
 type stranger struct {
 	track tracks.Track
 	mu    sync.Mutex
-	files map[string][]byte
+	files map[string]stream.Segment
 	head  tracks.Head
 	twice []string
 }
 
 func joinSwarm(t *testing.T, track tracks.Track) *stranger {
-	s := &stranger{track: track, files: map[string][]byte{}}
+	s := &stranger{track: track, files: map[string]stream.Segment{}}
 	stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	v := viewer.Join(stack, track.Link, peer.Config{Posted: s.posted}, s)
 	t.Cleanup(func() { v.Leave(); stack.Close() })
@@ -293,10 +308,10 @@ func (*stranger) Status(mesh.Time, status.Reason) {}
 func (s *stranger) Play(_ mesh.Time, p peer.Play) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if p.Held == stream.Slices && s.files[p.Segment.File()] != nil {
+	if p.Held == stream.Slices && s.files[p.Segment.File()].Manifest != nil {
 		s.twice = append(s.twice, p.Segment.File())
 	} else if p.Held == stream.Slices {
-		s.files[p.Segment.File()] = p.Segment.Joined()
+		s.files[p.Segment.File()] = stream.Segment{Manifest: p.Segment.Manifest, Pieces: slices.Clone(p.Segment.Pieces)}
 	}
 }
 
@@ -321,12 +336,15 @@ func (s *stranger) missed(t *testing.T, p *packager, height, from, to int) (miss
 		if p.ranged {
 			name, _ = s.track.Pattern.Name(fmt.Sprint("all", height, ".mp4"), int64(n*fileLen))
 		}
-		got, want := slices.Clone(s.files[name]), p.bytes(height, n, 1)
-		if got == nil {
+		if s.files[name].Manifest == nil {
 			missed = append(missed, n)
-		} else if bytes.Contains(got, want[:16]) || bytes.Contains(got, want[fileLen-16:]) {
+			continue
+		}
+		got, want := s.files[name].Joined(), p.bytes(height, n, 1)
+		tail := want[tracks.PlainOffset(len(got)-stream.FileTail(s.files[name].Extras)):]
+		if bytes.Contains(got, want[:16]) || bytes.Contains(got, tail[:16]) {
 			t.Errorf("%s came in the clear", name)
-		} else if tracks.NewKey(name, fileLen, want[fileLen-tracks.TailLen:]).XOR(got, 0); !bytes.Equal(got, want) {
+		} else if got, _ = (tracks.File{Name: name, ETag: p.etag(want, 1), Size: fileLen}).Key(tail).Open(got); !bytes.Equal(got, want) {
 			t.Errorf("%s is not the CDN's", name)
 		}
 	}

@@ -168,10 +168,11 @@ type provenance struct {
 	address *url.URL
 	written time.Time
 	now     time.Time // by that server's clock
+	etag    string
 }
 
 func provenanceOf(answer *http.Response) provenance {
-	from := provenance{address: answer.Request.URL}
+	from := provenance{address: answer.Request.URL, etag: answer.Header.Get("ETag")}
 	from.written, _ = http.ParseTime(answer.Header.Get("Last-Modified"))
 	if answer.Header.Get("Age") == "" { // a cache may keep its date too
 		from.now, _ = http.ParseTime(answer.Header.Get("Date"))

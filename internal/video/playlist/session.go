@@ -63,8 +63,10 @@ type File struct {
 	Offset int64  // or -1 if it is the whole
 	Length time.Duration
 	Cue
+	// Chained says that it is encrypted whole with AES-128, so that each of its blocks depends on all those before.
+	Chained bool
 
-	piece piece
+	piece, header piece
 }
 
 // Files is one reading of a listing, from the oldest.
@@ -168,7 +170,7 @@ func hlsFiles(text []byte, r route, from provenance) (Files, error) {
 }
 
 func fileOf(e entry, cue Cue) File {
-	f := File{Offset: -1, Length: e.length, Cue: cue, piece: e.data.piece}
+	f := File{Offset: -1, Length: e.length, Cue: cue, Chained: e.data.key != "", piece: e.data.piece, header: e.header.piece}
 	if address, err := url.Parse(e.data.address); err == nil {
 		f.Path = address.Path
 	}
@@ -178,29 +180,32 @@ func fileOf(e entry, cue Cue) File {
 	return f
 }
 
-// Fetch returns a file of this session's, as its server has it.
-func (s *Session) Fetch(ctx context.Context, f File) ([]byte, error) {
-	data, _, err := s.client.fetch(ctx, f.piece, terms{silence: silentFor})
+// Header returns the one that a file of MP4 needs.
+func (f File) Header() File { return File{piece: f.header} }
+
+// Fetch returns a file of this session's, as its server has it, and any ETag.
+func (s *Session) Fetch(ctx context.Context, f File) (data []byte, etag string, err error) {
+	data, from, err := s.client.fetch(ctx, f.piece, terms{silence: silentFor})
 	if err == nil && IsPage(data) {
 		err = ErrPage
 	}
-	return data, err
+	return data, from.etag, err
 }
 
-// HasRanges reports whether a file's server will send only its end.
-func (s *Session) HasRanges(ctx context.Context, f File) (bool, error) {
+// Probe reports whether a file's server will send only a part of it, and the ETag that it then gives.
+func (s *Session) Probe(ctx context.Context, f File) (ranged bool, etag string, _ error) {
 	address, err := url.Parse(f.piece.address)
 	if err != nil {
-		return false, errors.Unwrap(err)
+		return false, "", errors.Unwrap(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, silentFor)
 	defer cancel()
 	answer, err := s.client.Get(ctx, address, fmt.Sprintf("bytes=%d-%[1]d", f.piece.start+1))
 	if err != nil {
-		return false, err
+		return false, "", err
 	}
 	answer.Body.Close()
-	return answer.StatusCode == http.StatusPartialContent, nil
+	return answer.StatusCode == http.StatusPartialContent, answer.Header.Get("ETag"), nil
 }
 
 // clock returns the time by which a server's manifest is to be read.

@@ -13,9 +13,12 @@ import "layermesh/internal/core/wire"
 type Range struct {
 	Name     string
 	From, To int // To is the first beyond it
-	// Last says that the file should end at To. The driver is to leave the range open, so that a longer file shows.
-	Last bool
+	// Size is the whole file's, and Tail that of its tail. The last range has all of that.
+	Size, Tail int
 }
+
+// Last reports whether the file should end with it. The driver is to leave such a range open, so that a longer file shows.
+func (r Range) Last() bool { return r.To == r.Size }
 
 // Driver is the player's side. No call blocks, or calls the peer back before it returns.
 type Driver interface {
@@ -23,6 +26,8 @@ type Driver interface {
 	GetRange(r Range)
 	// CancelRange abandons one.
 	CancelRange(r Range)
+	// Cost returns how many of the CDN's own bytes a range is made from.
+	Cost(r Range) int
 	// Done ends the wait for a file.
 	Done(r Result)
 }

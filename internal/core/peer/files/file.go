@@ -15,6 +15,7 @@ const splitWorth = 30_000
 type file struct {
 	stream.Segment
 	have stream.Set
+	tail int // as its manifest says
 }
 
 func (f *file) put(piece int, block []byte) {
@@ -27,7 +28,7 @@ func (f *file) blocks() stream.Set {
 
 // end returns the blocks that are never taken from the mesh.
 func (f *file) end() (blocks stream.Set) {
-	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < stream.TailLen; piece-- {
+	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < max(f.tail, stream.LeastTail); piece-- {
 		blocks, bytes = blocks|stream.Only(piece), bytes+f.Len(piece)
 	}
 	return blocks
@@ -36,7 +37,7 @@ func (f *file) end() (blocks stream.Set) {
 // span returns the range from the first of some blocks to the last.
 func (f *file) span(blocks stream.Set) Range {
 	first, beyond := blocks.First(), bits.Len64(uint64(blocks))
-	return Range{f.File(), f.Offset(first), f.Offset(beyond), beyond == f.Manifest.Pieces()}
+	return Range{Name: f.File(), From: f.Offset(first), To: f.Offset(beyond), Size: f.Offset(f.Manifest.Pieces()), Tail: f.tail}
 }
 
 func (f *file) size(blocks stream.Set) (bytes int) {

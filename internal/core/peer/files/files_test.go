@@ -33,6 +33,7 @@ type home struct {
 	*files.Shelf
 	now    mesh.Time
 	seq    uint32
+	tail   int // of the next file
 	cdn    map[string][]byte
 	answer func(r files.Range) (files.Outcome, []byte)
 	open   map[files.Range]mesh.Time
@@ -44,7 +45,7 @@ type home struct {
 func newHome(t *testing.T) *home {
 	h := &home{T: t, now: script.Start, cdn: map[string][]byte{}, open: map[files.Range]mesh.Time{}, done: map[string]files.Result{}}
 	h.answer = func(r files.Range) (files.Outcome, []byte) {
-		if r.Last {
+		if r.Last() {
 			return files.Partial, h.cdn[r.Name][r.From:]
 		}
 		return files.Partial, h.cdn[r.Name][r.From:r.To]
@@ -75,7 +76,7 @@ func (h *home) sign(bytes int) stream.Segment {
 	name, file := fmt.Sprint(h.seq, ".m4s"), make([]byte, bytes)
 	rand.NewChaCha8([32]byte{byte(h.seq)}).Read(file)
 	h.cdn[name] = slices.Clone(file)
-	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(name)}
+	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(stream.FileExtras(name, h.tail))}
 	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file))
 	if err != nil {
 		h.Fatal(err)
@@ -130,6 +131,8 @@ func (h *home) GetRange(r files.Range) {
 	h.asked, h.open[r] = append(h.asked, r), h.now+trip+time.Duration(float64(r.To-r.From)/rate*float64(s))
 }
 
+func (*home) Cost(r files.Range) int { return r.To - r.From }
+
 func (h *home) CancelRange(r files.Range) { delete(h.open, r) }
 
 func (h *home) Done(r files.Result) {
@@ -152,6 +155,18 @@ func TestTheFirstFileComesWholeFromTheCDNAndThenOnlyTheEndOfEach(t *testing.T) {
 	}
 	if d := h.Stats().Drawn; int(d.Files-d.Base) != r.FromMesh {
 		t.Errorf("it reports %+v, and saved %d", d, r.FromMesh)
+	}
+}
+
+func TestOneRangeHasAllOfALongTailHoweverMuchTheMeshBrings(t *testing.T) {
+	h := proven(t)
+	h.tail = size / 3
+	for _, blocks := range []stream.Set{all, all &^ 0b110, all &^ (1 << 45), 0} {
+		h.asked = nil
+		r, _ := h.get(h.bring(h.sign(size), blocks), s)
+		if r.Verdict != files.Whole || !slices.ContainsFunc(h.asked, func(r files.Range) bool { return r.Last() && r.Tail == h.tail && r.From <= size-h.tail }) {
+			t.Errorf("it asked for %v", h.asked)
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
 		s.heardAt = now
 	}
 	if m.File() != "" && m.Pieces() > 1 {
-		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}}
+		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}, tail: stream.FileTail(m.Extras)}
 		s.files = append(s.files[max(len(s.files)-m.Format.Window()-keptSegments, 0):], f)
 		if s.Window.SetElsewhere(m.Seq, f.end()); s.seeds {
 			s.Window.SetElsewhere(m.Seq, f.blocks())
@@ -132,7 +132,7 @@ func (s *Shelf) drop(w *want) {
 	s.wants = slices.DeleteFunc(s.wants, func(other *want) bool { return other == w })
 	for _, r := range w.open {
 		s.Driver.CancelRange(r.Range)
-		s.stats.Drawn.Base += uint64(r.To - r.From) // it may all have been sent
+		s.stats.Drawn.Base += uint64(s.Driver.Cost(r.Range)) // it may all have been sent
 	}
 }
 
@@ -141,8 +141,10 @@ func (s *Shelf) finish(w *want, r Result) {
 	if r.FromMesh > 0 {
 		s.trust--
 	}
-	for _, block := range r.Blocks {
-		s.stats.Drawn.Files += uint64(len(block))
+	if r.Verdict == Whole {
+		s.stats.Drawn.Files += uint64(s.Driver.Cost(w.span(w.blocks())))
+	} else if r.Verdict == NoRanges {
+		s.stats.Drawn.Files += uint64(len(r.Blocks[0]))
 	}
 	r.Name, r.FromCDN = w.name, w.fromCDN
 	s.Driver.Done(r)
@@ -154,7 +156,11 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 	if w == nil {
 		return
 	}
-	r, open := w.answered(to, len(body))
+	cost := len(body)
+	if outcome == Partial && cost == to.To-to.From {
+		cost = s.Driver.Cost(to)
+	}
+	r, open := w.answered(to, cost)
 	if !open {
 		return
 	} else if outcome == Failed {
@@ -163,7 +169,7 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 	}
 	s.Fetched(now, r.at, body)
 	s.speed.measure(now-r.at, len(body))
-	s.stats.Drawn.Base += uint64(len(body))
+	s.stats.Drawn.Base += uint64(cost)
 	switch whole := r.blocks == w.blocks(); {
 	case outcome == Entire && !whole:
 		s.finish(w, Result{Verdict: NoRanges, Blocks: [][]byte{body}})

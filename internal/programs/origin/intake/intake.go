@@ -33,13 +33,12 @@ type Intake struct {
 
 	overdue atomic.Int64 // when a new segment was last refused as too late, by [node.Now]
 	slow    rate.Sometimes
-	padded  rate.Sometimes
 	preview preview
 }
 
 // New returns one for an origin that can send so many bytes a second.
 func New(l ingest.Ledger, upload float64, log *slog.Logger) *Intake {
-	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}, padded: rate.Sometimes{Interval: time.Minute}}
+	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}}
 }
 
 // SinceOverdue returns how long ago a new segment was last refused as too late.

@@ -51,9 +51,11 @@ const (
 
 // ownCDN takes a token in each request's query, and has files of their own for some tokens.
 const ownCDN = `log_format sent '$arg_token $uri $status $body_bytes_sent';
+map $arg_token $exposed { ~untagged ""; default ETag; }
 server {
 	listen %s; root .; access_log sent.log sent;
 	add_header Access-Control-Allow-Origin * always; add_header Access-Control-Allow-Headers * always; add_header Cache-Control no-store always;
+	add_header Access-Control-Expose-Headers $exposed always;
 	if ($request_method = OPTIONS) { return 204; }
 	if ($arg_token = "") { return 403; }
 	if (-f $document_root/refused/$arg_token$uri) { return 403; }
@@ -239,6 +241,11 @@ func (s *ownStream) dash(query string) (b []byte) {
 // watermark gives a token its own copy of each file of the programme's video, from a number on. The copy plays as well, but is longer.
 func (s *ownStream) watermark(token string, from int) {
 	s.eachFile("own/"+token, from, func(file []byte) []byte { return append(file, "\x00\x00\x00\x0cfreemark"...) })
+}
+
+// markAmid changes one byte of each, far from its end.
+func (s *ownStream) markAmid(token string, from int) {
+	s.eachFile("own/"+token, from, func(file []byte) []byte { file[len(file)/2] ^= 1; return file })
 }
 
 // shorten gives a token the low rendition's files in place of the high one's, from a number on, as an advert under the same address might be.

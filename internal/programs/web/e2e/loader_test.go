@@ -97,12 +97,6 @@ func TestTheLoaderCarriesDASHWithTickets(t *testing.T) {
 	}
 }
 
-// Known issue watermark (loader): A variant that goes by a viewer's token is found only by the one file in 64 that the viewer
-// fetches whole, if it has the same length and end as the encoder's.
-
-// Known issue muxed-lock (loader): A CMAF file with its sound inside is locked only by that sound, and the origin does not warn
-// of it.
-
 // Known issue lost-rollout (loader): A lost or restored disk forgets `layermesh rollout`. To keep the mesh off through that,
 // set `rollout_percent` too.
 
@@ -122,7 +116,7 @@ func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 
 	// The mesh has every byte of the origin's copy, and these viewers have trusted it so far.
 	from := a.newest() + 3
-	each(tabs, func(b ownTab) { a.watermark(b.token, from) })
+	each(tabs, func(b ownTab) { a.markAmid(b.token, from) })
 	each(tabs, func(b ownTab) {
 		b.awaitState("differs")
 		b.reaches(from + 3)
@@ -163,10 +157,12 @@ func TestTheLoaderGivesNothingOnceATokenIsRefused(t *testing.T) {
 func TestTheLoaderStandsAsideForLowLatencyPartsAndACDNWithNoRanges(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, cmaf, "master.m3u8")
-	for _, c := range []struct{ word, state, warning string }{{"rangeless", "no_ranges", "range requests"}, {"parts", "low_latency", "not shared"}} {
+	for _, c := range []struct{ word, state, warning string }{
+		{"rangeless", "no_ranges", "range requests"}, {"untagged", "no_etag", "Expose-Headers"}, {"parts", "low_latency", "not shared"},
+	} {
 		var tabs []ownTab
 		for _, player := range ownPlayers {
-			tabs = append(tabs, a.view(player, c.word, with{"behind": map[string]int{"rangeless": holdBack}[c.word]}))
+			tabs = append(tabs, a.view(player, c.word, with{"behind": map[string]int{"rangeless": holdBack, "untagged": holdBack}[c.word]}))
 		}
 		each(tabs, func(b ownTab) { b.awaitState(c.state) })
 		last := a.newest() + 3

@@ -19,6 +19,8 @@ export type State =
   | "differs"
   /** The CDN ignores or refuses range requests. */
   | "no_ranges"
+  /** The CDN gives no ETag that this page may read. */
+  | "no_etag"
   | "no_ticket"
   /** The upload limit is too low to ask for the video. */
   | "low_limit"

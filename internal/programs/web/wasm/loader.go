@@ -74,7 +74,7 @@ func join(text string, upload float64, page events) map[string]any {
 	offer("answer", func(args []js.Value) any {
 		stack.meter.sent(requestBytes)
 		stack.meter.receivedOnSocket(args[2].Length())
-		v.Answer(args[0].Int(), outcomeOf(args[1].Int()), fromJS(args[2]))
+		v.Answer(args[0].Int(), outcomeOf(args[1].Int()), args[3].String(), fromJS(args[2]))
 		return nil
 	})
 	offer("setUpload", func(args []js.Value) any { v.SetUpload(args[0].Float()); return nil })
@@ -112,8 +112,11 @@ var verdicts = [...]string{
 // events implements [viewer.Loader] with player/loader/swarm.js.
 type events struct{ page js.Value }
 
-func (e events) Get(id int, r files.Range) { e.page.Call("get", id, r.Name, r.From, r.To, r.Last) }
-func (e events) Cancel(id int)             { e.page.Call("cancel", id) }
+func (e events) Get(id int, name string, from, to int, last bool) {
+	e.page.Call("get", id, name, from, to, last)
+}
+
+func (e events) Cancel(id int) { e.page.Call("cancel", id) }
 
 func (e events) Done(name string, verdict files.Verdict, file []byte, fromMesh int) {
 	e.page.Call("done", name, verdicts[verdict], toJS(file), fromMesh)

@@ -60,6 +60,7 @@ export class Carrier {
   #rest = FIRST_REST; #restUntil = 0;
   #unsampled = 0; #refusals = 0; #strays = STRAYS;
   #proven = "";
+  #tagged = true; // the latest file had an ETag, without which none can be unlocked
   /** @type {Map<string, LoaderState>} Folders that the mesh is of no use for, and why. */
   #barred = new Map();
 
@@ -101,11 +102,12 @@ export class Carrier {
   }
 
   /** @type {Depot["loaded"]} */
-  loaded(errand, bytes, timing) {
+  loaded(errand, bytes, receipt) {
     const found = this.#find(errand);
     this.#largest = Math.max(this.#largest, bytes);
     if (errand.prompt || !(this.#list.core ? found : bytes >= SOUND * this.#largest)) return;
-    this.#line.measure((this.#latest = bytes), bytes, timing);
+    this.#line.measure((this.#latest = bytes), bytes, receipt);
+    this.#tagged = Boolean(receipt.etag);
     if (found) this.#count(bytes, 0, [bytes]);
   }
 
@@ -114,9 +116,17 @@ export class Carrier {
    * @param {number} segment in ms
    */
   affordsPeer(segment) {
-    const affords = this.#line.rate >= Math.max(LEAST_LINE, (ROOM * this.#latest) / segment);
-    if (this.state !== "low_latency") this.state = affords ? "idle" : "narrow";
-    return affords;
+    const obstacle = this.#obstacle(Math.max(LEAST_LINE, (ROOM * this.#latest) / segment));
+    if (this.state !== "low_latency") this.state = obstacle ?? "idle";
+    return !obstacle;
+  }
+
+  /**
+   * @param {number} rate that the line must have
+   * @returns {LoaderState | undefined}
+   */
+  #obstacle(rate) {
+    return !this.#tagged ? "no_etag" : this.#line.rate < rate ? "narrow" : undefined;
   }
 
   /** @type {(played: number, fromMesh: number, requests: number[]) => void} */
@@ -136,7 +146,8 @@ export class Carrier {
     if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
     if (this.swarm) this.leave("joining");
     if (time() < this.#restUntil) return;
-    if (this.#line.rate < ROOM * rate) return void (this.state = "narrow");
+    const obstacle = this.#obstacle(ROOM * rate);
+    if (obstacle) return void (this.state = obstacle);
     this.swarm = new Swarm(core, found, this.#upload(), (head) => this.#list.hear(head));
     [this.state, this.#useful, this.#parented, this.#unsampled] = ["joining", { at: time(), received: 0 }, time(), 0];
   }

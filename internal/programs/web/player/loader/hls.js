@@ -40,7 +40,7 @@ export function attachHls(hls, depot) {
         stats.loading.start = 0;
         return this.#own.load(context, policy, {
           ...callbacks,
-          onSuccess: (/** @type {any[]} */ ...answer) => (depot.loaded(errand, answer[1].loaded, timingOf(answer[1])), callbacks.onSuccess(...answer)),
+          onSuccess: (/** @type {any[]} */ ...answer) => (depot.loaded(errand, answer[1].loaded, receiptOf(answer[1], answer[3])), callbacks.onSuccess(...answer)),
         });
       }
       this.#aborted = () => ((stats.aborted = true), callbacks.onAbort?.(stats, context, null));
@@ -71,7 +71,7 @@ export function attachHls(hls, depot) {
         signal.addEventListener("abort", () => reject({}));
         own.load(context, policy, {
           onSuccess: (/** @type {any[]} */ ...[response, took, , details]) =>
-            resolve({ bytes: new Uint8Array(response.data), status: response.code ?? details?.status, ...timingOf(took), reply: { response, details } }),
+            resolve({ bytes: new Uint8Array(response.data), status: response.code ?? details?.status, ...receiptOf(took, details), reply: { response, details } }),
           onError: (/** @type {any[]} */ ...[response, , details]) => reject({ status: response.code, response, details }),
           onTimeout: (/** @type {any[]} */ ...[, , details]) => reject({ details }),
         });
@@ -105,5 +105,10 @@ export function attachHls(hls, depot) {
   };
 }
 
-/** @param {{ loading: { start: number, first: number, end: number } }} stats */
-const timingOf = ({ loading: { start, first, end } }) => ({ wait: first - start, ms: end - first });
+/**
+ * @param {{ loading: { start: number, first: number, end: number } }} stats
+ * @param {any} details a Response, or an XMLHttpRequest, which logs an error if it is asked for a header that CORS hides
+ */
+const receiptOf = ({ loading: { start, first, end } }, details) => ({
+  wait: first - start, ms: end - first, etag: details?.headers?.get?.("etag") ?? details?.getAllResponseHeaders?.().match(/^etag: *(.*)/im)?.[1],
+});

@@ -24,8 +24,9 @@ const COMFORTABLE = 2;
 /** @type {Partial<Record<LoaderState, string>>} What a developer is told, once. */
 const NOTES = {
   low_latency: "low-latency parts are not shared, so this player loads all from its CDN. To share, turn its low-latency mode off.",
-  differs: "the CDN gives this viewer other bytes than the origin signed, so it loads them all from the CDN.",
+  differs: "the CDN gives this viewer other bytes than the origin signed, or another ETag, so it loads them all from the CDN.",
   no_ranges: "the CDN ignores or refuses range requests, so the mesh can save nothing. It must answer them with status 206, and allow the Range header by CORS.",
+  no_etag: "this page cannot read the CDN's ETag, by which it tells that a shared file is its own. The CDN must send Access-Control-Expose-Headers: ETag.",
 };
 
 export class Mesh extends EventTarget {
@@ -166,7 +167,7 @@ export class Mesh extends EventTarget {
     const { state } = this, note = this.#notes[state];
     // It stays between swarms, so that the page does not jump.
     if (this.#carrier.swarm) this.#bar.show(this.#screen?.frame);
-    else if (["left_out", "differs", "no_ranges", "low_latency"].includes(state)) this.#bar.hide();
+    else if (["left_out", "differs", "no_ranges", "no_etag", "low_latency"].includes(state)) this.#bar.hide();
     if (state === this.#said) return;
     if (note) console.warn(`layermesh: ${note}`);
     [this.#said, this.#notes[state]] = [state, ""];

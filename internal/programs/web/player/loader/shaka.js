@@ -14,12 +14,12 @@ const pluginOver = (shaka, own) => (/** @type {any[]} */ ...[url, request, type,
   if (!mark || span === null) return own(url, request, type, progressed, headed, config);
   const { depot, player, segment } = mark, stopped = new AbortController(), { timeout, connectionTimeout } = request.retryParameters;
 
-  /** @type {(request: object, progressed: unknown, headed: (headers: unknown) => void, done: (response: any, timing: Timing) => void) => any} */
+  /** @type {(request: object, progressed: unknown, headed: (headers: unknown) => void, done: (response: any, receipt: Receipt) => void) => any} */
   const timed = (request, progressed, headed, done) => {
     const began = performance.now();
     let first = began;
     const operation = own(url, request, type, progressed, (/** @type {unknown} */ headers) => ((first = performance.now()), headed(headers)), config);
-    operation.promise.then((/** @type {unknown} */ response) => done(response, { wait: first - began, ms: performance.now() - first }), () => {});
+    operation.promise.then((/** @type {any} */ response) => done(response, { wait: first - began, ms: performance.now() - first, etag: response.headers?.etag }), () => {});
     return operation;
   };
 
@@ -30,13 +30,13 @@ const pluginOver = (shaka, own) => (/** @type {any[]} */ ...[url, request, type,
     get: (span, signal) => new Promise((resolve, reject) => {
       const overdue = performance.now() + OVERDUE, headers = { ...request.headers, ...(span && { Range: writeRange(span) }) };
       const operation = timed({ ...request, headers }, (/** @type {unknown[]} */ ...news) => performance.now() > overdue && progressed(...news), () => {},
-        (reply, timing) => resolve({ bytes: new Uint8Array(reply.data), status: reply.status, ...timing, reply }));
+        (reply, receipt) => resolve({ bytes: new Uint8Array(reply.data), status: reply.status, ...receipt, reply }));
       operation.promise.catch((/** @type {any} */ error) => reject({ status: error.code === shaka.util.Error.Code.BAD_HTTP_STATUS ? error.data[1] : 0, error }));
       signal.addEventListener("abort", () => operation.abort());
     }),
   };
   const taken = depot.take(errand);
-  if (!taken) return timed(request, progressed, headed, ({ data }, timing) => depot.loaded(errand, data.byteLength, timing));
+  if (!taken) return timed(request, progressed, headed, ({ data }, receipt) => depot.loaded(errand, data.byteLength, receipt));
 
   const { Severity, Category, Code } = shaka.util.Error;
   return new shaka.util.AbortableOperation(taken.then(({ bytes, wait, ms, reply }) => {

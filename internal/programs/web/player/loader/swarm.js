@@ -125,13 +125,13 @@ export class Swarm {
     if (!wanted) return;
     const { errand, open, so } = wanted, within = errand.span, { from } = span;
     if (within) span = { from: within.from + span.from, to: span.open ? within.to : within.from + span.to };
-    let status, bytes = new Uint8Array();
+    let status, etag, bytes = new Uint8Array();
     open.set(id, request);
     try {
       const got = await this.get(errand, span, request.signal);
       so.ranges.push(got);
       // All of a URL is not the file, if that is only a range of it.
-      [status, bytes] = [got.status, within && got.status !== PARTIAL ? got.bytes.subarray(within.from, within.to) : got.bytes];
+      [status, etag, bytes] = [got.status, got.etag, within && got.status !== PARTIAL ? got.bytes.subarray(within.from, within.to) : got.bytes];
     } catch (error) {
       // The file is shorter for this viewer, which the peer will see in an answer with no bytes.
       status = /** @type {{ status?: number }} */ (error).status === UNSATISFIABLE ? PARTIAL : 0;
@@ -139,7 +139,7 @@ export class Swarm {
       if (!request.signal.aborted && performance.now() - began > QUICK) so.timeout = error;
     }
     open.delete(id);
-    if (!request.signal.aborted) this.#peer.answer(id, status, bytes);
+    if (!request.signal.aborted) this.#peer.answer(id, status, bytes, etag ?? "");
   }
 
   // leave ends every wait.

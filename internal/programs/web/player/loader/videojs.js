@@ -23,11 +23,12 @@ function request(player, depot, own, options, callback) {
   });
   const end = () => (stopped.abort(), stand.dispatchEvent(new Event("loadend")));
 
-  /** @type {(options: object, done: (error: unknown, xhr: any, timing: Timing) => void) => any} */
+  /** @type {(options: object, done: (error: unknown, xhr: any, receipt: Receipt) => void) => any} */
   const timed = (options, done) => {
     const began = performance.now();
     let first = 0;
-    const xhr = own(options, (/** @type {unknown} */ error) => done(error, xhr, { wait: (first ||= began) - began, ms: performance.now() - first }));
+    const xhr = own(options, (/** @type {unknown} */ error) =>
+      done(error, xhr, { wait: (first ||= began) - began, ms: performance.now() - first, etag: xhr.responseHeaders?.etag }));
     xhr.addEventListener("readystatechange", () => xhr.readyState >= 2 && (first ||= performance.now()));
     return xhr;
   };
@@ -37,8 +38,8 @@ function request(player, depot, own, options, callback) {
     url: options.uri, span, video: tech.el(), frame: player.el(), signal: stopped.signal,
     prompt: Boolean(tech.vhs.playlists?.media()?.partTargetDuration && tech.vhs.options_?.llhls !== false),
     get: (span, signal) => new Promise((resolve, reject) => {
-      const xhr = timed({ ...options, headers: { ...options.headers, ...(span && { Range: writeRange(span) }) } }, (error, xhr, timing) =>
-        error ? reject({ status: xhr.status, error, xhr }) : resolve({ bytes: new Uint8Array(xhr.response), status: xhr.status, ...timing, reply: xhr }));
+      const xhr = timed({ ...options, headers: { ...options.headers, ...(span && { Range: writeRange(span) }) } }, (error, xhr, receipt) =>
+        error ? reject({ status: xhr.status, error, xhr }) : resolve({ bytes: new Uint8Array(xhr.response), status: xhr.status, ...receipt, reply: xhr }));
       // A CDN that has slowed must still be able to make it choose a lower quality.
       xhr.addEventListener("progress", (/** @type {ProgressEvent} */ { loaded }) => {
         stand.requestTime = xhr.requestTime;
@@ -48,7 +49,7 @@ function request(player, depot, own, options, callback) {
     }),
   };
   const taken = depot.take(errand);
-  if (!taken) return timed(options, (error, xhr, timing) => (error || depot.loaded(errand, xhr.response?.byteLength ?? 0, timing), callback(error, xhr)));
+  if (!taken) return timed(options, (error, xhr, receipt) => (error || depot.loaded(errand, xhr.response?.byteLength ?? 0, receipt), callback(error, xhr)));
 
   forgetIdleChange(tech.vhs);
   taken.then(({ bytes, wait, ms, reply: { responseURL, responseHeaders } }) => {

@@ -10,8 +10,11 @@ interface Span { from: number; to: number; open?: boolean }
 /** How many ms a request waited for its first byte, and then for the rest. */
 interface Timing { wait: number; ms: number }
 
+/** The ETag is missing if CORS hides it. */
+interface Receipt extends Timing { etag?: string | null }
+
 /** An answer by the player's own loader, and what that gave with it. If the line has fallen, the player hears of it later than it would have. */
-interface Got<R = unknown> extends Timing { bytes: Bytes; status: number; reply: R; fallen?: boolean }
+interface Got<R = unknown> extends Receipt { bytes: Bytes; status: number; reply: R; fallen?: boolean }
 
 /** A player's request for a file of video. */
 interface Errand<R = unknown> {
@@ -36,7 +39,7 @@ interface Errand<R = unknown> {
 interface Depot {
   /** Returns nothing if the player is to load the file as it would with no mesh, and then to call `loaded`. */
   take<R>(errand: Errand<R>): Promise<Got<R>> | undefined;
-  loaded(errand: Errand, bytes: number, timing: Timing): void;
+  loaded(errand: Errand, bytes: number, receipt: Receipt): void;
   destroy(): void;
 }
 
@@ -59,7 +62,7 @@ interface SwarmEvents {
 interface GoSwarm {
   want(name: string, withinMs: number): void;
   unwant(name: string): void;
-  answer(id: number, status: number, body: Bytes): void;
+  answer(id: number, status: number, body: Bytes, etag: string): void;
   stats(): Pick<LoaderStats, "fromPeers" | "fromOrigin" | "served" | "sent" | "parents" | "children"> & { leastUpload: number; refused: boolean };
   setUpload(limit: number): void;
   leave(): void;
