@@ -38,6 +38,9 @@ A new ledger cannot begin until all its members answer, so a swarm begins with t
 Joined viewers hear it as a bulletin, which each member signs for each swarm from the channel's plan. It is not in the swarm's own log, so it arrives even when that is stuck.
 Those who are left out have no connection, and must poll. Keeping them in a swarm would have cost them the download of the core. So each answer books the next request a turn, at 50 a second, unless a CDN is asking. Without one, turning the mesh up is slow for a large audience.
 
+A lost or restored disk used to forget `rollout 0`, and so turned the mesh on for all. An encoder could have told the new disk what it last heard, as it does of an unlisted stream. But the command can be the old disk's last act, or come while the encoder is cut off,
+and the off switch cannot wait for a witness. So the rollout is then 0 until the operator sets it, as with a match. That costs only CDN bytes. A group that loses one disk is not affected.
+
 ## The timetable
 
 Due times are even, and a CDN's files are not.

@@ -25,11 +25,12 @@ const (
 
 // AsIs is such a stream.
 type AsIs struct {
-	Rollout  int     `json:"rollout_percent"`
-	Withheld string  `json:"withheld"` // why nothing is shared, or ""
-	Note     string  `json:"note"`     // what else is not
-	InBreak  bool    `json:"in_break"`
-	Tracks   []Track `json:"tracks"`
+	Rollout   int     `json:"rollout_percent"`
+	Forgotten bool    `json:"rollout_forgotten"` // so it is 0 until it is set again
+	Withheld  string  `json:"withheld"`          // why nothing is shared, or ""
+	Note      string  `json:"note"`              // what else is not
+	InBreak   bool    `json:"in_break"`
+	Tracks    []Track `json:"tracks"`
 }
 
 // Track is one of its renditions. Rates are in bytes a second.

@@ -47,7 +47,10 @@ func judgeAsIs(f facts) (found []Finding) {
 	if a.Note != "" {
 		found = append(found, unshared("Partly shared", a.Note))
 	}
-	if a.Rollout == 0 {
+	if a.Forgotten {
+		found = append(found, finding(RolloutOff, Warn, "Turned off", "The disk was lost or restored, so the rollout is not known, and viewers have everything from the CDN.").
+			so("Set it again, here or with `layermesh rollout`."))
+	} else if a.Rollout == 0 {
 		found = append(found, finding(RolloutOff, Idle, "Turned off", "The rollout is 0%%, so viewers have everything from the CDN.").so("Raise it here, or with `layermesh rollout`."))
 	} else if f.Audience.Total == 0 {
 		found = append(found, finding(NoAudience, Idle, "On air, no viewers", "No viewer has joined.").so("Attach the loader to your player, with this link."))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,6 +92,46 @@ func TestSwarmsAreReplacedAfterADiskIsLost(t *testing.T) {
 			if code, text := get(http.DefaultClient, r.public.URL+tracks.BarePath); code != http.StatusOK {
 				t.Errorf("the bare address gives %d %s", code, text)
 			}
+		})
+	}
+}
+
+func TestNoLostOrRestoredDiskTurnsTheMeshBackOn(t *testing.T) {
+	for name, restores := range map[string]bool{"lost": false, "restored": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			r, _ := carrying(t, packaging{})
+			link, backup := r.Link(), t.TempDir()
+			roll := func(percent int) { must(must(control.NewClient(r.cfg, "")).Rollout(t.Context(), &percent)) }
+			restart := func(meanwhile func() error) {
+				r.stop()
+				must(0, meanwhile())
+				r = start(t, r.Server.cfg, false)
+			}
+			awaitList(t, link, hasTracks(2))
+			restart(func() error { return os.CopyFS(backup, os.DirFS(r.cfg.Data)) })
+			awaitList(t, link, hasTracks(2))
+			roll(0)
+			r.Server.cfg.RolloutPercent = 90 // which may have been written before that command
+			restart(func() error {
+				if restores {
+					return errors.Join(os.RemoveAll(r.cfg.Data), os.CopyFS(r.cfg.Data, os.DirFS(backup)))
+				}
+				return errors.Join(os.RemoveAll(filepath.Join(r.cfg.Data, settings.TracksDir)), os.RemoveAll(filepath.Join(r.cfg.Data, folder.BroadcastsDir)))
+			})
+			for i := range 600 {
+				if time.Sleep(50 * time.Millisecond); listOf(link).Rollout != 0 {
+					t.Fatalf("after %d ms, the list is %+v", 50*i, listOf(link))
+				} else if i == 300 {
+					restart(func() error { return nil })
+				}
+			}
+			s := joinSwarm(t, awaitList(t, link, hasTracks(2)).Tracks[0])
+			if _, state := r.ask("/state"); !strings.Contains(state, "the rollout is not known") {
+				t.Errorf("the dashboard has %v", r.causes())
+			}
+			roll(40)
+			restart(func() error { return nil })
+			await(t, "the new rollout", func() bool { return s.rollout() == 40 && listOf(link).Rollout == 40 })
 		})
 	}
 }

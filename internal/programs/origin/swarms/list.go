@@ -42,6 +42,7 @@ func (k *Keeper) List(byCDN bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		v := *k.view.Load()
 		v.plan = readPlan(k.cfg.Seat.Bulletin(stream.Tracks))
+		v.doubt(k.cfg.Seat.Status().Doubts)
 		l, whole := v.list()
 		if !v.current || !whole {
 			fresh.Unavailable(w, "this origin does not have the stream's tracks yet, or any longer")

@@ -114,11 +114,17 @@ func hasLayers(st ledger.Status) bool { return st.Fed != 0 && st.Last.Due > st.T
 
 // Roll drafts the operator's change of the rollout.
 func (k *Keeper) Roll(percent int) ledger.Amendment {
-	from := k.cfg.Seat.Bulletin(stream.Tracks)
+	p, from, st := k.draft()
+	p.roll(percent)
+	return p.amendment(from, st.Time)
+}
+
+// draft returns the plan with this member's settings applied, and what that was made from.
+func (k *Keeper) draft() (plan, ledger.Bulletin, ledger.Status) {
+	from, st := k.cfg.Seat.Bulletin(stream.Tracks), k.cfg.Seat.Status()
 	p := readPlan(from)
-	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout())
-	p.Rollout = percent
-	return p.amendment(from, k.cfg.Seat.Status().Time)
+	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout(), st.Doubts)
+	return p, from, st
 }
 
 // change edits the plan, gives a swarm to each track that then has none, and returns the result once the group has it.
@@ -126,9 +132,7 @@ func (k *Keeper) Roll(percent int) ledger.Amendment {
 func (k *Keeper) change(claims bool, edit func(*plan, ledger.Status) error) (plan, error) {
 	k.changing <- struct{}{}
 	defer func() { <-k.changing }()
-	from, st := k.cfg.Seat.Bulletin(stream.Tracks), k.cfg.Seat.Status()
-	p := readPlan(from)
-	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout())
+	p, from, st := k.draft()
 	if err := edit(&p, st); err != nil {
 		return p, err
 	}

@@ -105,6 +105,7 @@ func (k *Keeper) follow(tasks *sync.WaitGroup) bool {
 	if b := k.cfg.Seat.Bulletin(stream.Tracks); b.Version != 0 { // a ledger that has stopped has none
 		v.plan = readPlan(b)
 	}
+	v.doubt(st.Doubts)
 	defer k.view.Store(v)
 	if !v.current {
 		return false

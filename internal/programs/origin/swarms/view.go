@@ -1,7 +1,6 @@
 package swarms
 
 import (
-	"layermesh/internal/core/stream"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/video/playlist"
@@ -9,8 +8,7 @@ import (
 
 // Rollout returns the percentage of viewers that are to use the mesh.
 func (k *Keeper) Rollout() int {
-	p := readPlan(k.cfg.Seat.Bulletin(stream.Tracks))
-	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout())
+	p, _, _ := k.draft()
 	return p.Rollout
 }
 
@@ -20,7 +18,7 @@ func (k *Keeper) Describe() *dashboard.AsIs {
 	if !v.isInUse() {
 		return nil
 	}
-	a := &dashboard.AsIs{Rollout: v.Rollout, Withheld: v.Differs, Note: v.Note, InBreak: k.isInBreak(v), Tracks: []dashboard.Track{}}
+	a := &dashboard.AsIs{Rollout: v.Rollout, Forgotten: v.Forgotten, Withheld: v.Differs, Note: v.Note, InBreak: k.isInBreak(v), Tracks: []dashboard.Track{}}
 	for _, t := range v.Tracks {
 		one := dashboard.Track{Name: t.Name, Swarm: t.Swarm, SegmentMs: t.Segment.Milliseconds(), DelayMs: t.Delay.Milliseconds()}
 		one.Status, one.Problem = dashboard.Recovering, "it is not running"

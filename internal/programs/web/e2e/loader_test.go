@@ -97,9 +97,6 @@ func TestTheLoaderCarriesDASHWithTickets(t *testing.T) {
 	}
 }
 
-// Known issue lost-rollout (loader): A lost or restored disk forgets `layermesh rollout`. To keep the mesh off through that,
-// set `rollout_percent` too.
-
 func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, cmaf, "master.m3u8")
