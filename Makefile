@@ -147,7 +147,7 @@ lint: lint-js ## Check formatting, go.mod, go vet and staticcheck, and the JavaS
 	go mod tidy -diff
 	go vet ./...
 	GOOS=linux go vet -tags netns ./internal/lab/e2e
-	GOOS=linux go vet -tags failover ./internal/lab/failover
+	GOOS=linux go vet -tags failover,future ./internal/lab/e2e
 	GOOS=linux go vet -tags browser,tickets,relay,embed,season ./internal/programs/web/e2e ./internal/programs/relay ./internal/video/hls
 	GOOS=js GOARCH=wasm go vet ./internal/programs/web/wasm
 	GOOS=js GOARCH=wasm go vet -tags loader ./internal/programs/web/wasm

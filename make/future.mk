@@ -1,4 +1,4 @@
 .PHONY: test-future
 test-future: build browser-tools ## Upgrade a group, a tracker and a relay in turn to a made-up next version, under viewers of both (Linux; 3 minutes)
-	go test -tags future -count=1 -v ./internal/lab/future
+	go test -tags future -count=1 -v -run UpgradedInTurn ./internal/lab/e2e
 	go test -tags browser,future -count=1 -v -run TodaysPage ./internal/programs/web/e2e

@@ -1,18 +1,15 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/http"
 	"os"
 	"strings"
 
-	"layermesh/internal/lab/groupdemo"
 	"layermesh/internal/lab/swarm"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/streamlink"
@@ -62,43 +59,6 @@ func (c *demoCmd) Run(ctx context.Context, stdout io.Writer) error {
 		},
 	})
 }
-
-func (c *demoCmd) runGroup(ctx context.Context, stdout io.Writer, viewers int) error {
-	program, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	enter := make(chan struct{})
-	go func() {
-		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-			enter <- struct{}{}
-		}
-	}()
-	say := log.New(stdout, "", 0)
-	return groupdemo.Run(ctx, groupdemo.Config{
-		Program: program, Members: int(c.Members), Viewers: viewers, Listen: c.Listen, Dashboard: c.Dashboard, UDP: c.UDP, Kill: enter,
-		Ready: func(link, dashboard string) {
-			say.Printf(groupGreeting, c.Members, viewers, link, os.Args[0], dashboard)
-		},
-		Say: func(line string) { say.Print(line) },
-	})
-}
-
-const groupGreeting = `A group of %d origins is broadcasting to %d viewers. Join them in your browser:
-
-    %s
-
-or from another terminal:
-
-    %s watch '%[3]s' -o - | ffplay -threads 2 -
-
-The dashboard shows the whole group:
-
-    %[5]s
-
-Press Enter to kill the leader. Ctrl-C ends the demo.
-
-`
 
 const demoGreeting = `An origin is broadcasting to %d emulated viewers. Join them in your browser:
 

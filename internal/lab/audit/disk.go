@@ -9,8 +9,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // These are on mounts that only the audit and its processes can see.
@@ -118,16 +119,9 @@ func (d loneDisk) attend() {
 }
 
 func release(admin, data string) {
-	token, _ := os.ReadFile(data + "/admin.token") // an origin that has not started refuses anyway
-	ask := func(method, body string) []byte {
-		r, err := http.NewRequest(method, admin+"/programme", strings.NewReader(body))
-		must(err)
-		r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
-		_, answer := outcome(patient.Do(r))
-		return answer
-	}
-	if bytes.Contains(ask(http.MethodGet, ""), []byte(`"on_air":false`)) {
-		ask(http.MethodPatch, `{"action": "start"}`)
+	port := rig.Admin{Client: &patient, URL: admin, Token: rig.Token(data)}
+	if _, programme := port.Ask(http.MethodGet, "/programme", ""); bytes.Contains(programme, []byte(`"on_air":false`)) {
+		port.Ask(http.MethodPatch, "/programme", `{"action": "start"}`)
 	}
 }
 

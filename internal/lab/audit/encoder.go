@@ -9,7 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	mathrand "math/rand/v2"
 	"net/http"
@@ -18,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 const (
@@ -320,21 +321,9 @@ func (e *encoder) put(ctx context.Context, admin string, s segment, token, recei
 		r.Header.Set("Layermesh-Receipt", receipt)
 	}
 	if e.members.Load() != nil {
-		return outcome(patient.Do(r))
+		return rig.Outcome(patient.Do(r))
 	}
-	return outcome(client.Do(r))
-}
-
-func outcome(response *http.Response, err error) (int, []byte) {
-	if err != nil {
-		return 0, []byte(err.Error())
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, []byte(err.Error())
-	}
-	return response.StatusCode, body
+	return rig.Outcome(client.Do(r))
 }
 
 // probeSoon asks for a probe after the next acknowledgement, when the origin is
@@ -368,6 +357,5 @@ func (e *encoder) probe(ctx context.Context, admin string, last segment, receipt
 func (e *encoder) health(want int) { e.healthOf(e.admin, want) }
 
 func (e *encoder) healthOf(admin string, want int) {
-	status, _ := outcome(client.Get(admin + "/healthz"))
-	e.note(event{Kind: probed, Text: "/healthz", Status: status, Want: want})
+	e.note(event{Kind: probed, Text: "/healthz", Status: healthAt(admin).Code, Want: want})
 }

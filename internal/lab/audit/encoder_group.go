@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // deafMs is how long a member may leave a question unanswered before the encoder tries the next.
@@ -67,7 +69,7 @@ func whileHeard(ctx context.Context, admin string) (context.Context, context.Can
 			r, err := http.NewRequestWithContext(asking, http.MethodGet, admin+"/ingest/", nil)
 			must(err)
 			r.Header.Set("Authorization", "Bearer "+token)
-			status, _ = outcome(client.Do(r))
+			status, _ = rig.Outcome(client.Do(r))
 			done()
 		}
 	}()

@@ -40,16 +40,15 @@ func number(digits string) int {
 
 // operator prepares one of the operator's commands, on the host of an origin or a member.
 func (w *world) operator(host int, command string, args ...string) *exec.Cmd {
-	where := []string{"-c", memberDisk(host-memberHost) + ".toml"}
 	if host == originHost {
-		where = []string{"--data", dataDir, "--origin", w.encoder.admin}
+		return w.command(host, append([]string{command, "--data", dataDir, "--origin", w.encoder.admin}, args...)...)
 	}
-	return w.command(host, slices.Concat([]string{w.program, command}, where, args)...)
+	return w.group.member(host-memberHost).Operate(command, args...)
 }
 
 // export observes that the file has the very bytes that were acknowledged, in order, and that it is truly described.
 func (w *world) export(x export) {
-	file, what := filepath.Join(w.logs, "export.mp4"), "--all"
+	file, what := filepath.Join(w.router.Logs, "export.mp4"), "--all"
 	defer os.Remove(file)
 	from, to := 1, w.encoder.newest()-noticeMs/segmentMs
 	if x.match.ID != 0 {
@@ -60,7 +59,7 @@ func (w *world) export(x export) {
 	out, err := w.operator(x.host, "export", what, "--layer", fmt.Sprint(x.layer), "-o", file).CombinedOutput()
 	said := strings.ReplaceAll(string(out), file+": ", "")
 	expect := func(kept bool, format string, args ...any) {
-		w.observe(exportsWhole, kept, "`export %s` on %s %s; it said %q", what, w.running[x.host].name, fmt.Sprintf(format, args...), said)
+		w.observe(exportsWhole, kept, "`export %s` on %s %s; it said %q", what, w.running[x.host].Name, fmt.Sprintf(format, args...), said)
 	}
 	span := exportedSpan.FindStringSubmatch(said)
 	if err != nil || span == nil {

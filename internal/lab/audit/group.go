@@ -5,22 +5,21 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // A member is known by its number, from 0. Each has a host, and a block device of its own.
 const (
 	mostMembers = 6
 	memberPort  = 8084
-	secrets     = "/run/secrets"
 )
 
 func memberName(m int) string    { return fmt.Sprint("m", m) }
@@ -46,20 +45,29 @@ func upTo(n int) (numbers []int) {
 // originGroup sets up, operates and questions the members of a world's group.
 type originGroup struct{ *world }
 
-// setUp gives a member a disk and settings, as docs/operators/group.md says to. The first makes the secrets.
-func (g originGroup) setUp(m int, members []int) {
+func (g originGroup) member(m int) rig.Member {
+	ip := address(memberHost + m)
+	return rig.Member{Host: g.host(memberHost + m), Settings: memberDisk(m) + ".toml", Data: memberDisk(m) + "/data",
+		Listen: ip + ":8080", Admin: ip + ":8081", Mates: memberAddress(m)}
+}
+
+// configure gives a member a disk and settings.
+func (g originGroup) configure(m int, members []int) {
 	var listed []string
 	for _, other := range members {
-		listed = append(listed, fmt.Sprintf("%q", memberAddress(other)))
+		listed = append(listed, memberAddress(other))
 	}
-	disk := memberDisk(m)
-	must(os.WriteFile(disk+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nmembers = [%s]\nmember = %q\nupload_mbps = %s\n",
-		disk, address(memberHost+m), strings.Join(listed, ","), memberAddress(m), mbps(g.plan.originKbps)), 0o600))
-	if g.makeDisk(m); m > 0 {
+	g.member(m).Configure(listed, "upload_mbps = "+mbps(g.plan.originKbps))
+	g.makeDisk(m)
+}
+
+// setUp gives it the group's secrets too, which the first makes.
+func (g originGroup) setUp(m int, members []int) {
+	if g.configure(m, members); m == 0 {
+		g.secrets = g.member(m).Found("--name", "audit")
+	} else {
 		g.blank(m)
-		return
 	}
-	shell("%[1]s group -c %[2]s.toml new --name audit >/dev/null; %[1]s group -c %[2]s.toml export >%[3]s", g.program, disk, secrets)
 }
 
 // makeDisk mounts a block device, with a data folder that has only the encoder's token.
@@ -70,13 +78,10 @@ func (g originGroup) makeDisk(m int) {
 
 // startFirst starts an origin that is alone, where member 0 will be.
 func (g originGroup) startFirst() {
-	g.makeDisk(0)
-	must(os.WriteFile(memberDisk(0)+".toml", fmt.Appendf(nil, "data = '%s/data'\nlisten = '%s:8080'\nadmin = '%[2]s:8081'\nupload_mbps = %s\n",
-		memberDisk(0), address(memberHost), mbps(g.plan.originKbps)), 0o600))
+	g.configure(0, nil)
 	g.note(event{Kind: started, Node: origin})
-	link := make(chan string, 1)
-	g.start(memberHost, memberName(0), g.plan.originKbps, func(line []byte) { link <- string(line) }, "origin", "-c", memberDisk(0)+".toml")
-	g.link = <-link
+	g.startMembers(0)
+	g.awaitLink(memberHost)
 	each(upTo(mostMembers), func(m int) { go g.question(m) })
 }
 
@@ -105,7 +110,8 @@ func (g originGroup) presentLink(m int) string {
 
 func (g originGroup) startMembers(members ...int) {
 	for _, m := range members {
-		g.start(memberHost+m, memberName(m), g.plan.originKbps, ignore, "origin", "-c", memberDisk(m)+".toml")
+		g.admit(memberHost+m, memberName(m), g.plan.originKbps)
+		g.running[memberHost+m] = g.member(m).Serve(rig.Job{Name: memberName(m)})
 	}
 }
 
@@ -113,7 +119,7 @@ func (g originGroup) killMembers(members ...int) { g.signal(killed, hostsOf(memb
 
 // operate runs `layermesh group` on a member's host.
 func (g originGroup) operate(m int, args ...string) (string, error) {
-	said, err := g.command(memberHost+m, append([]string{g.program, "group", "-c", memberDisk(m) + ".toml"}, args...)...).CombinedOutput()
+	said, err := g.member(m).Operate("group", args...).CombinedOutput()
 	return string(said), err
 }
 
@@ -127,8 +133,7 @@ func (g originGroup) order(works bool, m int, args ...string) {
 func (g originGroup) leader() int {
 	for limit := time.Now().Add(2 * recoveryMs * time.Millisecond); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
 		for m := range mostMembers {
-			if p := g.running[memberHost+m]; p != nil && !p.doomed.Load() &&
-				metricsOf(memberAdmin(m), memberDisk(m)+"/data")[fmt.Sprintf("member_leader{member=%q}", memberAddress(m))] == 1 {
+			if p := g.running[memberHost+m]; p != nil && !p.Doomed() && g.member(m).Port(&client).Metrics()[fmt.Sprintf("member_leader{member=%q}", memberAddress(m))] == 1 {
 				return m
 			}
 		}
@@ -140,7 +145,7 @@ func (g originGroup) leader() int {
 // blank leaves a dead member only the secrets.
 func (g originGroup) blank(m int) {
 	g.note(event{Kind: replaced, Node: memberName(m)})
-	shell("rm -rf %[1]s/data; %[2]s group -c %[1]s.toml import <%[3]s >/dev/null", memberDisk(m), g.program, secrets)
+	g.member(m).Blank(g.secrets)
 }
 
 // takeImage copies a running member's block device, for restore.
@@ -205,13 +210,8 @@ func (g originGroup) question(m int) {
 			})
 		}
 		asked := time.Now()
-		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
-		var said struct {
-			Seq   int
-			Cause string
-		}
-		if status != 0 && json.Unmarshal(body, &said) == nil {
-			g.note(event{Kind: health, Node: memberName(m), Status: status, Seq: said.Seq, Reason: said.Cause, Ms: time.Since(asked).Milliseconds()})
+		if h := healthAt(memberAdmin(m)); h.Read {
+			g.note(event{Kind: health, Node: memberName(m), Status: h.Code, Seq: h.Seq, Reason: h.Cause, Ms: time.Since(asked).Milliseconds()})
 		}
 		both.Wait()
 	}
@@ -220,13 +220,10 @@ func (g originGroup) question(m int) {
 // expectHealth observes that some members' /healthz gives a cause, or is well if that is empty.
 func (g originGroup) expectHealth(cause string, members ...int) {
 	for _, m := range members {
-		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
+		h := healthAt(memberAdmin(m))
 		want := map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable}[cause == ""]
-		g.observe(trueHealth, status == want && bytes.Contains(body, []byte(cause)), "%s answered %d %s, where %d %s was promised", memberName(m), status, bytes.TrimSpace(body), want, cause)
+		g.observe(trueHealth, h.Code == want && bytes.Contains(h.Body, []byte(cause)), "%s answered %d %s, where %d %s was promised", memberName(m), h.Code, bytes.TrimSpace(h.Body), want, cause)
 	}
 }
 
-func well(m int) bool {
-	status, _ := outcome(client.Get(memberAdmin(m) + "/healthz"))
-	return status == http.StatusOK
-}
+func healthAt(admin string) rig.Health { return rig.Admin{Client: &client, URL: admin}.Health() }

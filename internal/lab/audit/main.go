@@ -4,7 +4,7 @@
 // plans of faults, records all that an encoder and the viewers send and get back,
 // and holds each record to the promises, as journal/independent-check.md describes.
 //
-// It imports nothing else of this module, so it cannot share the product's mistakes.
+// Of this module it imports only the rig, which imports none, so it cannot share the product's mistakes.
 //
 //	audit PROGRAM DIR [PLAN]...   run those plans or all, as root, and check
 //	audit DIR                     check the records of an earlier run

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // partition lets some hosts reach only each other, or ends that. The encoder is
@@ -20,7 +22,7 @@ func (w *world) strand(kind string, hosts ...int) { w.filter("alone", kind, kind
 // filter adds hosts to one of the router's sets, or takes them out.
 func (w *world) filter(set, kind string, add bool, hosts []int) {
 	for _, host := range hosts {
-		w.note(event{Kind: kind, Node: w.running[host].name})
+		w.note(event{Kind: kind, Node: w.running[host].Name})
 	}
 	enlist(set, add, hosts...)
 }
@@ -42,14 +44,14 @@ func (w *world) hideTrackers() {
 
 // throttle slows a host's download or its upload, and returns what undoes that.
 func (w *world) throttle(host, kbps int, upload bool) (undo func()) {
-	tc, device, name := "tc", fmt.Sprint("h", host), w.running[host].name
+	at, device, name := w.router, fmt.Sprint("h", host), w.running[host].Name
 	if upload {
-		tc, device = "tc -n "+device, "eth0"
+		at, device = w.hosts[host], "eth0"
 	}
 	w.note(event{Kind: hindered, Node: name, Text: fmt.Sprintf("%d kbit/s at %s", kbps, device)})
-	shell("%s qdisc add dev %s root tbf rate %dkbit burst 1600 limit 16000", tc, device, kbps)
+	at.Shape(device, kbps, 1600, 16000)
 	return func() {
-		shell("%s qdisc del dev %s root", tc, device)
+		at.Shell("tc qdisc del dev %s root", device)
 		w.note(event{Kind: relieved, Node: name})
 	}
 }
@@ -82,25 +84,5 @@ func divert() *detour {
 }
 
 func delay(from, to net.Conn, ms *atomic.Int64) {
-	type parcel struct {
-		data []byte
-		due  time.Time
-	}
-	underway := make(chan parcel, 1024)
-	defer close(underway)
-	go func() {
-		defer to.Close()
-		for p := range underway {
-			time.Sleep(time.Until(p.due))
-			to.Write(p.data)
-		}
-	}()
-	for {
-		data := make([]byte, 1<<14)
-		n, err := from.Read(data)
-		if err != nil {
-			return
-		}
-		underway <- parcel{data[:n], time.Now().Add(time.Duration(ms.Load()) * time.Millisecond)}
-	}
+	rig.Carry(from, to, func() time.Duration { return time.Duration(ms.Load()) * time.Millisecond })
 }

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -43,13 +42,9 @@ const copyingMs = 60_000
 func (s *script) awaitWell(m int, moreMs int64) {
 	for began := time.Now(); time.Since(began).Milliseconds() < recoveryMs+moreMs; time.Sleep(100 * time.Millisecond) {
 		newest := slices.Max(slices.Collect(maps.Keys(s.encoder.dueTimes())))
-		var said struct {
-			Seq   int
-			Cause string
-		}
-		status, body := outcome(client.Get(memberAdmin(m) + "/healthz"))
-		copying := json.Unmarshal(body, &said) == nil && said.Seq >= newest-1 && said.Cause == "catching_up"
-		if status == http.StatusOK || !copying && time.Since(began).Milliseconds() > recoveryMs {
+		h := healthAt(memberAdmin(m))
+		copying := h.Read && h.Seq >= newest-1 && h.Cause == "catching_up"
+		if h.Well() || !copying && time.Since(began).Milliseconds() > recoveryMs {
 			break
 		}
 	}

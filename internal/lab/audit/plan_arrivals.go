@@ -7,7 +7,7 @@ import "fmt"
 // arrivals has newcomers come to a group with two lone trackers, which they try first, while one or both are dead or frozen.
 var arrivals = groupPlan("arrivals", 3, func(s *script) {
 	trackers := []int{trackerHost, twinHost}
-	start := func(host int) { s.start(host, fmt.Sprint("tracker", host), 0, ignore, "tracker", s.link) }
+	start := func(host int) { s.start(host, fmt.Sprint("tracker", host), 0, nil, "tracker", s.link) }
 	s.beginGroup(s.encoder.restart)
 	s.at(1, func() {
 		each(trackers, func(host int) { s.group.order(true, 0, "add", "tracker", "http://"+address(host)+":8082") })

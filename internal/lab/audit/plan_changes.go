@@ -8,7 +8,7 @@ var replacements = groupPlan("replacements", 3, func(s *script) {
 	tracker := "http://" + address(trackerHost) + ":8082"
 	s.at(10, func() {
 		s.group.order(true, 1, "add", "tracker", tracker)
-		s.start(trackerHost, "tracker", 0, ignore, "tracker", s.group.presentLink(1))
+		s.start(trackerHost, "tracker", 0, nil, "tracker", s.group.presentLink(1))
 	})
 	s.at(12, func() { s.group.order(false, 1, "add", "member", memberAddress(3)) }) // nobody is there yet
 	for i := range 3 {
@@ -92,7 +92,8 @@ var growing = groupPlan("growing", 3, func(s *script) {
 		s.join(2+float64(host)/4, host, []int{fast, middling}[host%2])
 	}
 	s.at(15.2, func() { s.terminate(memberHost) }, func() {
-		shell(`echo "member = '%s'" >>%s.toml; %s group -c %[2]s.toml export >%[4]s`, memberAddress(0), memberDisk(0), s.program, secrets)
+		shell(`echo "member = '%s'" >>%s.toml`, memberAddress(0), memberDisk(0))
+		s.secrets = s.group.member(0).Secrets()
 		s.group.startMembers(0)
 	})
 	s.at(25, func() { s.group.setUp(1, upTo(3)) }, func() { s.group.setUp(2, upTo(3)) }, func() { s.group.startMembers(1, 2) })

@@ -4,10 +4,9 @@ package main
 
 import (
 	"net/http"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
+
+	"layermesh/internal/lab/rig"
 )
 
 // figures reads the operator's metrics once the census has had time to follow each change.
@@ -24,7 +23,7 @@ var figures = &plan{name: "figures", cores: 1, originKbps: 8000, tests: append(s
 	s.begin(8, s.encoder.restart)
 	expect(30.5, map[string]float64{onAir: 1, playing: 8, "base_on_time_ratio": 1})
 	s.at(31, func() {
-		status, _ := outcome(client.Get(s.encoder.admin + "/metrics"))
+		status, _ := rig.Outcome(client.Get(s.encoder.admin + "/metrics"))
 		s.observe(trueFigures, status == http.StatusUnauthorized, "the metrics, from another machine and with no token, got %d", status)
 	})
 	s.send(32, killed, 5, 6, 7)
@@ -51,20 +50,6 @@ var figures = &plan{name: "figures", cores: 1, originKbps: 8000, tests: append(s
 	}, s.stopOrigin)
 }}
 
-// metrics returns the origin's, by their names after the program's.
-func (w *world) metrics() map[string]float64 { return metricsOf(w.encoder.admin, dataDir) }
-
-func metricsOf(admin, folder string) map[string]float64 {
-	token, err := os.ReadFile(folder + "/admin.token")
-	must(err)
-	r, err := http.NewRequest(http.MethodGet, admin+"/metrics", nil)
-	must(err)
-	r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
-	_, body := outcome(client.Do(r))
-	values := map[string]float64{}
-	for line := range strings.SplitSeq(string(body), "\n") {
-		name, value, _ := strings.Cut(strings.TrimPrefix(line, "layermesh_"), " ")
-		values[name], _ = strconv.ParseFloat(value, 64)
-	}
-	return values
+func (w *world) metrics() rig.Metrics {
+	return rig.Admin{Client: &client, URL: w.encoder.admin, Token: rig.Token(dataDir)}.Metrics()
 }

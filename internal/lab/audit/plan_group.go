@@ -250,7 +250,7 @@ var churn = groupPlan("churn", 3, func(s *script) {
 func (s *script) awaitWhole() {
 	limit := time.Now().Add(recoveryMs * time.Millisecond)
 	for m := range s.plan.members {
-		for !well(m) && time.Now().Before(limit) {
+		for !healthAt(memberAdmin(m)).Well() && time.Now().Before(limit) {
 			time.Sleep(100 * time.Millisecond)
 		}
 	}

@@ -111,7 +111,7 @@ func writeTwins(s *script) {
 	s.begin(2, s.encoder.restart)
 	s.at(8.5, s.disk.backUp, func() {
 		shell("mv %s %s", backup, folder)
-		s.start(twinHost, twin, 0, ignore, "origin", "--data", folder, "--key", keyFile,
+		s.start(twinHost, twin, 0, nil, "origin", "--data", folder, "--key", keyFile,
 			"--listen", address(twinHost)+":8080", "--admin", address(twinHost)+":8081")
 	}, second.restart)
 	s.at(16, func() {
@@ -121,8 +121,7 @@ func writeTwins(s *script) {
 		s.join(float64(16+2*i), 2+i, fast)
 	}
 	s.at(60, func() {
-		_, one := outcome(client.Get(s.encoder.admin + "/healthz"))
-		_, other := outcome(client.Get(second.admin + "/healthz"))
+		one, other := healthAt(s.encoder.admin).Body, healthAt(second.admin).Body
 		onAir := []byte("on_air")
 		s.observe(oneOrigin, !bytes.Contains(one, onAir) || !bytes.Contains(other, onAir), "they said %q and %q", one, other)
 	})

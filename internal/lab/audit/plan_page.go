@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"layermesh/internal/lab/rig"
 )
 
 // probe is the site's own script. It does what the audit tells it to, and tells the audit what it sees.
@@ -51,15 +53,13 @@ var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.
 		s.open(web, host)
 		shell("nft add rule ip audit router ip saddr %s ip daddr 10.9.0.0/16 counter", address(host))
 	})
-	packets := func() string {
-		rules, err := s.command(routerHost, "nft", "list", "chain", "ip", "audit", "router").Output()
-		must(err)
-		_, count, _ := strings.Cut(string(rules), "10.9.0.0/16 counter packets ")
-		return strings.Fields(count)[0]
+	packets := func() int64 {
+		counts := machine.Counts("chain ip audit router")
+		return counts[len(counts)-1].Packets
 	}
 	look(25, func() {
 		heavy := slices.ContainsFunc(web.fetched, func(name string) bool { return !strings.HasSuffix(name, "layermesh-player.js") })
-		s.observe(pageKeeps, web.said["loaded"] == 1 && !heavy && packets() == "0", "before play, it had fetched %v and sent the mesh %s packets", web.fetched, packets())
+		s.observe(pageKeeps, web.said["loaded"] == 1 && !heavy && packets() == 0, "before play, it had fetched %v and sent the mesh %d packets", web.fetched, packets())
 		web.orders <- "play"
 	})
 	look(60, func() {
@@ -69,23 +69,22 @@ var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.
 		s.observe(pageKeeps, len(web.violations) == 0, "it broke its policy %d times %v", len(web.violations), web.violations)
 		web.orders <- "remove"
 	})
-	var before string
+	var before int64
 	s.at(68, func() { before = packets() }) // a goodbye lingers for 5 s
 	s.at(80, func() {
-		s.observe(pageKeeps, packets() == before, "once removed, its count of packets went from %s to %s", before, packets())
+		s.observe(pageKeeps, packets() == before, "once removed, its count of packets went from %d to %d", before, packets())
 	}, s.stopOrigin)
 }}
 
 // open serves the site, and has Chromium load it on a host.
 func (s *script) open(web *site, host int) {
-	shell("%s player /run/site >/dev/null", s.program)
+	shell("%s player /run/site >/dev/null", s.router.Program)
 	at := network(host) + ".1:8000" // on the router, which counts only what it passes on
 	l, err := net.Listen("tcp", at)
 	must(err)
 	go http.Serve(l, web.handler(s.link))
-	s.startOther(host, "chromium", 0, ignore, "chromium", "--headless", "--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage",
-		"--disable-background-networking", "--no-first-run", "--disable-features=WebRtcHideLocalIpsWithMdns", "--user-data-dir=/run/profile",
-		"--autoplay-policy=no-user-gesture-required", "--remote-debugging-port=0", "http://"+at)
+	s.running[host] = s.admit(host, "chromium", 0).Browse(rig.Job{Name: "chromium"}, rig.Browser{Program: "chromium", Profile: "/run/profile",
+		Flags: "--disable-dev-shm-usage --disable-features=WebRtcHideLocalIpsWithMdns --autoplay-policy=no-user-gesture-required"}, "http://"+at)
 }
 
 func (s *site) handler(link string) http.Handler {

@@ -30,10 +30,10 @@ var players = &plan{name: "players", cores: 2, originKbps: 8000, tests: append(s
 			copySlowly("/run/pipe", "/run/piped.mp4", &pause)
 		}()
 	})
-	s.at(22, pause.Lock, func() { s.note(event{Kind: hindered, Node: s.running[pausing].name, Text: "its player is paused"}) })
-	s.at(52, pause.Unlock, func() { s.note(event{Kind: relieved, Node: s.running[pausing].name}) })
+	s.at(22, pause.Lock, func() { s.note(event{Kind: hindered, Node: s.running[pausing].Name, Text: "its player is paused"}) })
+	s.at(52, pause.Unlock, func() { s.note(event{Kind: relieved, Node: s.running[pausing].Name}) })
 	s.at(72, func() {
-		name := s.running[pausing].name
+		name := s.running[pausing].Name
 		s.note(event{Kind: killed, Node: name})
 		s.terminate(pausing)
 		<-drained
@@ -45,7 +45,7 @@ var players = &plan{name: "players", cores: 2, originKbps: 8000, tests: append(s
 		r, w, err := os.Pipe()
 		must(err)
 		syscall.Syscall(syscall.SYS_FCNTL, w.Fd(), setPipeSize, onePage)
-		cmd := s.command(unread, s.program, "watch", s.link, "--json", "--quiet", "-o", "/run/unread.mp4")
+		cmd := s.command(unread, "watch", s.link, "--json", "--quiet", "-o", "/run/unread.mp4")
 		cmd.Stdout, cmd.Stdin = w, r // so that the pipe has a reader
 		must(cmd.Start())
 	})
@@ -59,9 +59,9 @@ var players = &plan{name: "players", cores: 2, originKbps: 8000, tests: append(s
 	})
 	s.send(35.5, killed, recording)
 	s.at(36, func() {
-		s.expectVideo("a recording that was killed", folder+"/match.mp4", s.pictures(s.running[recording].name)-1)
+		s.expectVideo("a recording that was killed", folder+"/match.mp4", s.pictures(s.running[recording].Name)-1)
 		recorded, _ = os.ReadFile(folder + "/match.mp4")
-		must(s.command(recording, s.program, "watch", s.link, "--quiet", "-o", folder+"/match.mp4").Start())
+		must(s.command(recording, "watch", s.link, "--quiet", "-o", folder+"/match.mp4").Start())
 	})
 	s.at(50, func() {
 		files, _ := filepath.Glob(folder + "/*")
@@ -98,7 +98,7 @@ func (w *world) expectVideo(what, file string, segments int) {
 
 // pictures counts those that a viewer has reported so far.
 func (w *world) pictures(name string) (n int) {
-	events, _ := readRecord(filepath.Join(w.logs, "record.jsonl"))
+	events, _ := readRecord(filepath.Join(w.router.Logs, "record.jsonl"))
 	for _, e := range events {
 		if e.Kind == played && e.Node == name && e.Layers > 0 {
 			n++

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"os"
 	"slices"
-	"strings"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // season runs three matches from the real encoder. Servers fail the moment that an order is confirmed, and each member then exports each match.
@@ -73,9 +73,7 @@ func (s *script) beginSeason(feed func()) *desk {
 	const mostScheduled = 100
 	d := &desk{script: s}
 	s.beginGroup(func() {
-		token, err := os.ReadFile(memberDisk(0) + "/data/admin.token")
-		must(err)
-		d.token = strings.TrimSpace(string(token))
+		d.token = rig.Token(memberDisk(0) + "/data")
 		d.insist("schedule", "fixture 0")
 		s.note(event{Kind: offAir})
 		feed()
@@ -99,11 +97,8 @@ func (s *script) beginSeason(feed func()) *desk {
 
 // ask makes a request of a member's /programme, and records the answer in an event.
 func (d *desk) ask(m int, e event, method, body string) event {
-	r, err := http.NewRequest(method, memberAdmin(m)+"/programme", strings.NewReader(body))
-	must(err)
-	r.Header.Set("Authorization", "Bearer "+d.token)
 	asked := time.Now()
-	status, answer := outcome(patient.Do(r))
+	status, answer := rig.Admin{Client: &patient, URL: memberAdmin(m), Token: d.token}.Ask(method, "/programme", body)
 	var said struct{ Matches []listedMatch }
 	if json.Unmarshal(answer, &said) != nil {
 		e.Reason = string(answer)

@@ -9,14 +9,14 @@ import (
 	"fmt"
 	"math"
 	"net/http"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // televisions asks two relays for every segment that either lists, while each in turn loses the mesh or restarts.
@@ -45,17 +45,15 @@ var televisions = &plan{name: "televisions", cores: 2, originKbps: 8000, setting
 
 // hlsPath returns the folder of the playlists, which the first relay has logged.
 func (w *world) hlsPath() string {
-	log, err := os.ReadFile(filepath.Join(w.logs, "relay0.1.log"))
-	must(err)
-	path := regexp.MustCompile(`/hls/\w+/`).Find(log)
-	if path == nil {
+	path := regexp.MustCompile(`/hls/\w+/`).FindString(w.running[relayHost].Log())
+	if path == "" {
 		must(errors.New("the relay did not log its HLS address"))
 	}
-	return string(path)
+	return path
 }
 
 func askRelay(host int, path string) (int, []byte) {
-	return outcome(client.Get("http://" + address(host) + ":8083" + path))
+	return rig.Outcome(client.Get("http://" + address(host) + ":8083" + path))
 }
 
 // entry is an address in a playlist. One of video holds as many segments as its duration says: a group is listed as one.
@@ -130,7 +128,7 @@ func (tv *television) watch(folder string) {
 					request.Header.Set("Layermesh-Last-Resort", "0")
 				}
 				response, err := client.Do(request)
-				status, stream := outcome(response, err)
+				status, stream := rig.Outcome(response, err)
 				if tv.only != 0 && status != 0 {
 					tv.observe(hlsTrue, status == http.StatusOK, "a player asked for %s, which was listed, and got %d", name, status)
 				}

@@ -29,15 +29,13 @@ type guest struct {
 // tickets has a site give out tickets of 40 s, and fail. Some guests have not paid, or have edited the link, and one stops paying for a while.
 var tickets = &plan{name: "tickets", cores: 2, originKbps: 8000, settings: []string{twoRelays}, tests: append(slices.Clip(usual), ticketsHold), write: func(s *script) {
 	const unpaid, unpaidAtRelay, editor, editorAtRelay, lapsing = 6, 7, 8, 9, 10
-	said, err := exec.Command(s.program, "keygen", "--tickets", ticketKey).CombinedOutput()
+	said, err := exec.Command(s.router.Program, "keygen", "--tickets", ticketKey).CombinedOutput()
 	must(err)
 	keys := regexp.MustCompile(`[\w-]{43}`).FindAll(said, -1)
 	site := network(originHost) + ".1:8000"
 	s.settings = append(s.settings, "LAYERMESH_ORIGIN_TICKET_ISSUER="+string(keys[len(keys)-1]), "LAYERMESH_ORIGIN_TICKET_URL=http://"+site+"/ticket")
 	sign := func(flags ...string) string {
-		token, err := exec.Command(s.program, append([]string{"ticket", s.link, "--key", ticketKey}, flags...)...).Output()
-		must(err)
-		return string(bytes.TrimSpace(token))
+		return string(bytes.TrimSpace(machine.Output(exec.Command(s.router.Program, append([]string{"ticket", s.link, "--key", ticketKey}, flags...)...))))
 	}
 
 	var down atomic.Bool
@@ -104,11 +102,11 @@ var tickets = &plan{name: "tickets", cores: 2, originKbps: 8000, settings: []str
 	}, s.stopOrigin)
 }}
 
-func (g *guest) hear(line []byte) {
-	if bytes.Contains(line, []byte(`"sha256"`)) {
+func (g *guest) hear(line string) {
+	if strings.Contains(line, `"sha256"`) {
 		g.lastPicture.Store(time.Now().UnixMilli())
 	}
-	if bytes.Contains(line, []byte("You have not paid")) {
+	if strings.Contains(line, "You have not paid") {
 		g.toldWhy.Store(true)
 	}
 }

@@ -4,12 +4,11 @@ package main
 
 import (
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"layermesh/internal/lab/rig"
 )
 
 // rough loses, reorders and duplicates every node's UDP, in turn and then at once. None of that excuses a miss.
@@ -56,7 +55,7 @@ var smallPackets = &plan{name: "small-mtu", cores: 1, originKbps: 6000, tests: u
 	s.at(25, func() { shell("ip link set rough mtu 1000") })
 	s.at(55, func() { shell("ip link set rough mtu 1500") })
 	for _, host := range append(upTo(10), originHost) {
-		s.at(55, func() { shell("ip -n h%d link set eth0 mtu 900; ip link set h%[1]d mtu 900", host) })
+		s.at(55, func() { s.hosts[host].Shell("ip link set eth0 mtu 900") }, func() { shell("ip link set h%d mtu 900", host) })
 	}
 	s.join(35, 8, middling)
 	s.join(65, 9, middling)
@@ -72,12 +71,7 @@ type path struct {
 
 // roughen sends all UDP through the audit, since not every kernel has netem, and returns what sets the path from some second on.
 func (s *script) roughen() (set func(second float64, p path)) {
-	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
-	must(err)
-	request, err := unix.NewIfreq("rough")
-	must(err)
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	must(unix.IoctlIfreq(fd, unix.TUNSETIFF, request))
+	tunnel := rig.Tunnel(machine.T, "rough")
 	shell(`ip link set rough up txqueuelen 10000
 		for device in all rough; do echo 0 >/proc/sys/net/ipv4/conf/$device/rp_filter; done
 		ip route add default dev rough table 7
@@ -85,7 +79,6 @@ func (s *script) roughen() (set func(second float64, p path)) {
 		ip rule add priority 2 iif rough unreachable # or a packet with no route would go round, and multiply
 		ip rule add priority 3 ipproto udp lookup 7
 		nft insert rule ip audit router iifname rough accept`) // it was counted on its way in
-	tunnel := os.NewFile(uintptr(fd), "rough")
 	var now atomic.Pointer[path]
 	var passed atomic.Int64
 	now.Store(new(path))

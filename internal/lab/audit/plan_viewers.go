@@ -36,15 +36,15 @@ var busy = &plan{name: "busy", cores: 1, originKbps: 8000, tests: usual, write: 
 		for _, host := range hosts {
 			s.at(from, func() {
 				p, until := s.running[host], time.Now().Add(time.Duration(to-from)*time.Second)
-				s.note(event{Kind: hindered, Node: p.name, Text: "short of CPU"})
+				s.note(event{Kind: hindered, Node: p.Name, Text: "short of CPU"})
 				go func() {
 					for time.Now().Before(until) {
-						p.Process.Signal(syscall.SIGSTOP)
+						p.Signal(syscall.SIGSTOP)
 						time.Sleep(time.Duration(offMs) * time.Millisecond)
-						p.Process.Signal(syscall.SIGCONT)
+						p.Signal(syscall.SIGCONT)
 						time.Sleep(time.Duration(onMs) * time.Millisecond)
 					}
-					s.note(event{Kind: relieved, Node: p.name})
+					s.note(event{Kind: relieved, Node: p.Name})
 				}()
 			})
 		}
@@ -79,7 +79,7 @@ var slowTracker = &plan{name: "tracker", cores: 1, originKbps: 8000, tests: usua
 				d.there[host].Store(roundTripMs / 2)
 				d.back[host].Store(roundTripMs / 2)
 				s.startViewer(host, fast)
-				s.note(event{Kind: distant, Node: s.running[host].name, Ms: roundTripMs})
+				s.note(event{Kind: distant, Node: s.running[host].Name, Ms: roundTripMs})
 			})
 		}
 		s.at(120, s.stopOrigin)

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"layermesh/internal/lab/rig"
 )
 
 const (
@@ -34,7 +36,7 @@ func (w *world) startEncoder() {
 		}
 	}
 	w.note(event{Kind: newFeed})
-	w.start(routerHost, "encoder", 0, ignore, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
+	w.start(routerHost, "encoder", 0, nil, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
 		"--preset", "ultrafast", "--token", token, "--origin", strings.Join(taps, ","), "--receipts", "/run/receipts")
 }
 
@@ -64,7 +66,7 @@ func (e *encoder) passOn(admin string, w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
 	}
-	status, answer := outcome(response, err)
+	status, answer := rig.Outcome(response, err)
 	if r.Method == http.MethodPut {
 		skipped, _ := strconv.Atoi(r.Header.Get("Layermesh-Skipped"))
 		e.hear(segment{id: id, skipped: skipped}, status, answer)

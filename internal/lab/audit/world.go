@@ -3,21 +3,18 @@
 package main
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // Every process has a host: a network namespace, joined to the others by a
@@ -46,30 +43,23 @@ func address(host int) string { return network(host) + ".2" }
 // world is the processes under audit, and their network and disk.
 type world struct {
 	*recorder
-	plan          *plan
-	settings      []string
-	program, logs string
-	encoder       *encoder
-	disk          loneDisk
-	group         originGroup
-	link          string
-	running       [hostCount]*process
-	lives         [hostCount]int
-	residents     sync.Map // the name of the last process at each address
-}
-
-type process struct {
-	*exec.Cmd
-	name   string
-	doomed atomic.Bool
-	gone   chan struct{}
+	plan      *plan
+	settings  []string
+	router    rig.Host
+	hosts     [routerHost]rig.Host
+	encoder   *encoder
+	disk      loneDisk
+	group     originGroup
+	secrets   []byte // the group's
+	link      string
+	running   [hostCount]*rig.Process
+	lives     [hostCount]int
+	residents sync.Map // the name of the last process at each address
 }
 
 // perform runs the plan, and writes its record.
 func perform(p *plan, program, path string) error {
-	if interfaces, _ := net.Interfaces(); len(interfaces) == 0 || interfaces[0].Flags&net.FlagUp != 0 {
-		return errors.New("this is not a new network namespace; run `make audit`")
-	}
+	machine.Claim("audit")
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -79,7 +69,10 @@ func perform(p *plan, program, path string) error {
 	}
 	defer f.Close()
 	r := &recorder{out: json.NewEncoder(f)}
-	w := &world{recorder: r, plan: p, settings: p.settings, program: program, logs: filepath.Dir(path), encoder: newEncoder(r, p, originHost)}
+	w := &world{recorder: r, plan: p, settings: p.settings, encoder: newEncoder(r, p, originHost)}
+	w.router = rig.Host{T: machine.T, Program: program, Logs: filepath.Dir(path), Session: true, Died: func(p *rig.Process) {
+		w.note(event{Kind: died, Node: p.Name, Text: p.ProcessState.String()})
+	}}
 	w.disk, w.group = loneDisk{r, p, w.encoder}, originGroup{w}
 	w.build()
 	go w.watchClock()
@@ -99,15 +92,14 @@ func must(err error) {
 	}
 }
 
-func shell(format string, args ...any) {
-	cmd := exec.Command("sh", "-ec", fmt.Sprintf(format, args...))
-	cmd.Stderr = os.Stderr
-	must(cmd.Run())
-}
+// machine runs the audit's own commands. All that a plan starts ends with its namespace of processes.
+var machine = rig.Host{T: rig.Failing(must)}
+
+func shell(format string, args ...any) { machine.Shell(format, args...) }
 
 func (w *world) build() {
 	shell(`mount -t proc none /proc; mount -t tmpfs none /run
-		ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward
+		echo 1 >/proc/sys/net/ipv4/ip_forward
 		for set in far alone office strict severed mute lossy; do nft "add table ip audit; add set ip audit $set { type ipv4_addr; }"; done
 		nft 'add chain ip audit router { type filter hook forward priority 0; }
 			add rule ip audit router meta l4proto udp @th,256,32 0x63616c6c ct mark set 1 comment "a visit, whose first check begins with call"
@@ -133,95 +125,72 @@ func (w *world) build() {
 			add rule ip audit router ip saddr @office ip daddr != @office ip protocol udp drop
 			add rule ip audit router ip saddr != @office ip daddr @office ip protocol udp drop
 			add rule ip audit router ip saddr @strict ip daddr @strict drop'
-		%[1]s keygen %[2]s >/dev/null`, w.program, keyFile, memberPort)
+		%[1]s keygen %[2]s >/dev/null`, w.router.Program, keyFile, memberPort)
 	for host := range routerHost { // with no GSO on the wire, so that the router counts each packet's headers
-		shell(`ip netns add h%[1]d; ip link add h%[1]d type veth peer eth0 netns h%[1]d
-			ip addr add %[2]s.1/24 dev h%[1]d; ip link set h%[1]d up
-			printf '%%s\n' 'link set lo up' 'link set eth0 up gso_max_segs 1' 'addr add %[2]s.2/24 dev eth0' \
-				'route add default via %[2]s.1' | ip -n h%[1]d -batch -`, host, network(host))
+		w.hosts[host] = w.router.Attach(fmt.Sprint("h", host), address(host), network(host)+".1")
+		shell("ip addr add %s.1/24 dev h%d", network(host), host)
+		w.hosts[host].Shell("ip link set eth0 gso_max_segs 1")
 	}
 	w.disk.mount()
 }
 
-// command prepares a program to run on a host.
-func (w *world) command(host int, args ...string) *exec.Cmd {
+// host returns one, with the plan's settings.
+func (w *world) host(host int) rig.Host {
+	h := w.router
 	if host != routerHost {
-		args = append([]string{"ip", "netns", "exec", fmt.Sprint("h", host)}, args...)
+		h = w.hosts[host]
 	}
-	cmd := exec.Command(args[0], args[1:]...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of the way of job control
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+commas(w.plan.layers()))
-	cmd.Env = append(cmd.Env, "RUNTIME_DIRECTORY=/run") // the plan's own, as /dev/shm is not, so that no other encoder overwrites its tally
-	if w.plan.members > 0 && !w.plan.roomy {            // such disks can hold no archive, and a member is not well while it lacks one
-		cmd.Env = append(cmd.Env, "LAYERMESH_ORIGIN_ARCHIVE_GB=0")
+	h = h.With("GOMAXPROCS=2", "LAYERMESH_ORIGIN_LAYERS_KBPS="+rig.Commas(w.plan.layers()))
+	h = h.With("RUNTIME_DIRECTORY=/run")     // the plan's own, as /dev/shm is not, so that no other encoder overwrites its tally
+	if w.plan.members > 0 && !w.plan.roomy { // such disks can hold no archive, and a member is not well while it lacks one
+		h = h.With("LAYERMESH_ORIGIN_ARCHIVE_GB=0")
 	}
-	cmd.Env = append(cmd.Env, w.settings...)
-	return cmd
+	return h.With(w.settings...)
 }
 
-func commas(numbers []int) string {
-	return strings.Join(strings.Fields(strings.Trim(fmt.Sprint(numbers), "[]")), ",")
+// command prepares the program to run on a host, with no record.
+func (w *world) command(host int, args ...string) *exec.Cmd {
+	return w.host(host).Command(append([]string{w.router.Program}, args...)...)
 }
 
-// start runs the program on a host, and gives each line that it prints to hear.
-func (w *world) start(host int, name string, kbps int, hear func(line []byte), args ...string) {
-	w.startOther(host, name, kbps, hear, append([]string{w.program}, args...)...)
-}
-
-func ignore([]byte) {}
-
-// startOther is start for any program.
-func (w *world) startOther(host int, name string, kbps int, hear func(line []byte), args ...string) {
-	p := &process{Cmd: w.command(host, args...), name: name, gone: make(chan struct{})}
-	log, err := os.OpenFile(filepath.Join(w.logs, name+".log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	must(err)
-	defer log.Close()
-	p.Stderr = log
-	stdout, err := p.StdoutPipe()
-	must(err)
+// admit records that a process is about to start on a host, which it returns.
+func (w *world) admit(host int, name string, kbps int) rig.Host {
 	w.note(event{Kind: started, Node: name, Kbps: kbps})
-	must(p.Start())
-	w.running[host] = p
 	w.residents.Store(address(host), name)
-	go func() {
-		defer close(p.gone)
-		for lines := bufio.NewScanner(stdout); lines.Scan(); {
-			hear(lines.Bytes())
-		}
-		if err := p.Wait(); !p.doomed.Load() {
-			w.note(event{Kind: died, Node: name, Text: fmt.Sprint(err)})
-		}
-	}()
+	return w.host(host)
+}
+
+// start runs the program on a host, and gives each line that it prints to hear, if that is set.
+func (w *world) start(host int, name string, kbps int, hear func(line string), args ...string) {
+	w.running[host] = w.admit(host, name, kbps).Run(rig.Job{Name: name, Hear: hear}, args...)
 }
 
 func (w *world) startOrigin() {
 	args := []string{"origin", "--data", dataDir, "--key", keyFile, "--name", "audit", "--upload-mbps", mbps(w.plan.originKbps),
 		"--listen", address(originHost) + ":8080", "--admin", address(originHost) + ":8081"}
-	first, link := w.link == "", make(chan string, 1)
-	if first {
+	if w.link == "" {
 		args = append(args, "--new")
 	}
-	w.start(originHost, origin, w.plan.originKbps, func(line []byte) {
-		w.note(event{Kind: linked, Text: string(line)})
-		link <- string(line)
-	}, args...)
-	if first {
-		select {
-		case w.link = <-link:
-		case <-w.running[originHost].gone:
-			must(errors.New("the origin did not start; see origin.log"))
-		}
+	w.start(originHost, origin, w.plan.originKbps, func(line string) { w.note(event{Kind: linked, Text: line}) }, args...)
+	if w.link == "" {
+		w.awaitLink(originHost)
+	}
+}
+
+func (w *world) awaitLink(host int) {
+	if w.link = w.running[host].Next(); w.link == "" {
+		must(errors.New("the origin did not start: " + w.running[host].Log()))
 	}
 }
 
 func (w *world) startTracker() {
-	w.start(trackerHost, "tracker", 0, ignore, "tracker", w.link)
+	w.start(trackerHost, "tracker", 0, nil, "tracker", w.link)
 }
 
 func (w *world) startRelay(host int, flags ...string) {
 	const kbps = 20_000
 	w.lives[host]++
-	w.start(host, fmt.Sprintf("relay%d.%d", host-relayHost, w.lives[host]), kbps, ignore,
+	w.start(host, fmt.Sprintf("relay%d.%d", host-relayHost, w.lives[host]), kbps, nil,
 		append([]string{"relay", w.link, "--listen", address(host) + ":8083", "--upload-mbps", mbps(kbps)}, flags...)...)
 }
 
@@ -231,30 +200,16 @@ func (w *world) startViewer(host, kbps int, flags ...string) {
 	if kbps == 0 {
 		upload = "--no-upload"
 	}
-	w.start(host, name, kbps, func(text []byte) {
-		var line struct {
-			AtMs   int64 `json:"at_ms"`
-			Status struct{ State, Reason string }
-			Missed *struct {
-				DueMs int64 `json:"due_ms"`
-			}
-			Play *struct {
-				Seq, Layers int
-				DueMs       int64 `json:"due_ms"`
-				SHA256      string
-			}
-		}
-		if json.Unmarshal(text, &line) != nil {
-			return // cut short by a kill; any other would show as a segment unreported
-		}
+	w.running[host] = w.admit(host, name, kbps).Watch(name, w.link, func(line rig.Line) {
 		if p := line.Play; p != nil {
-			w.note(event{Kind: played, Node: name, Seq: p.Seq, Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs})
+			w.note(event{Kind: played, Node: name, Seq: int(p.Seq), Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs})
 		} else if m := line.Missed; m != nil {
 			w.note(event{Kind: missed, Node: name, Due: m.DueMs, Ms: line.AtMs})
 		} else {
-			w.note(event{Kind: told, Node: name, Text: line.Status.State, Reason: line.Status.Reason, Said: text})
+			s := cmp.Or(line.Status, new(rig.Status))
+			w.note(event{Kind: told, Node: name, Text: s.State, Reason: s.Reason, Said: []byte(line.Text)})
 		}
-	}, append([]string{"watch", w.link, "--json", "--quiet", upload}, flags...)...)
+	}, append([]string{upload}, flags...)...).Process
 }
 
 func mbps(kbps int) string { return fmt.Sprint(float64(kbps) / 1000) }
@@ -263,28 +218,22 @@ func mbps(kbps int) string { return fmt.Sprint(float64(kbps) / 1000) }
 func (w *world) signal(kind string, hosts ...int) {
 	for _, host := range hosts {
 		p := w.running[host]
-		w.note(event{Kind: kind, Node: p.name})
-		p.doomed.Store(kind == killed)
-		// One that is already dead has been recorded as such.
-		p.Process.Signal(map[string]syscall.Signal{killed: syscall.SIGKILL, paused: syscall.SIGSTOP, resumed: syscall.SIGCONT}[kind])
+		w.note(event{Kind: kind, Node: p.Name})
 		if kind == killed {
-			<-p.gone
+			p.Kill()
+		} else {
+			p.Signal(map[string]syscall.Signal{paused: syscall.SIGSTOP, resumed: syscall.SIGCONT}[kind])
 		}
 	}
 }
 
 // countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out, as is what members send each other.
 func (w *world) countUploads() {
-	counter := regexp.MustCompile(`([\d.]+) counter packets \d+ bytes (\d+)`)
 	for range time.Tick(time.Second) {
 		asked := time.Now().UnixMilli()
-		out, err := exec.Command("nft", "list", "set", "ip", "audit", "sent").Output()
-		must(err)
-		for _, m := range counter.FindAllStringSubmatch(string(out), -1) {
-			if name, ok := w.residents.Load(m[1]); ok {
-				bytes, err := strconv.ParseInt(m[2], 10, 64)
-				must(err)
-				w.note(event{Kind: counted, Node: name.(string), Bytes: bytes, Ms: time.Now().UnixMilli() - asked})
+		for _, c := range machine.Counts("set ip audit sent") {
+			if name, ok := w.residents.Load(c.Address); ok {
+				w.note(event{Kind: counted, Node: name.(string), Bytes: c.Bytes, Ms: time.Now().UnixMilli() - asked})
 			}
 		}
 	}
@@ -303,11 +252,8 @@ func (w *world) stopOrigin() {
 
 // terminate asks a process to end, which it must do with no error.
 func (w *world) terminate(host int) {
-	p := w.running[host]
-	p.doomed.Store(true)
-	p.Process.Signal(syscall.SIGTERM)
-	if <-p.gone; !p.ProcessState.Success() {
-		w.note(event{Kind: died, Node: p.name, Text: "after SIGTERM, " + p.ProcessState.String()})
+	if p := w.running[host]; !p.Stop() {
+		w.note(event{Kind: died, Node: p.Name, Text: "after SIGTERM, " + p.ProcessState.String()})
 	}
 }
 

@@ -13,15 +13,15 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/lab/scenario"
-	"layermesh/internal/programs/watch"
 )
 
 const (
@@ -39,9 +39,6 @@ const (
 // every bit of its rate. Along its top is the time, which probe.js reads.
 const camera = `color=s=12x2:r=30,format=gray,realtime,geq='255*mod(floor(time(0)*50/2^X),2)',scale=384:24:flags=neighbor,setsar=1,format=yuv420p[clock];
 	testsrc2=s=384x192:r=30,noise=c0s=40:c0f=t[picture]; [clock][picture]vstack[out0]; sine=r=48000[out1]`
-
-// builtProgram has the page built in.
-const builtProgram = "../../../bin/layermesh"
 
 // connect adds a home. A pair's round trip is the mean of their two, so a home is a quarter of its own from the middle.
 func connect(t *testing.T, n, kbps int, rtt, buffer time.Duration) *home {
@@ -92,15 +89,16 @@ type sight struct {
 	Opened        float64 // when the link was opened, in Unix milliseconds
 	At            float64 // since then
 	Position      float64
-	Frames, Bytes int             // decoded so far
-	Stalls        int             // so far
-	Play          *watch.PlayLine // if set, there is nothing else
-	Behind        float64         // the age of the picture, or 0 if it was not read
+	Frames, Bytes int       // decoded so far
+	Stalls        int       // so far
+	Play          *rig.Play // if set, there is nothing else
+	Behind        float64   // the age of the picture, or 0 if it was not read
 }
 
 // browser is a Chromium with one tab, and what that has shown.
 type browser struct {
 	viewer // with only its plays, and only if the player is ours
+	mu     sync.Mutex
 	sights []sight
 	note   string // the page's latest
 }
@@ -117,32 +115,26 @@ func (h *home) browse(address string, at time.Time) *browser {
 	}
 	// Browsers give way to the encoder and the network, which in life have machines of
 	// their own. The namespace of processes sees to it that all of Chromium's end together.
-	p := start(h.t, nil, slices.Concat(h.computer,
-		[]string{"nice", "-n", "10", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c", `exec "$@" 2>&1`, "sh"},
-		strings.Fields(`chromium --headless --no-sandbox --disable-gpu --no-first-run --disable-background-networking --disable-component-update
-			--no-proxy-server --mute-audio --autoplay-policy=no-user-gesture-required --window-size=400,300 --enable-logging=stderr --remote-debugging-port=0`),
-		[]string{"--user-data-dir=" + profile, "file://" + lobby})...)
-	b := &browser{viewer: viewer{process: p}}
-	go func() {
-		for p.stdout.Scan() {
-			var s sight
-			if _, note, found := strings.Cut(p.stdout.Text(), "NOTE "); found {
-				b.mu.Lock()
-				b.note, _, _ = strings.Cut(note, `", source`)
-				b.mu.Unlock()
-			}
-			if match := sightLine.FindSubmatch(p.stdout.Bytes()); match != nil && json.Unmarshal(match[1], &s) == nil {
-				b.mu.Lock()
-				if s.Play != nil {
-					b.lines = append(b.lines, watch.Line{AtMs: time.Now().UnixMilli(), Play: s.Play})
-				} else {
-					b.sights = append(b.sights, s)
-				}
-				b.mu.Unlock()
-			}
-		}
-	}()
+	computer, b := on(h.t, h.computer...).Under("nice", "-n", "10", "unshare", "--pid", "--fork", "--kill-child", "--mount-proc"), new(browser)
+	b.Process = computer.Browse(rig.Job{Name: numbered("chromium"), Hear: b.hear, HearLog: true}, rig.Browser{Program: "chromium", Profile: profile,
+		Flags: "--disable-component-update --no-proxy-server --mute-audio --autoplay-policy=no-user-gesture-required --window-size=400,300 --enable-logging=stderr"}, "file://"+lobby)
 	return b
+}
+
+func (b *browser) hear(line string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, note, found := strings.Cut(line, "NOTE "); found {
+		b.note, _, _ = strings.Cut(note, `", source`)
+	}
+	var s sight
+	if match := sightLine.FindStringSubmatch(line); match == nil || json.Unmarshal([]byte(match[1]), &s) != nil {
+		return
+	} else if s.Play != nil {
+		b.Add(rig.Line{AtMs: time.Now().UnixMilli(), Play: s.Play})
+	} else {
+		b.sights = append(b.sights, s)
+	}
 }
 
 // result is what an audience saw.

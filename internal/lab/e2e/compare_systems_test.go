@@ -103,11 +103,11 @@ func startLayermesh(t *testing.T, origin []string, cdn *ownCDN) func(int) map[st
 	for _, rate := range cdn.kbps {
 		kbps += rate
 	}
-	shell(t, nil, "%s player %s", builtProgram, page)
+	shell(t, nil, "%s player %s", program, page)
 	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer}, command: slices.Concat(origin,
-		[]string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
+		[]string{program, "origin", "--data", data, "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
 	b.start()
-	start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", cdn.master, "--as-is", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir()})...)
+	start(t, nil, slices.Concat(origin, []string{program, "encode", cdn.master, "--as-is", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir()})...)
 	settings := map[string]any{"link": b.link, "script": startSite(t, page) + "/" + web.LoaderScript}
 	return func(int) map[string]any { return map[string]any{"layermesh": settings} }
 }

@@ -97,7 +97,7 @@ func stage(t *testing.T, plan *scenario.Plan, filmed bool) (score.Figures, []flo
 			continue
 		}
 		steps = append(steps, step{v.Join, func() { viewers[i] = b.watch(append(slices.Clip(homes[i].computer), "env", "GOMAXPROCS=1")) }},
-			step{v.Leave, func() { viewers[i].kill() }})
+			step{v.Leave, func() { viewers[i].Kill() }})
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	for _, s := range steps {
@@ -116,11 +116,11 @@ func stage(t *testing.T, plan *scenario.Plan, filmed bool) (score.Figures, []flo
 
 func startStaged(t *testing.T, plan *scenario.Plan, filmed bool) *broadcast {
 	origin, data, page := connectOrigin(t, plan).router, t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", builtProgram, page)
+	shell(t, nil, "%s player %s", program, page)
 	f := plan.Format()
 	b := newBroadcast(t, f.Ladder, 0)
 	b.format, b.filmed = f, filmed
-	b.command = slices.Concat(origin, []string{builtProgram, "origin", "--data", data, "--listen", originIP + ":8080"})
+	b.command = slices.Concat(origin, []string{program, "origin", "--data", data, "--listen", originIP + ":8080"})
 	for name, value := range map[string]any{
 		"ICE": stunServer, "PAGE": startSite(t, page), "SYNTHETIC": !filmed, "UPLOAD_MBPS": fmt.Sprintf("%.3f", plan.Origin.UploadMbps),
 		"SEGMENT_MS": f.Segment.Milliseconds(), "DELAY_MS": f.Delay.Milliseconds(),
@@ -128,7 +128,7 @@ func startStaged(t *testing.T, plan *scenario.Plan, filmed bool) *broadcast {
 		b.env = append(b.env, fmt.Sprintf("LAYERMESH_ORIGIN_%s=%v", name, value))
 	}
 	if b.start(); filmed {
-		start(t, nil, slices.Concat(origin, []string{builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"),
+		start(t, nil, slices.Concat(origin, []string{program, "encode", "--token-file", filepath.Join(data, "ingest.token"),
 			"--receipts", t.TempDir(), "--size", "384x216", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
 	}
 	return b
@@ -140,7 +140,7 @@ func recordOf(plan *scenario.Plan, began time.Time, viewers []*viewer) *record.R
 	since := func(ms int64) time.Duration { return time.UnixMilli(ms).Sub(began) }
 	for i, v := range viewers {
 		line := record.NewRecorder(&plan.Audience[i])
-		for _, l := range v.since(began) {
+		for _, l := range v.Since(began) {
 			if p := l.Play; p != nil {
 				if line.Play(since(l.AtMs), p.Seq, p.Layers, 0); p.Layers > 0 && p.DueMs > 0 {
 					dues[p.Seq] = since(p.DueMs)

@@ -2,25 +2,22 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"os/exec"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/streamlink"
-	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/web"
 )
 
@@ -139,8 +136,8 @@ func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
 	// The base on time is unknown while all are joining, and again once liars who are most of the panel fall silent.
 	known, knownBy := false, time.Now().Add(10*time.Second)
 	for honest := float64(len(s.viewers)); ctx.Err() == nil; time.Sleep(time.Second) {
-		metrics, liars := s.get("/metrics"), float64(s.sources)
-		audience, ratio, reports := metric(metrics, "viewers"), metric(metrics, "base_on_time_ratio"), metric(metrics, "census_reports")
+		metrics, liars := s.port().Metrics(), float64(s.sources)
+		audience, ratio, reports := metrics.Sum("viewers"), metrics.Sum("base_on_time_ratio"), metrics.Sum("census_reports")
 		known = known || reports > 0
 		lost := audience < honest || reports == 0 && liars < honest && time.Now().After(knownBy)
 		if lost || audience > honest+newcomers+liars || reports > honest+newcomers+liars || (1-ratio)*reports > liars+0.5 {
@@ -153,17 +150,9 @@ func (s *siege) watchTheCensus(t *testing.T, ctx context.Context) {
 	}
 }
 
-// metric returns the sum of a metric's series.
-func metric(metrics, name string) (sum float64) {
-	for _, m := range regexp.MustCompile(`(?m)^layermesh_`+name+`(?:\{.*\})? (.+)$`).FindAllStringSubmatch(metrics, -1) {
-		sum += must(strconv.ParseFloat(m[1], 64))
-	}
-	return sum
-}
-
 func wantTheBase(t *testing.T, viewers []*viewer, since time.Time) {
 	for _, v := range viewers {
-		if layers := v.layers(since); strings.Contains(layers, "0") || len(layers) < int(time.Since(since).Seconds())-1 {
+		if layers := v.Layers(since); strings.Contains(layers, "0") || len(layers) < int(time.Since(since).Seconds())-1 {
 			t.Errorf("a viewer played %q", layers)
 		}
 	}
@@ -171,13 +160,10 @@ func wantTheBase(t *testing.T, viewers []*viewer, since time.Time) {
 
 // watchTheOrigin checks that a segment is saved and announced every second.
 func (s *siege) watchTheOrigin(t *testing.T, ctx context.Context) {
-	var last uint32
+	var last int
 	for moved := time.Now(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		var health struct {
-			Status string
-			Seq    uint32
-		}
-		if json.Unmarshal([]byte(s.get("/healthz")), &health); health.Seq > last {
+		health := s.port().Health()
+		if health.Seq > last {
 			last, moved = health.Seq, time.Now()
 		}
 		if health.Status != "on_air" || time.Since(moved) > s.format.Segment+mostLate {
@@ -187,21 +173,13 @@ func (s *siege) watchTheOrigin(t *testing.T, ctx context.Context) {
 	}
 }
 
-// get asks the admin port, on a new connection, as an encoder that had just restarted would.
-func (s *siege) get(path string) string {
-	client := http.Client{Timeout: mostLate, Transport: &http.Transport{DisableKeepAlives: true}}
-	user := ""
-	if path == "/metrics" {
-		user = "test:" + folder.ReadAdminToken(s.command[slices.Index(s.command, "--data")+1]) + "@"
-	}
-	reply, err := client.Get("http://" + user + s.admin + path)
-	if err != nil {
-		return ""
-	}
-	defer reply.Body.Close()
-	body, _ := io.ReadAll(reply.Body)
-	return string(body)
+// port returns the admin port, which is asked on a new connection each time, as by an encoder that had just restarted.
+func (s *siege) port() rig.Admin {
+	client := &http.Client{Timeout: mostLate, Transport: &http.Transport{DisableKeepAlives: true}}
+	return rig.Admin{Client: client, URL: "http://" + s.admin, Token: rig.Token(s.data())}
 }
+
+func (s *siege) data() string { return s.command[slices.Index(s.command, "--data")+1] }
 
 // arrive has an honest newcomer load the page, if it was built, and then watch.
 func (s *siege) arrive(t *testing.T, from ownIP) {
@@ -226,7 +204,7 @@ func (s *siege) arrive(t *testing.T, from ownIP) {
 	link.Direct = map[string]servers.Direct{link.Trackers[0]: streamlink.NewDirect(fingerprint, from.forwardUDP(t, doors[0]))}
 	b.link = link.String()
 	for _, v := range []*viewer{bySocket, b.watch(nil, loopback)} {
-		for ; strings.Trim(v.layers(began), "0") == ""; time.Sleep(50 * time.Millisecond) {
+		for ; strings.Trim(v.Layers(began), "0") == ""; time.Sleep(50 * time.Millisecond) {
 			if time.Since(began) > firstPicture {
 				t.Error("the newcomer has no picture; it has an old link:", v == bySocket)
 				return
@@ -287,11 +265,4 @@ func carryBack(far, near *net.UDPConn, to netip.AddrPort) {
 	for n, err := far.Read(packet); err == nil; n, err = far.Read(packet) {
 		near.WriteToUDPAddrPort(packet[:n], to)
 	}
-}
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
 }

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/ports"
 )
 
@@ -41,7 +42,7 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	s.env = append(slices.Concat(s.env, tls), "LAYERMESH_ORIGIN_TRACKERS=https://"+strings.Join(addresses[:trackers], ",https://"))
 	s.start()
 	lineMbps := 100 * float64(*goalArrivals) / 3333
-	var running []process
+	var running []*rig.Process
 	var meters []func() [2]float64
 	startTracker := func(address string) {
 		_, cert, _ := strings.Cut(tls[0], "=")
@@ -59,7 +60,7 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
 	stranger()
-	began, own, originCPU := time.Now(), meter(t, s.public), s.origin.cpuSeconds()
+	began, own, originCPU := time.Now(), meter(t, s.public), cpuSeconds(s.origin)
 	var coming sync.WaitGroup
 	var sites []io.Writer // from which each crowd takes the link
 	rate := (*goalArrivals + crowds - 1) / crowds
@@ -80,29 +81,27 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 
 	time.Sleep(*goalRush / 3)
 	_, port, _ := net.SplitHostPort(addresses[0])
-	shell(t, nil, `nft 'add chain ip from%[1]s in { type filter hook input priority 0; }
-		add rule ip from%[1]s in ip daddr 127.0.0.1 tcp dport %[1]s drop; add rule ip from%[1]s in ip saddr 127.0.0.1 tcp sport %[1]s drop'`, port)
-	cpu := running[0].cpuSeconds()
-	running[0].kill()
+	on(t).Filter("dead", "input", "ip daddr 127.0.0.1 tcp dport "+port+" drop", "ip saddr 127.0.0.1 tcp sport "+port+" drop")
+	cpu := cpuSeconds(running[0])
+	running[0].Kill()
 	time.Sleep(time.Until(began.Add(*goalRush / 2)))
 	startTracker(addresses[trackers])
-	data := s.command[slices.Index(s.command, "--data")+1]
-	listed := shell(t, nil, "%s group add tracker https://%s --data %s --origin http://%s", program, addresses[trackers], data, s.admin)
+	listed := shell(t, nil, "%s group add tracker https://%s --data %s --origin http://%s", program, addresses[trackers], s.data(), s.admin)
 	fmt.Fprintf(io.MultiWriter(sites...), "%s\n", regexp.MustCompile(`https\S+#key=\S+`).Find(listed))
 	time.Sleep(time.Until(began.Add(*goalRush + 10*time.Second)))
-	counted, audience := metric(s.get("/metrics"), "viewers"), float64(crowds*each+*watching)
+	counted, audience := s.port().Metrics().Sum("viewers"), float64(crowds*each+*watching)
 	coming.Wait()
 
 	wantTheBase(t, s.viewers, began)
 	var megabits float64
 	for i, count := range meters {
 		if megabits += count()[0]; i > 0 {
-			cpu += running[i].cpuSeconds()
+			cpu += cpuSeconds(running[i])
 		}
 	}
 	seconds, added := time.Since(began).Seconds(), meters[trackers]()[0]/megabits
 	t.Logf("an arrival cost the trackers %.0f bytes and %.2f ms; the new one sent %.0f%% of that", megabits*125_000/audience, cpu*1000/audience, 100*added)
-	t.Logf("the origin spent %.2f Mbps on visits and %.2f cores in all, and counted %.0f of %.0f", own()[0]/seconds, (s.origin.cpuSeconds()-originCPU)/seconds, counted, audience)
+	t.Logf("the origin spent %.2f Mbps on visits and %.2f cores in all, and counted %.0f of %.0f", own()[0]/seconds, (cpuSeconds(s.origin)-originCPU)/seconds, counted, audience)
 	if added < 0.05 {
 		t.Error("the new tracker was hardly used")
 	}
@@ -130,13 +129,13 @@ func TestArrivalCost(t *testing.T) {
 			s := prepare(t, fullLadder)
 			s.command, s.env = append([]string{"setsid", v.program}, s.command[1:]...), append(s.env, tls...)
 			s.start()
-			count, before := meter(t, s.public), s.origin.cpuSeconds()
+			count, before := meter(t, s.public), cpuSeconds(s.origin)
 			said := shell(t, nil, "setsid %s -for=%v -rate=%d crowd '%s'", v.crowd, *rush, *arrivals, s.broadcast.link)
 			var introduced, came float64
 			if fmt.Sscanf(string(said), "%f of %f", &introduced, &came); came == 0 || introduced < came {
 				t.Error("not all were introduced")
 			}
-			t.Logf("%san arrival, %s: %.0f bytes, %.2f ms", said, v.name, count()[0]*125_000/came, (s.origin.cpuSeconds()-before)*1000/came)
+			t.Logf("%san arrival, %s: %.0f bytes, %.2f ms", said, v.name, count()[0]*125_000/came, (cpuSeconds(s.origin)-before)*1000/came)
 		})
 	}
 }

@@ -10,15 +10,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/streamlink"
 )
 
@@ -68,9 +66,7 @@ func newGuests(t *testing.T, s *siege, ticketKey string) *guests {
 	if *browsers == "" {
 		return g
 	}
-	// Chromium offers no address unless it has a default route, even one to nowhere.
-	shell(t, nil, `ip link add lan type veth peer name nowhere; ip link set lan addrgenmode none; ip link set nowhere addrgenmode none
-		ip addr add %s/24 dev lan; ip link set nowhere up; ip link set lan up; ip route add default dev lan`, lanIP)
+	on(t).AddLAN(lanIP)
 	folder, mux := t.TempDir(), http.NewServeMux()
 	shell(t, nil, "%s player %s", program, folder)
 	mux.Handle("/", http.FileServer(http.Dir(folder)))
@@ -89,26 +85,12 @@ func newGuests(t *testing.T, s *siege, ticketKey string) *guests {
 	site := httptest.NewServer(mux)
 	t.Cleanup(site.Close)
 	for browser := range g.bidden {
-		g.open(browser, site.URL+"/?"+browser)
+		computer := on(t)
+		home := filepath.Join(computer.Logs, browser)
+		computer.Session = true
+		computer.With("HOME="+home).Browse(rig.Job{Name: browser}, rig.Browser{Program: browser, Profile: home, Flags: "--disable-dev-shm-usage", Prefs: firefoxSettings}, site.URL+"/?"+browser)
 	}
 	return g
-}
-
-func (g *guests) open(browser, address string) {
-	home := must(os.MkdirTemp("", "browser"))
-	must(0, os.WriteFile(filepath.Join(home, "user.js"), []byte(firefoxSettings), 0o600))
-	flags := []string{"--no-sandbox", "--disable-gpu", "--disable-dev-shm-usage", "--disable-background-networking", "--remote-debugging-port=0", "--user-data-dir=" + home}
-	if strings.Contains(browser, "firefox") {
-		flags = []string{"--no-remote", "--profile", home}
-	}
-	cmd := exec.Command(browser, append(flags, "--headless", address)...)
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), "HOME="+home), &syscall.SysProcAttr{Setsid: true}
-	must(0, cmd.Start())
-	g.t.Cleanup(func() {
-		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
-		cmd.Wait()
-		os.RemoveAll(home)
-	})
 }
 
 func (g *guests) note(_ http.ResponseWriter, r *http.Request) {
@@ -151,10 +133,10 @@ func (g *guests) judge(kind string, at time.Duration) {
 // followWatch returns how long after its start a viewer was first told to expect its turn, and had a picture. Either may be 0.
 func (g *guests) followWatch(_, _ string) (told, picture time.Duration) {
 	began, v := time.Now(), g.siege.watch(nil, loopback, "--ticket-key="+g.ticketKey)
-	defer v.kill()
+	defer v.Kill()
 	for picture == 0 && time.Since(began) < *rush {
 		time.Sleep(100 * time.Millisecond)
-		for _, line := range v.since(began) {
+		for _, line := range v.Since(began) {
 			after := time.UnixMilli(line.AtMs).Sub(began)
 			if line.Status != nil && line.Status.WaitMs > 0 {
 				told = cmp.Or(told, after+time.Duration(line.Status.WaitMs)*time.Millisecond)

@@ -43,7 +43,7 @@ func TestViewersBehindNATsFindTheirUploadAndKeepTheirBase(t *testing.T) {
 		queues := make([][]time.Duration, len(homes))
 		for end := time.Now().Add(measuring); time.Now().Before(end); time.Sleep(300 * time.Millisecond) {
 			for i, h := range homes {
-				s := viewers[i].status()
+				s := viewers[i].Status()
 				estimates[i], overheads[i] = append(estimates[i], s.UploadKbps), append(overheads[i], s.OverheadKbps)
 				queues[i] = append(queues[i], h.queue())
 			}
@@ -71,10 +71,10 @@ func TestViewersBehindNATsFindTheirUploadAndKeepTheirBase(t *testing.T) {
 	measure("after two uplinks changed")
 
 	for i, v := range viewers {
-		if layers := v.layers(joined); 100*strings.Count(layers, "0") > len(layers) || len(layers) < int(time.Since(joined).Seconds())-2 {
+		if layers := v.Layers(joined); 100*strings.Count(layers, "0") > len(layers) || len(layers) < int(time.Since(joined).Seconds())-2 {
 			t.Errorf("home %d had under 99%% of the base", 1+i)
 		}
-		t.Log(v.layers(joined))
+		t.Log(v.Layers(joined))
 	}
 }
 

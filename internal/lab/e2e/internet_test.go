@@ -7,14 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/pion/logging"
 	"github.com/pion/turn/v5"
 
-	"layermesh/internal/lab/cable"
+	"layermesh/internal/lab/rig"
 )
 
 // The test's own network namespace plays the internet, with the origin and a
@@ -28,19 +27,12 @@ const (
 // shell runs a script in the given process's network namespace, or in ours.
 func shell(t *testing.T, in []string, format string, args ...any) []byte {
 	t.Helper()
-	command := append(in[:len(in):len(in)], "sh", "-ec", fmt.Sprintf(format, args...))
-	out, err := exec.Command(command[0], command[1:]...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, out)
-	}
-	return out
+	return on(t, in...).Shell(format, args...)
 }
 
 func startInternet(t *testing.T) {
-	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 {
-		t.Fatal("this test rewires the network, so it needs an empty namespace: run make test-netns")
-	}
-	shell(t, nil, "ip link set lo up; ip addr add %s/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward", serverIP)
+	on(t).Claim("test-netns")
+	shell(t, nil, "ip addr add %s/32 dev lo; echo 1 >/proc/sys/net/ipv4/ip_forward", serverIP)
 	socket, err := net.ListenPacket("udp4", serverIP+":3478")
 	if err != nil {
 		t.Fatal(err)
@@ -62,17 +54,6 @@ func startInternet(t *testing.T) {
 	t.Cleanup(func() { server.Close() })
 }
 
-// namespace makes a network namespace that lasts as long as the test. It returns
-// the process that holds it, and the command that enters it.
-func namespace(t *testing.T) (pid string, enter []string) {
-	holder := start(t, nil, "unshare", "--net", "sh", "-c", "echo $$; exec sleep 3600")
-	if !holder.stdout.Scan() {
-		t.Fatal("cannot make a network namespace")
-	}
-	pid = holder.stdout.Text()
-	return pid, []string{"nsenter", "--net", "--target", pid}
-}
-
 // home is a computer behind a router that translates addresses, lets in only
 // replies, and has a slow uplink: at first, with a whole second of buffer.
 type home struct {
@@ -85,27 +66,23 @@ type home struct {
 // newHome connects the n'th home. A strict NAT picks a new port for each
 // destination, which defeats STUN.
 func newHome(t *testing.T, n, kbps int, delay time.Duration, strict bool) *home {
-	routerPID, router := namespace(t)
-	computerPID, computer := namespace(t)
+	router, netns := on(t).Namespace()
+	computer := router.Attach("lan", fmt.Sprint("192.168.1.", 100+n), "192.168.1.1") // every home has the same range, but a different address in it
 	ports := ""
 	if strict {
 		ports = "fully-random"
 	}
-	cable.Lay(t, "wan", fmt.Sprint("home", n), delay)
+	rig.Cable(t, "wan", fmt.Sprint("home", n), delay)
 	shell(t, nil, `ip link set wan netns %[2]s
-		ip addr add 198.18.%[1]d.1/24 dev home%[1]d; ip link set home%[1]d up`, n, routerPID)
-	shell(t, router, `ip link add name lan type veth peer name eth0 netns %[2]s
-		ip addr add 198.18.%[1]d.2/24 dev wan; ip addr add 192.168.1.1/24 dev lan
-		ip link set wan up; ip link set lan up; ip route add default via 198.18.%[1]d.1
+		ip addr add 198.18.%[1]d.1/24 dev home%[1]d; ip link set home%[1]d up`, n, netns)
+	router.Shell(`ip addr add 198.18.%[1]d.2/24 dev wan; ip addr add 192.168.1.1/24 dev lan
+		ip link set wan up; ip route add default via 198.18.%[1]d.1
 		echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft 'add table ip home
 			add chain ip home out { type nat hook postrouting priority srcnat; }
-			add rule ip home out oifname wan masquerade %[3]s
-			add chain ip home in { type filter hook input priority filter; policy drop; }'`, n, computerPID, ports)
-	// Every home uses the same private range, but a different address in it.
-	shell(t, computer, `ip addr add 192.168.1.%d/24 dev eth0; ip link set lo up; ip link set eth0 up
-		ip route add default via 192.168.1.1`, 100+n)
-	h := &home{t: t, router: router, computer: computer, buffer: time.Second}
+			add rule ip home out oifname wan masquerade %[2]s
+			add chain ip home in { type filter hook input priority filter; policy drop; }'`, n, ports)
+	h := &home{t: t, router: router.Enter, computer: computer.Enter, buffer: time.Second}
 	h.shape(kbps)
 	return h
 }
@@ -118,7 +95,7 @@ func (h *home) shape(kbps int) {
 // shape limits what leaves by an interface.
 func shape(t *testing.T, in []string, device string, kbps int, buffer time.Duration) {
 	burst := max(5<<10, kbps*5/8) // 5 ms of a fast link, or a late timer would slow it
-	shell(t, in, "tc qdisc replace dev %s root tbf rate %dkbit burst %d latency %dms", device, kbps, burst, buffer.Milliseconds())
+	on(t, in...).Shape(device, kbps, burst, burst+kbps*int(buffer.Milliseconds())/8)
 }
 
 // counters returns the bytes that have left by the uplink, and those waiting to.

@@ -20,14 +20,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/programs/origin/folder"
 )
@@ -43,33 +42,26 @@ var (
 // crowdBlock holds the addresses that a crowd comes from.
 const crowdBlock = "198.16.0.0/12"
 
-var rewired bool
-
 // makeRoomForACrowd gives this machine the addresses that a crowd comes from.
 func makeRoomForACrowd(t *testing.T) {
-	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 && !rewired {
-		t.Fatal("this test rewires the network, so it needs an empty namespace: run make kick-off")
-	}
-	rewired = true
+	on(t).Claim("kick-off")
 	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route replace local %s dev lo", crowdBlock)
 }
 
 // meter returns a count of the megabits that have left a server's address, by TCP and by UDP.
 func meter(t *testing.T, address string) func() [2]float64 {
 	_, port, _ := net.SplitHostPort(address)
-	shell(t, nil, `nft 'add table ip from%[1]s; add chain ip from%[1]s out { type filter hook output priority 0; }
-		add rule ip from%[1]s out ip saddr 127.0.0.1 tcp sport %[1]s counter; add rule ip from%[1]s out udp sport %[1]s counter'`, port)
-	t.Cleanup(func() { shell(t, nil, "nft delete table ip from%s", port) })
-	return func() (sent [2]float64) {
-		for i, m := range regexp.MustCompile(`bytes (\d+)`).FindAllSubmatch(shell(t, nil, "nft list table ip from%s", port), -1) {
-			sent[i] = must(strconv.ParseFloat(string(m[1]), 64)) / 125_000
-		}
-		return sent
+	read := on(t).Filter("from"+port, "output", "ip saddr 127.0.0.1 tcp sport "+port+" counter", "udp sport "+port+" counter")
+	return func() [2]float64 {
+		sent := read()
+		return [2]float64{sent[0].Megabits(), sent[1].Megabits()}
 	}
 }
 
 // cpuSeconds returns the processor time that a process has had.
-func (p process) cpuSeconds() float64 { return must(must(procfs.NewProc(p.pid)).Stat()).CPUTime() }
+func cpuSeconds(p *rig.Process) float64 {
+	return must(must(procfs.NewProc(p.Process.Pid)).Stat()).CPUTime()
+}
 
 // sellTickets has the origin ask for them, if the flag says so. It returns the file of the key that signs them, or nothing.
 func (s *siege) sellTickets(t *testing.T) (keyFile string) {

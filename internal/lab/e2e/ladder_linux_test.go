@@ -5,7 +5,6 @@ package e2e
 import (
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -28,11 +27,9 @@ import (
 const settlesIn, followedFor = 100 * time.Second, time.Minute
 
 func TestTheLadderOfRealViewers(t *testing.T) {
-	if addrs, _ := net.InterfaceAddrs(); len(addrs) > 0 {
-		t.Fatal("this test rewires the network, so it needs an empty namespace: run make test-ladder")
-	}
+	on(t).Claim("test-ladder")
 	stranger()
-	shell(t, nil, "ip link set lo up && nft 'add table ip homes; add chain ip homes out { type nat hook postrouting priority 100; }'")
+	shell(t, nil, "nft 'add table ip homes; add chain ip homes out { type nat hook postrouting priority 100; }'")
 	var all sync.WaitGroup
 	defer all.Wait()
 	run := func(name string, test func(*testing.T)) { all.Go(func() { t.Run(name, test) }) }
@@ -141,7 +138,7 @@ func (f *following) want(least, most int, during func()) {
 	}
 	played := ""
 	for _, v := range f.viewers {
-		played += v.layers(began)
+		played += v.Layers(began)
 	}
 	atTop := float64(strings.Count(played, "3")) / float64(len(played))
 	if strings.Contains(played, "0") || !(atTop > 0.9) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/ports"
 )
 
@@ -36,21 +37,21 @@ func TestTwentyViewersOutliveAThirdOfThemAndTheOrigin(t *testing.T) {
 	settled := time.Now()
 
 	// Those who take most from the origin are the ones that the rest will miss.
-	slices.SortFunc(viewers, func(v, w *viewer) int { return cmp.Compare(w.status().FromOrigin, v.status().FromOrigin) })
+	slices.SortFunc(viewers, func(v, w *viewer) int { return cmp.Compare(w.Status().FromOrigin, v.Status().FromOrigin) })
 	for _, v := range viewers[:7] {
-		v.kill()
+		v.Kill()
 	}
 	viewers = viewers[7:]
 	b.await(viewers, "55555", "after a third were killed")
 
-	b.origin.kill()
+	b.origin.Kill()
 	time.Sleep(2 * time.Second)
 	b.start()
 	b.await(viewers, "55555", "after the origin was killed and restarted")
 
 	for _, v := range viewers {
 		// The promise is 99%, which in a run of under a hundred segments allows one.
-		layers := v.layers(settled)
+		layers := v.Layers(settled)
 		if t.Log(layers); strings.Count(layers, "0") > 1 {
 			t.Errorf("a survivor did not carry on: %s", layers)
 		}
@@ -64,12 +65,12 @@ func TestAMeshCarriesOnWithoutItsTrackers(t *testing.T) {
 	b.env = append(b.env, "LAYERMESH_ORIGIN_OWN_TRACKER=false",
 		"LAYERMESH_ORIGIN_TRACKERS=http://"+strings.Join(addresses, ",http://"))
 	b.start()
-	tracker := func(i int) process { return start(t, nil, program, "tracker", b.link, "--listen", addresses[i]) }
+	tracker := func(i int) *rig.Process { return start(t, nil, program, "tracker", b.link, "--listen", addresses[i]) }
 
 	first := tracker(0)
 	viewers := []*viewer{b.watch(nil, loopback), b.watch(nil, loopback), b.watch(nil, loopback)}
 	b.await(viewers, "[1-5]{3}", "with one tracker of two")
-	first.kill()
+	first.Kill()
 	b.await(viewers, "[1-5]{3}", "with no tracker")
 	tracker(1)
 	b.await(append(viewers, b.watch(nil, loopback)), "[1-5]{3}", "with a newcomer and the other tracker")

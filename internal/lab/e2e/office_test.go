@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 var (
@@ -43,35 +45,17 @@ func newOffice(t *testing.T) *office {
 
 // desk adds a computer.
 func (o *office) desk() *home {
-	pid, computer := namespace(o.t)
 	o.desks++
-	shell(o.t, o.router, "ip link add name desk%[1]d type veth peer name eth0 netns %[2]s; ip link set desk%[1]d master floor up", o.desks, pid)
-	shell(o.t, computer, "ip addr add 192.168.1.%d/24 dev eth0; ip link set lo up; ip link set eth0 up; ip route add default via 192.168.1.1", 1+o.desks)
-	return &home{t: o.t, computer: computer}
-}
-
-// countImports has a desk count what reaches it from outside the office, and imported reads that count.
-func (h *home) countImports() {
-	shell(h.t, h.computer, `nft 'add table ip desk
-		add counter ip desk imported
-		add chain ip desk in { type filter hook input priority filter; }
-		add rule ip desk in ip saddr 198.18.0.0/16 counter name imported'`)
-}
-
-func (h *home) imported() (bytes int) {
-	_, count, _ := strings.Cut(string(shell(h.t, h.computer, "nft list counter ip desk imported")), "bytes")
-	if _, err := fmt.Sscan(count, &bytes); err != nil {
-		h.t.Fatal(err)
-	}
-	return bytes
+	device := fmt.Sprint("desk", o.desks)
+	computer := on(o.t, o.router...).Attach(device, fmt.Sprint("192.168.1.", 1+o.desks), "192.168.1.1")
+	shell(o.t, o.router, "ip link set %s master floor", device)
+	return &home{t: o.t, computer: computer.Enter}
 }
 
 // bytesPlayed returns the size of the layers that a copy of watch has played since a time.
-func (v *viewer) bytesPlayed(t time.Time) (bytes float64) {
-	for _, line := range v.since(t) {
-		if line.Play != nil {
-			bytes += float64(line.Play.Bytes)
-		}
+func bytesPlayed(v *viewer, t time.Time) (bytes float64) {
+	for _, p := range v.Plays(t) {
+		bytes += float64(p.Bytes)
 	}
 	return bytes
 }
@@ -97,12 +81,12 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 	)
 	startInternet(t)
 	data, page := t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", builtProgram, page)
+	shell(t, nil, "%s player %s", program, page)
 	b := newBroadcast(t, []int{400, 1200, 2400}, 5)
-	b.filmed, b.command = true, []string{builtProgram, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", b.mbps(5)}
+	b.filmed, b.command = true, []string{program, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", b.mbps(5)}
 	b.env = []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS=" + serverIP, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)}
 	b.start()
-	start(t, nil, builtProgram, "encode", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir(),
+	start(t, nil, program, "encode", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir(),
 		"--size", "384x216", "--layers-kbps", "400,1200,2400", "--allow-any-sender", camera, "--", "-f", "lavfi")
 	for i := range *officeOutside {
 		b.watch(newHome(t, 1+i, 6000, 15*time.Millisecond, false).computer)
@@ -137,8 +121,9 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 	}
 	time.Sleep(settling)
 	hired := slices.Clone(staff)
-	for _, desk := range desks {
-		desk.countImports()
+	imported := map[*viewer]func() []rig.Count{} // what has reached each desk from outside the office
+	for v, desk := range desks {
+		imported[v] = on(t, desk.computer...).Filter("desk", "input", "ip saddr 198.18.0.0/16 counter")
 	}
 
 	// measure holds the office to its promises for a while, in which something may be done to it.
@@ -151,8 +136,8 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 		var all string
 		var oneCopy float64
 		for i, v := range staff {
-			layers := v.layers(began)
-			if all, oneCopy = all+layers, max(oneCopy, v.bytesPlayed(began)); strings.Contains(layers, "0") || len(layers) < int(measuring.Seconds())-2 {
+			layers := v.Layers(began)
+			if all, oneCopy = all+layers, max(oneCopy, bytesPlayed(v, began)); strings.Contains(layers, "0") || len(layers) < int(measuring.Seconds())-2 {
 				t.Errorf("%s, viewer %d lost some of the base: %s", when, i, layers)
 			}
 			if strings.Trim(layers, top) != "" {
@@ -170,10 +155,10 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 	measure("as the importers crash", 0.7, func() {
 		before := len(staff)
 		staff = slices.DeleteFunc(staff, func(v *viewer) bool {
-			imports := desks[v].imported() > importerBytes
+			imports := imported[v]()[0].Bytes > importerBytes
 			if imports {
 				t.Logf("    killing viewer %d of %d", slices.Index(hired, v), len(hired))
-				v.kill()
+				v.Kill()
 			}
 			return imports
 		})

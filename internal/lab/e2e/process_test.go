@@ -1,90 +1,98 @@
 package e2e
 
 import (
-	"bufio"
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
+	"flag"
 	"fmt"
-	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/ledger/ingest"
-	"layermesh/internal/programs/watch"
 )
 
 // patience is how long any one stage may take. It only ends a failing test.
 const patience = 90 * time.Second
 
-// program is built without the race detector, under which twenty viewers would
-// need more than two cores.
 var program, programs string
 
 func TestMain(m *testing.M) {
-	var err error
-	if programs, err = os.MkdirTemp("", "layermesh-e2e"); err != nil {
-		panic(err)
-	}
+	flag.StringVar(&program, "program", "", "the program under test, if it is not to be built")
+	flag.Parse()
+	programs = must(os.MkdirTemp("", "layermesh-e2e"))
 	defer os.RemoveAll(programs)
-	program = build("layermesh/cmd/layermesh")
+	if program == "" {
+		program = build("layermesh/cmd/layermesh")
+	}
 	m.Run()
 }
 
+// build compiles a command as `make build` does: without the race detector, under which twenty viewers would need more than two cores.
 func build(command string) (file string) {
 	file = filepath.Join(programs, filepath.Base(command)+".exe") // Windows needs the suffix, and the rest do not mind
-	if out, err := exec.Command("go", "build", "-o", file, command).CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("%v\n%s", err, out))
-	}
+	builder := rig.Host{T: rig.Failing(func(err error) { panic(err) }), Env: []string{"CGO_ENABLED=0"}}
+	builder.Output(builder.Command("go", "build", "-trimpath", "-o", file, command))
 	return file
 }
 
-// process is a running command.
-type process struct {
-	stdout *bufio.Scanner
-	kill   func()
-	pid    int
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }
 
-func start(t *testing.T, env []string, command ...string) process {
-	cmd := exec.Command(command[0], command[1:]...)
-	var stderr bytes.Buffer
-	stdout, w := io.Pipe()
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), env...), w, &stderr
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	ended := make(chan struct{})
-	go func() {
-		cmd.Wait()
-		w.Close()
-		close(ended)
-	}()
-	kill := sync.OnceFunc(func() {
-		select {
-		case <-ended:
-			t.Errorf("%v ended by itself", command[1:])
-		default:
-			cmd.Process.Kill()
-			stdout.Close()
-			<-ended
-		}
-	})
+var (
+	logFolders sync.Map // by test
+	serial     atomic.Int64
+)
+
+// on returns this machine, or whatever a wrapper enters. A process there that ends by itself fails the test.
+func on(t *testing.T, wrapper ...string) rig.Host {
+	folder, _ := logFolders.LoadOrStore(t, sync.OnceValue(func() string { return newLogFolder(t) }))
+	return rig.Host{T: t, Program: program, Logs: folder.(func() string)(), Enter: wrapper,
+		Died: func(p *rig.Process) { t.Errorf("%v ended by itself: %v", p.Args, p.ProcessState) }}
+}
+
+// newLogFolder returns one that is kept only if the test fails, which then shows the end of each log.
+func newLogFolder(t *testing.T) string {
+	const shown = 8 << 10
+	folder := must(os.MkdirTemp("", "layermesh-logs-"))
 	t.Cleanup(func() {
-		if kill(); t.Failed() && stderr.Len() > 0 {
-			t.Logf("%v said:\n%s", command[1:], &stderr)
+		if !t.Failed() {
+			os.RemoveAll(folder)
+			return
 		}
+		for _, file := range must(filepath.Glob(filepath.Join(folder, "*.log"))) {
+			if log := must(os.ReadFile(file)); len(log) > 0 {
+				t.Logf("%s ends:\n%s", filepath.Base(file), log[max(0, len(log)-shown):])
+			}
+		}
+		t.Log("the logs are in", folder)
 	})
-	return process{bufio.NewScanner(stdout), kill, cmd.Process.Pid}
+	return folder
+}
+
+func numbered(name string) string { return fmt.Sprint(name, "-", serial.Add(1)) }
+
+// start names a process for its command, or for that of the program if it has it.
+func start(t *testing.T, env []string, command ...string) *rig.Process {
+	return on(t).With(env...).Start(rig.Job{Name: numbered(filepath.Base(command[slices.Index(command, program)+1]))}, command...)
+}
+
+// eventually fails the test unless something comes to hold in time.
+func eventually(t *testing.T, limit time.Duration, what string, holds func() bool) {
+	if t.Helper(); !rig.Await(limit, 20*time.Millisecond, holds) {
+		t.Fatal("gave up waiting for", what)
+	}
 }
 
 // broadcast is an origin that sends noise, and the link to it.
@@ -93,7 +101,7 @@ type broadcast struct {
 	format  stream.Format
 	env     []string
 	command []string
-	origin  process
+	origin  *rig.Process
 	link    string
 	filmed  bool // it is fed by a camera instead, whose bytes the test does not know
 }
@@ -101,7 +109,7 @@ type broadcast struct {
 // newBroadcast prepares an origin that can upload so many copies of the stream.
 func newBroadcast(t *testing.T, ladder []int, copies float64, flags ...string) *broadcast {
 	b := &broadcast{t: t, format: stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: ladder}}
-	b.env = []string{"LAYERMESH_ORIGIN_LAYERS_KBPS=" + strings.ReplaceAll(strings.Trim(fmt.Sprint(ladder), "[]"), " ", ",")}
+	b.env = []string{"LAYERMESH_ORIGIN_LAYERS_KBPS=" + rig.Commas(ladder)}
 	b.command = append([]string{program, "origin", "--synthetic", "--data", t.TempDir(),
 		"--admin", "127.0.0.1:0", "--upload-mbps", b.mbps(copies)}, flags...)
 	return b
@@ -113,37 +121,21 @@ func (b *broadcast) mbps(copies float64) string {
 
 func (b *broadcast) start() {
 	b.origin = start(b.t, b.env, b.command...)
-	if !b.origin.stdout.Scan() {
+	link := b.origin.Next()
+	if link == "" {
 		b.t.Fatal("the origin printed no link")
-	}
-	link := b.origin.stdout.Text()
-	if b.link != "" && link != b.link {
+	} else if b.link != "" && link != b.link {
 		b.t.Fatalf("the link changed from %s to %s", b.link, link)
 	}
 	b.link = link
 }
 
-// viewer is a watch process, and all that it has said.
-type viewer struct {
-	process
-	mu    sync.Mutex
-	lines []watch.Line
-}
+type viewer = rig.Viewer
 
 // watch starts a viewer, under a wrapper such as ip netns exec if one is given.
 // When the test ends, all that it played is checked.
 func (b *broadcast) watch(wrapper []string, flags ...string) *viewer {
-	v := &viewer{process: start(b.t, nil, slices.Concat(wrapper, []string{program, "watch", b.link, "--json", "--quiet"}, flags)...)}
-	go func() {
-		for v.stdout.Scan() {
-			var line watch.Line
-			if json.Unmarshal(v.stdout.Bytes(), &line) == nil { // a kill may cut the last one short
-				v.mu.Lock()
-				v.lines = append(v.lines, line)
-				v.mu.Unlock()
-			}
-		}
-	}()
+	v := on(b.t, wrapper...).Watch(numbered("watch"), b.link, nil, flags...)
 	b.t.Cleanup(func() {
 		if b.audit(v); b.t.Failed() {
 			b.t.Log(v)
@@ -155,16 +147,10 @@ func (b *broadcast) watch(wrapper []string, flags ...string) *viewer {
 // audit holds a viewer to the promises that no fault excuses.
 func (b *broadcast) audit(v *viewer) {
 	const slackMs = 100 // for the two processes' ideas of the time
-	var last uint32
-	for _, line := range v.since(time.Time{}) {
+	wantOneStream(b.t, v)
+	for _, line := range v.Since(time.Time{}) {
 		p := line.Play
-		if p == nil {
-			continue
-		}
-		if last != 0 && p.Seq != last+1 {
-			b.t.Errorf("segment %d came after %d", p.Seq, last)
-		}
-		if last = p.Seq; p.Layers == 0 {
+		if p == nil || p.Layers == 0 {
 			continue
 		}
 		want := sha256.Sum256(slices.Concat(ingest.Synthetic(b.format, p.Seq)[:p.Layers]...))
@@ -177,32 +163,26 @@ func (b *broadcast) audit(v *viewer) {
 	}
 }
 
-func (v *viewer) since(t time.Time) []watch.Line {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(v.lines), func(l watch.Line) bool { return l.AtMs < t.UnixMilli() })
-}
-
-// layers returns a digit for each segment since t: how many layers were played.
-func (v *viewer) layers(t time.Time) (digits string) {
-	for _, line := range v.since(t) {
-		if line.Play != nil {
-			digits += fmt.Sprint(line.Play.Layers)
+// wantOneStream requires each viewer to have reported every number once and in order, and all to have played the same bytes.
+func wantOneStream(t *testing.T, viewers ...*viewer) {
+	sums := map[[2]int]string{}
+	for i, v := range viewers {
+		plays := v.Plays(time.Time{})
+		for n, p := range plays {
+			if n > 0 && p.Seq != plays[n-1].Seq+1 {
+				t.Errorf("viewer %d reported %d after %d", i, p.Seq, plays[n-1].Seq)
+			}
+			if p.Layers == 0 || v.Process == nil { // a page does not say what its bytes were
+				continue
+			}
+			key := [2]int{int(p.Seq), p.Layers}
+			if sum, seen := sums[key]; seen && sum != p.SHA256 {
+				t.Errorf("viewer %d played other bytes than the rest for segment %d", i, p.Seq)
+			}
+			sums[key] = p.SHA256
 		}
 	}
-	return digits
 }
-
-func (v *viewer) status() (s watch.StatusLine) {
-	for _, line := range v.since(time.Time{}) {
-		if line.Status != nil {
-			s = *line.Status
-		}
-	}
-	return s
-}
-
-func (v *viewer) String() string { return fmt.Sprintf("%s %+v", v.layers(time.Time{}), v.status()) }
 
 // await waits until every viewer has played a run of layers, a pattern, from
 // segments that the origin has yet to make.
@@ -210,7 +190,7 @@ func (b *broadcast) await(viewers []*viewer, run, when string) {
 	b.t.Helper()
 	began := time.Now()
 	for _, v := range viewers {
-		for !regexp.MustCompile(run).MatchString(v.layers(began.Add(b.format.Delay))) {
+		for !regexp.MustCompile(run).MatchString(v.Layers(began.Add(b.format.Delay))) {
 			if time.Sleep(100 * time.Millisecond); time.Since(began) > patience {
 				b.t.Fatalf("%s, a viewer never played %s", when, run)
 			}

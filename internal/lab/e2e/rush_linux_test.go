@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/rig"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -60,14 +62,8 @@ func starve(t *testing.T, s *siege) {
 // toCrowd returns a count of the bytes that have gone from a server to the crowd.
 func toCrowd(t *testing.T, address string) func() (bytes int) {
 	_, port, _ := net.SplitHostPort(address)
-	shell(t, nil, `nft 'add table ip crowd; add chain ip crowd out { type filter hook output priority 0; }
-		add rule ip crowd out ip saddr 127.0.0.1 ip daddr %s th sport %s counter'`, crowdBlock, port)
-	t.Cleanup(func() { shell(t, nil, "nft delete table ip crowd") })
-	return func() (bytes int) {
-		_, after, _ := strings.Cut(string(shell(t, nil, "nft list table ip crowd")), " bytes ")
-		fmt.Sscan(after, &bytes)
-		return bytes
-	}
+	read := on(t).Filter("crowd", "output", "ip saddr 127.0.0.1 ip daddr "+crowdBlock+" th sport "+port+" counter")
+	return func() int { return int(read()[0].Bytes) }
 }
 
 // progress is how a rush stands.
@@ -77,7 +73,7 @@ type progress struct {
 }
 
 // crowds are the processes of one. Each of its browsers needs a descriptor for some seconds, and a process may have only so many.
-type crowds []process
+type crowds []*rig.Process
 
 // startCrowds returns as they begin.
 func startCrowds(t *testing.T, link, ticketKey string) (all crowds) {
@@ -98,9 +94,9 @@ func (all crowds) next(t *testing.T) (sum progress) {
 	for _, crowd := range all {
 		var p progress
 		unused := 0
-		crowd.stdout.Scan()
-		if _, err := fmt.Sscanf(crowd.stdout.Text(), "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &p.entered, &unused, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
-			t.Fatal("the crowd says: ", crowd.stdout.Text())
+		said := crowd.Next()
+		if _, err := fmt.Sscanf(said, "T %d %d %d %d %d %d %d %d %d %d", &unused, &p.came, &p.entered, &unused, &p.met, &unused, &unused, &unused, &unused, &p.sockets); err != nil {
+			t.Fatal("the crowd says: ", said)
 		}
 		sum.came, sum.entered, sum.met, sum.sockets = sum.came+p.came, sum.entered+p.entered, sum.met+p.met, sum.sockets+p.sockets
 	}
@@ -146,7 +142,7 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	began := time.Now()
 	sample := func() progress {
 		sent := count()
-		return progress{bytes: countVisits(), mbits: sent[0] + sent[1], cpu: s.origin.cpuSeconds()}
+		return progress{bytes: countVisits(), mbits: sent[0] + sent[1], cpu: cpuSeconds(s.origin)}
 	}
 	all := []progress{sample()}
 	for len(all) <= int(*rush/totalsEvery) {

@@ -78,15 +78,6 @@ func (p *paywall) knows(user string) (addr mesh.Addr, issued int) {
 	return p.addrs[user], p.issued[user]
 }
 
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting for", what)
-		}
-	}
-}
-
 func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 	t.Parallel()
 	key, err := folder.CreateKey(filepath.Join(t.TempDir(), "tickets.key"))
@@ -131,20 +122,20 @@ func TestOnlyThoseWithAGoodTicketAreServed(t *testing.T) {
 		}
 	}
 
-	eventually(t, "a ticket to lapse", func() bool { return lapsed.status().Ticket == "lacking" && lapsed.status().Parents == 0 })
-	had := lapsed.status()
+	eventually(t, patience, "a ticket to lapse", func() bool { return lapsed.Status().Ticket == "lacking" && lapsed.Status().Parents == 0 })
+	had := lapsed.Status()
 	b.await(payers, "[12]", "after several renewals")
-	if s := lapsed.status(); had.Played == 0 || s.FromOrigin+s.FromPeers != had.FromOrigin+had.FromPeers || !strings.Contains(s.TicketProblem, "could not be renewed. Please pay first.") {
+	if s := lapsed.Status(); had.Played == 0 || s.FromOrigin+s.FromPeers != had.FromOrigin+had.FromPeers || !strings.Contains(s.TicketProblem, "could not be renewed. Please pay first.") {
 		t.Errorf("when its ticket lapsed: %+v\nand later: %+v", had, s)
 	}
 	_, issued := wall.knows("ann")
 	for _, v := range payers {
-		if layers := v.layers(time.Time{}); strings.Contains(layers, "0") || issued < 3 {
+		if layers := v.Layers(time.Time{}); strings.Contains(layers, "0") || issued < 3 {
 			t.Errorf("with %d tickets, a viewer played %s", issued, layers)
 		}
 	}
 	for words, v := range refused {
-		if s := v.status(); s.FromOrigin+s.FromPeers > 0 || !strings.Contains(s.TicketProblem+s.Diagnosis, words) {
+		if s := v.Status(); s.FromOrigin+s.FromPeers > 0 || !strings.Contains(s.TicketProblem+s.Diagnosis, words) {
 			t.Errorf("%+v, want no blocks and %q", s, words)
 		}
 	}
@@ -199,7 +190,7 @@ func gatecrash(t *testing.T, link streamlink.Link, wall *paywall, kind string, n
 
 	hello := mesh.Frame{Head: (&wire.Hello{Stream: link.Stream.Tag()}).Append(nil)}
 	until := func(what string, done func() bool) {
-		eventually(t, kind+": "+what, func() (ok bool) { loop.Do(func(mesh.Time) { ok = done() }); return ok })
+		eventually(t, patience, kind+": "+what, func() (ok bool) { loop.Do(func(mesh.Time) { ok = done() }); return ok })
 	}
 	loop.Do(func(mesh.Time) { accomplice.Send(mesh.Tracker(0), hello) })
 	until("the time", func() bool { return accomplice.frames[mesh.Tracker(0)] > 0 })
@@ -271,7 +262,7 @@ func visit(t *testing.T, link streamlink.Link, addr mesh.Addr, token func(ed2551
 		a.Send(addr, mesh.Frame{Head: (&wire.Hello{Stream: a.tag}).Append(nil)})
 	})
 	defer loop.Do(func(mesh.Time) { a.Close() })
-	eventually(t, fmt.Sprint("an answer from ", addr), func() (answered bool) {
+	eventually(t, patience, fmt.Sprint("an answer from ", addr), func() (answered bool) {
 		loop.Do(func(mesh.Time) {
 			frames = a.frames[addr]
 			answered = frames > 0 || a.Diagnosis() == transport.NoTicket || a.Diagnosis() == transport.BadTicket

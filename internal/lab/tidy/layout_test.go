@@ -131,6 +131,8 @@ func forbids(may map[string][]string, file, imported string) string {
 		}
 	}
 	switch from, to := family(dir), family(imported); {
+	case dir == "internal/lab/rig" || dir == "internal/lab/audit" && imported != "internal/lab/rig":
+		return "the audit and its rig may share none of the product's code"
 	case from == "core":
 		below, listed := core[strings.TrimPrefix(imported, corePath)]
 		if !listed || below >= core[strings.TrimPrefix(dir, corePath)] {
@@ -168,6 +170,8 @@ func TestUpwardImportsWouldBeCaught(t *testing.T) {
 		"internal/network/node/x.go": "internal/lab/link",
 		"internal/ledger/store/x.go": "internal/ledger/ingest",
 		"internal/programs/web/x.go": "internal/programs/origin",
+		"internal/lab/rig/x.go":      "internal/programs/watch",
+		"internal/lab/audit/x.go":    "internal/core/wire",
 		"kit/kit.go":                 "internal/lab/sim",
 		"cmd/layermesh/watch.go":     "internal/lab/scenario",
 	} {

@@ -20,7 +20,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/pion/turn/v5"
 
-	"layermesh/internal/lab/cable"
+	"layermesh/internal/lab/rig"
 )
 
 // home is a Chromium in a network namespace of its own, behind a link that the kernel shapes and counts.
@@ -39,7 +39,7 @@ func newHome(t testing.TB, downMbps, upMbps float64, roundTrip time.Duration, op
 
 	n := ports.Add(1)
 	h.device = fmt.Sprint("home", n)
-	cable.Lay(t, fmt.Sprint("home", n), fmt.Sprint("wan", n), roundTrip/2)
+	rig.Cable(t, fmt.Sprint("home", n), fmt.Sprint("wan", n), roundTrip/2)
 	script := fmt.Sprintf(`ip link set wan%[1]d netns %[2]s name wan; ip link set home%[1]d addrgenmode none
 		ip addr add 198.18.%[1]d.1/24 dev home%[1]d; ip link set home%[1]d up
 		tc qdisc add dev home%[1]d root tbf rate %[3]gmbit burst 15k latency 200ms

@@ -1,14 +1,11 @@
 //go:build linux && failover
 
-package failover
+package e2e
 
 import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net"
-	"os"
-	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
@@ -16,25 +13,9 @@ import (
 )
 
 var (
-	rounds  = flag.Int("rounds", 10, "how many times each fault is made")
-	viewers = flag.Int("viewers", 60, "how many watch, besides a Chromium")
+	rounds       = flag.Int("rounds", 10, "how many times each fault is made")
+	groupViewers = flag.Int("viewers", 60, "how many watch, besides a Chromium")
 )
-
-func TestMain(m *testing.M) {
-	if interfaces, _ := net.Interfaces(); len(interfaces) != 1 || interfaces[0].Flags&net.FlagUp != 0 {
-		fmt.Println("this is not a new network namespace; run `make test-failover`")
-		os.Exit(1)
-	}
-	// Chromium offers no address of its own unless there is a default route.
-	setup := "ip link set lo up; ip link add lan type veth peer name far; ip addr add " + host + "/24 dev lan; " +
-		"ip link set lan addrgenmode none up; ip link set far addrgenmode none up; ip route add default dev lan; " +
-		fmt.Sprintf(`nft 'add table inet udp_; add chain inet udp_ out { type filter hook output priority 0; }; add rule inet udp_ out meta skgid %d meta l4proto udp drop'`, noUDP)
-	if out, err := exec.Command("sh", "-ec", setup).CombinedOutput(); err != nil {
-		fmt.Printf("%v: %s", err, out)
-		os.Exit(1)
-	}
-	os.Exit(m.Run())
-}
 
 // A fault is prepared, and then struck. What strike returns puts the machine back for the next
 // round, once all that was made during the fault has fallen due. So it is no help to this one.
@@ -43,7 +24,7 @@ type fault func(g *group, leader int) (strike func() (restore func()))
 // comesBack kills the leader, and two seconds later starts it again on whatever disk it has been given.
 func comesBack(g *group, leader int, swapDisk func()) func() func() {
 	return func() func() {
-		g.origins[leader].kill()
+		g.origins[leader].Kill()
 		swapDisk()
 		time.Sleep(2 * time.Second)
 		g.startOrigin(leader)
@@ -54,7 +35,7 @@ func comesBack(g *group, leader int, swapDisk func()) func() func() {
 func TestTheLeaderIsKilledForGood(t *testing.T) {
 	suffer(t, false, func(g *group, leader int) func() func() {
 		return func() func() {
-			g.origins[leader].kill()
+			g.origins[leader].Kill()
 			return func() { g.startOrigin(leader) }
 		}
 	})
@@ -63,8 +44,8 @@ func TestTheLeaderIsKilledForGood(t *testing.T) {
 func TestTheLeaderIsFrozen(t *testing.T) {
 	suffer(t, false, func(g *group, leader int) func() func() {
 		return func() func() {
-			g.must(g.origins[leader].Process.Signal(syscall.SIGSTOP))
-			return func() { g.must(g.origins[leader].Process.Signal(syscall.SIGCONT)) }
+			g.origins[leader].Signal(syscall.SIGSTOP)
+			return func() { g.origins[leader].Signal(syscall.SIGCONT) }
 		}
 	})
 }
@@ -77,16 +58,16 @@ func TestTheLeaderIsCutOff(t *testing.T) {
 
 func TestTheLeaderComesBackBlank(t *testing.T) {
 	suffer(t, false, func(g *group, leader int) func() func() {
-		return comesBack(g, leader, func() { g.wipe(leader) })
+		return comesBack(g, leader, func() { g.members[leader].Blank(g.secrets) })
 	})
 }
 
 func TestTheLeaderComesBackRolledBack(t *testing.T) {
 	suffer(t, false, func(g *group, leader int) func() func() {
 		// A file may be replaced while it is being copied, so the copy is made again until none is.
-		g.shell("until rm -rf %[2]s/image && cp -a %[1]s %[2]s/image; do :; done", g.data(leader), g.dir)
+		g.host.Shell("until rm -rf %[2]s/image && cp -a %[1]s %[2]s/image; do :; done", g.members[leader].Data, g.host.Logs)
 		time.Sleep(3 * time.Second)
-		return comesBack(g, leader, func() { g.shell("rm -rf %[1]s; mv %[2]s/image %[1]s", g.data(leader), g.dir) })
+		return comesBack(g, leader, func() { g.host.Shell("rm -rf %[1]s; mv %[2]s/image %[1]s", g.members[leader].Data, g.host.Logs) })
 	})
 }
 
@@ -96,7 +77,7 @@ func TestTheMainEncoderIsKilled(t *testing.T) {
 			g.mu.Lock()
 			main := g.turn
 			g.mu.Unlock()
-			g.encoders[main].kill()
+			g.encoders[main].Kill()
 			return func() { g.startEncoder(main) }
 		}
 	})
@@ -107,11 +88,11 @@ func TestAllThreeLosePower(t *testing.T) {
 	suffer(t, true, func(g *group, _ int) func() func() {
 		return func() func() {
 			for _, p := range g.origins {
-				p.Process.Kill()
+				p.Signal(syscall.SIGKILL)
 			}
 			time.Sleep(2*time.Second + rand.N(10*time.Second))
 			for i, p := range g.origins {
-				<-p.gone
+				<-p.Gone
 				g.startOrigin(i)
 			}
 			return func() {}
@@ -122,15 +103,15 @@ func TestAllThreeLosePower(t *testing.T) {
 // suffer makes a fault again and again, each time at a random point between two segments.
 func suffer(t *testing.T, outage bool, prepare fault) {
 	g := newGroup(t)
-	a := gather(g, *viewers, func(i int) int { return 1 + i%4 })
+	a := gather(g, *groupViewers, func(i int) int { return 1 + i%4 })
 	var untilNext, heldBack []time.Duration
 	for range *rounds {
 		strike := prepare(g, g.awaitWhole())
-		time.Sleep(rand.N(segment))
+		time.Sleep(rand.N(groupSegment))
 		began := time.Now()
 		restore := strike()
 		back := time.Now()
-		time.Sleep(delay + 2*segment)
+		time.Sleep(groupDelay + 2*groupSegment)
 		after := g.since(began)
 		if len(after) == 0 {
 			t.Fatal("nothing has been announced since the fault")
@@ -138,18 +119,18 @@ func suffer(t *testing.T, outage bool, prepare fault) {
 			began, after = back, g.since(back)
 		}
 		untilNext = append(untilNext, after[0].at.Sub(began))
-		heldBack = append(heldBack, max(0, after[0].at.Sub(after[0].due)+delay, after[1].at.Sub(after[1].due)+delay))
+		heldBack = append(heldBack, max(0, after[0].at.Sub(after[0].due)+groupDelay, after[1].at.Sub(after[1].due)+groupDelay))
 		restore()
 		a.awaitPictures(3)
 	}
-	time.Sleep(delay)
+	time.Sleep(groupDelay)
 	skipped := a.check(outage)
 
 	all := g.since(time.Time{})
 	for i, next := range all[1:] {
 		if step := next.due.Sub(all[i].due); next.seq != all[i].seq+1 {
 			t.Errorf("number %d was announced after %d", next.seq, all[i].seq)
-		} else if !outage && (step-segment).Abs() > segment/100 {
+		} else if !outage && (step-groupSegment).Abs() > groupSegment/100 {
 			t.Errorf("segment %d was due %v after the one before", next.seq, step)
 		}
 	}

@@ -1,12 +1,12 @@
 //go:build linux && failover
 
-package failover
+package e2e
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -14,8 +14,8 @@ import (
 // The stream has a base of 0.3 Mbps and one more layer of 0.6. In these tests a number of viewers have only the CDN.
 const (
 	dependants = 10
-	// settling is two of the origin's steps, and a delay.
-	settling = 40 * time.Second
+	// capSettles is two of the origin's steps, and a delay.
+	capSettles = 40 * time.Second
 )
 
 // dependOnCDN returns an audience whose first viewers are the dependants. The rest are in the mesh, and share 2 Mbps each.
@@ -31,22 +31,15 @@ func dependOnCDN(t *testing.T, inMesh int, settings ...string) (*cache, *audienc
 }
 
 // spell lets time pass. It returns the Mbps of video that nginx sent meanwhile, and what each viewer reported.
-func (c *cache) spell(a *audience, d time.Duration) (mbps float64, plays [][]play) {
-	before := a.look()
-	sentBefore, _ := c.logged()
-	time.Sleep(d)
-	sent, _ := c.logged()
-	mbps, plays = (sent-sentBefore)*8/1e6/d.Seconds(), a.look()
-	c.Logf("in %v nginx sent %.2f Mbps", d, mbps)
-	for i := range plays {
-		layers := ""
-		plays[i] = plays[i][len(before[i]):]
-		for _, p := range plays[i] {
-			layers += fmt.Sprint(p.Layers)
-		}
-		c.Logf("viewer %2d played %s", i, layers)
-	}
-	return mbps, plays
+func (c *cache) spell(a *audience, d time.Duration) (mbps float64, reports []string) {
+	reports = a.during(func() {
+		before, _ := c.logged()
+		time.Sleep(d)
+		sent, _ := c.logged()
+		mbps = (sent - before) * 8 / 1e6 / d.Seconds()
+	})
+	c.Logf("in %v nginx sent %.2f Mbps, and the viewers played\n%s", d, mbps, strings.Join(reports, "\n"))
+	return mbps, reports
 }
 
 func TestACDNGivesOnlyTheBaseUnlessItIsToGiveAll(t *testing.T) {
@@ -56,12 +49,11 @@ func TestACDNGivesOnlyTheBaseUnlessItIsToGiveAll(t *testing.T) {
 		t.Errorf("those with no UDP need at most %.1f Mbps, and the rest none", most)
 	}
 	for i, played := range plays {
-		if last := played[len(played)-1].Layers; (last == 1) != (i < dependants) {
+		if last := played[len(played)-1] - '0'; (last == 1) != (i < dependants) {
 			t.Errorf("viewer %d has %d layers", i, last)
 		}
 	}
-	log, err := os.ReadFile(filepath.Join(cdn.dir, "access.log"))
-	if cdn.must(err); regexp.MustCompile(`/2/\d+\.layer`).Match(log) || cdn.metrics(0, "cdn_upper_bytes_total") > 0 {
+	if regexp.MustCompile(`/2/\d+\.layer`).MatchString(cdn.accessLog()) || cdn.metrics(0, "cdn_upper_bytes_total") > 0 {
 		t.Error("the CDN was asked for the upper layer")
 	}
 	a.check(false)
@@ -70,7 +62,7 @@ func TestACDNGivesOnlyTheBaseUnlessItIsToGiveAll(t *testing.T) {
 func TestACDNsCapTakesUpperLayersFirst(t *testing.T) {
 	const capMbps = 5.5
 	cdn, a := dependOnCDN(t, 0, "cdn_fill = 'all'", fmt.Sprint("cdn_mbps = ", capMbps))
-	time.Sleep(settling)
+	time.Sleep(capSettles)
 	if mbps, _ := cdn.spell(a, 90*time.Second); mbps > 1.05*capMbps || mbps < 0.75*capMbps {
 		t.Errorf("the cap is %v Mbps, and the audience could use all of it", capMbps)
 	}
@@ -80,18 +72,18 @@ func TestACDNsCapTakesUpperLayersFirst(t *testing.T) {
 func TestThoseWhomACDNsCapShutsOutAreQueuedUntilThereIsRoom(t *testing.T) {
 	const capMbps = 1.5
 	cdn, a := dependOnCDN(t, 0, fmt.Sprint("cdn_mbps = ", capMbps))
-	time.Sleep(settling)
+	time.Sleep(capSettles)
 	if mbps, _ := cdn.spell(a, 90*time.Second); mbps > 1.1*capMbps || mbps < 0.5*capMbps {
 		t.Errorf("the cap is %v Mbps, and the audience could use all of it", capMbps)
 	}
 	queued := -1
 	cdn.await("a viewer to be queued, and the dashboard to warn of it", func() bool {
-		queued = a.find("no_room")
+		queued = slices.IndexFunc(a.viewers, func(v *viewer) bool { return v.Status().Reason == "no_room" })
 		return queued >= 0 && cdn.metrics(0, `problem\{cause="cdn_capped"\}`) == 1
 	})
-	for i, p := range a.processes {
+	for i, v := range a.viewers[:dependants] {
 		if i != queued {
-			p.kill()
+			v.Kill()
 		}
 	}
 	before := a.look()[queued]
