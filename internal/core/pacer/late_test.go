@@ -8,8 +8,7 @@ import (
 )
 
 func TestASenderWhoseTimersAreLateKeepsMoreWaiting(t *testing.T) {
-	const ms = time.Millisecond
-	for late, want := range map[time.Duration]time.Duration{0: 0, 2 * ms: 4 * ms, 10 * ms: 10 * ms, time.Second: 0} {
+	for late, want := range map[time.Duration]time.Duration{0: 0, 2 * ms: 6 * ms, 10 * ms: 30 * ms, 40 * ms: 45 * ms, time.Second: 0} {
 		p := pacer.New(time.Hour, 0)
 		p.Spend(time.Hour, 60_000)
 		before := p.Next()
@@ -20,4 +19,16 @@ func TestASenderWhoseTimersAreLateKeepsMoreWaiting(t *testing.T) {
 			t.Errorf("woken %v late, it keeps %v more", late, more)
 		}
 	}
+}
+
+func TestALinkIsFoundAndKeptFullThoughEveryComputerIsLate(t *testing.T) {
+	onEverySeed(t, func(l *link, _ float64) (string, any) {
+		l.round = 20 * ms
+		l.says = func(_ int, d time.Duration) time.Duration { return d + time.Duration(l.rng.Int64N(int64(l.round))) }
+		l.run(15 * time.Second)
+		if o := l.run(15 * time.Second); !o.good() {
+			return "after 15 s", o
+		}
+		return "", nil
+	})
 }

@@ -24,6 +24,10 @@ const (
 	// Under a stated limit the link is seldom what holds the queue, so the model allows statedQueue.
 	standingQueue = 15 * time.Millisecond
 	statedQueue   = 25 * time.Millisecond
+	// A sender whose timers are late finds less in the queue than it meant to keep, and its children's may add as much to their receipts.
+	// So it keeps lateFactor times its usual lateness more, up to mostStanding. journal/a-computer-that-stalls.md has the figures.
+	lateFactor   = 3
+	mostStanding = 60 * time.Millisecond
 	// burst is how much idle time a link is taken to make up for afterwards, and statedBurst is that for a limit.
 	burst       = 25 * time.Millisecond
 	statedBurst = 30 * time.Millisecond
@@ -140,12 +144,10 @@ func (p *Pacer) SetLimit(limit float64) {
 	p.setRate(p.rate)
 }
 
-// WokenLate takes how late a timer was. A sender that is late finds less in the queue than it meant to keep,
-// and could then never tell that the link had emptied it. So it keeps twice its usual lateness more.
+// WokenLate takes how late a timer was.
 func (p *Pacer) WokenLate(late time.Duration) {
 	if p.limit == 0 && late < noise {
-		p.standing += (min(standingQueue+2*late, 2*statedQueue) - p.standing) / 8
-		p.standing = min(p.standing, statedQueue)
+		p.standing += (min(standingQueue+lateFactor*late, mostStanding) - p.standing) / 8
 	}
 }
 
@@ -316,8 +318,14 @@ func (p *Pacer) correct(now mesh.Time) {
 	p.replay(now, place)
 }
 
-// emptyBy returns how much shorter than the model's the queue must be to be taken for empty.
-func (p *Pacer) emptyBy() time.Duration { return p.standing * 7 / 10 }
+// emptyBy returns how much shorter than the model's the queue must be to be taken for empty. It does not grow
+// with what is kept for late timers: they use that up, and a faster link would then never show.
+func (p *Pacer) emptyBy() time.Duration {
+	if p.limit > 0 {
+		return statedQueue * 7 / 10
+	}
+	return standingQueue * 7 / 10
+}
 
 // brief reports whether the link had been busy for less than provingRun when a slice left.
 func (p *Pacer) brief(place uint8) bool { return p.Time(int64(p.at(place).run)) < provingRun }

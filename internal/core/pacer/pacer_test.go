@@ -29,6 +29,7 @@ type link struct {
 	rate      float64
 	acks      float64                                // bytes a second that leave unpaced
 	says      func(int, time.Duration) time.Duration // a child's word on a delay
+	round     time.Duration                          // if set, the sender runs only so often
 	receipts  []receipt
 }
 
@@ -72,6 +73,12 @@ func (l *link) run(d time.Duration) outcome {
 		}
 		if l.acks > 0 && l.now%(20*ms) == 0 {
 			l.carry(int64(l.acks / 50))
+		}
+		if l.round > 0 {
+			if l.now%l.round != 0 {
+				continue
+			}
+			l.WokenLate(time.Duration(l.rng.Int64N(int64(l.round))))
 		}
 		for ; len(l.receipts) > 0 && l.receipts[0].at <= l.now; l.receipts = l.receipts[1:] {
 			l.Receipt(l.now, l.receipts[0].from, l.receipts[0].Receipt)

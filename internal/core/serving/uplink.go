@@ -52,6 +52,7 @@ type Uplink struct {
 	reviewed          mesh.Time
 	all, given, taken average // bytes of every kind sent, and of video sent and received
 
+	away     average // nanoseconds for which the node could send nothing
 	overhead float64 // bytes a second that are not video, beyond what payloadShare allows for
 
 	head, frame []byte
@@ -63,8 +64,10 @@ type average struct {
 	rate        float64
 }
 
-func (a *average) update(span time.Duration) {
-	a.rate += min(span.Seconds()/usageMemory.Seconds(), 1) * (float64(a.total-a.seen)/span.Seconds() - a.rate)
+func (a *average) update(span time.Duration) { a.updateOver(span, usageMemory) }
+
+func (a *average) updateOver(span, memory time.Duration) {
+	a.rate += min(span.Seconds()/memory.Seconds(), 1) * (float64(a.total-a.seen)/span.Seconds() - a.rate)
 	a.seen = a.total
 }
 
@@ -85,6 +88,7 @@ func (u *Uplink) Review(now mesh.Time) {
 		u.all.update(span)
 		u.given.update(span)
 		u.taken.update(span)
+		u.away.updateOver(span, overheadMemory)
 		overhead := max(u.all.rate*payloadShare-u.given.rate, 0)
 		u.overhead += min(span.Seconds()/overheadMemory.Seconds(), 1) * (overhead - u.overhead)
 		u.Carries(now, overhead)
@@ -95,8 +99,11 @@ func (u *Uplink) Review(now mesh.Time) {
 // Goodput returns the bytes a second of video that the uplink can carry: what it
 // has lately carried, and what would have fitted in the rest.
 func (u *Uplink) Goodput() float64 {
-	return max(u.Rate()*payloadShare-u.overhead, u.Rate()*leastGoodput)
+	return max(u.Rate()*(1-u.away.rate/float64(time.Second))*payloadShare-u.overhead, u.Rate()*leastGoodput)
 }
+
+// Away notes that the node's computer stood still for a while, in which the uplink was of no use.
+func (u *Uplink) Away(d time.Duration) { u.away.total += int64(d) }
 
 // Idle returns the part of the uplink that has lately gone unused.
 func (u *Uplink) Idle() float64 { return max(1-u.all.rate/u.Rate(), 0) }

@@ -145,7 +145,7 @@ func (r *Run) spells() (spells []chart.Spell) {
 		spells = append(spells, chart.Spell{Name: "not scored", To: s.ScoreFromS})
 	}
 	verbs := map[scenario.Action]string{
-		scenario.Leave: "leave", scenario.Join: "join", scenario.Throttle: "throttled", scenario.Pause: "paused", scenario.Partition: "cut off",
+		scenario.Leave: "leave", scenario.Join: "join", scenario.Throttle: "throttled", scenario.Pause: "paused", scenario.Stall: "stalling", scenario.Partition: "cut off",
 	}
 	for _, e := range s.Events {
 		name := chart.Percent(e.Share) + " " + verbs[e.Do]

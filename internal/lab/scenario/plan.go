@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -35,6 +36,7 @@ type Viewer struct {
 	// peer may be told.
 	Rates      []Rate
 	Pauses     []Span // in order, without overlaps
+	Stalls     []Span // likewise. They are as pauses, but the viewer is owed whatever does not fall due in one.
 	Partitions []Side
 
 	Site, Provider Seat
@@ -97,6 +99,21 @@ func (v *Viewer) CutOff() []Span {
 		spans = append(spans, side.Span)
 	}
 	return Merge(spans)
+}
+
+// FrozenAt reports whether the viewer is paused or stalled at a time, and when that may next change, or [mesh.Never].
+func (v *Viewer) FrozenAt(t time.Duration) (frozen bool, until time.Duration) {
+	until = mesh.Never
+	for _, spans := range [...][]Span{v.Pauses, v.Stalls} {
+		switch i := sort.Search(len(spans), func(i int) bool { return spans[i].To > t }); {
+		case i == len(spans):
+		case spans[i].Contains(t):
+			frozen, until = true, min(until, spans[i].To)
+		default:
+			until = min(until, spans[i].From)
+		}
+	}
+	return frozen, until
 }
 
 // Viewer returns the viewer at an address, or nil for any other node.

@@ -125,10 +125,22 @@ func (p *Plan) strike(i int, rng *rand.Rand, throttles map[*Viewer][]throttle) {
 			throttles[v] = append(throttles[v], throttle{span, *cmp.Or(e.UploadFactor, &unchanged), *cmp.Or(e.DownloadFactor, &unchanged)})
 		case Pause:
 			v.Pauses = append(v.Pauses, span)
+		case Stall:
+			v.Stalls = append(v.Stalls, e.stalls(Span{span.From, min(span.To, v.Leave)}, rng)...)
 		case Partition:
 			v.Partitions = append(v.Partitions, Side{span, i})
 		}
 	}
+}
+
+// stalls draws one computer's, which begin within a span.
+func (e Event) stalls(within Span, rng *rand.Rand) (stalls []Span) {
+	draw := func(r Range) time.Duration { return millis(between(r, rng.Float64())) }
+	for from := within.From + draw(Range{0, e.RunMs[1]}); from < within.To; {
+		to := from + draw(e.StallMs)
+		stalls, from = append(stalls, Span{from, to}), to+draw(e.RunMs)
+	}
+	return stalls
 }
 
 // try gives a trial to every viewer that is in a site at a time.
@@ -181,6 +193,7 @@ func (v *Viewer) settle(throttles []throttle) {
 		v.Rates = append(v.Rates, Rate{at, wholeKbit(upload), wholeKbit(download)})
 	}
 	v.Pauses = slices.DeleteFunc(Merge(v.Pauses), func(s Span) bool { return s.From >= v.Leave })
+	v.Stalls = slices.DeleteFunc(Merge(v.Stalls), func(s Span) bool { return s.From >= v.Leave })
 	v.Partitions = slices.DeleteFunc(v.Partitions, func(s Side) bool { return s.From >= v.Leave })
 }
 

@@ -166,7 +166,9 @@ type Event struct {
 	Class          string   `toml:"class,omitempty"` // of those who join; the usual mix if empty
 	UploadFactor   *float64 `toml:"upload_factor,omitempty"`
 	DownloadFactor *float64 `toml:"download_factor,omitempty"`
-	ForS           float64  `toml:"for_s,omitempty"` // a throttle or an origin_loss without it lasts for good
+	ForS           float64  `toml:"for_s,omitempty"`    // a throttle, a stall or an origin_loss without it lasts for good
+	StallMs        Range    `toml:"stall_ms,omitempty"` // how long a computer stands still, each time
+	RunMs          Range    `toml:"run_ms,omitempty"`   // and how long it runs in between
 }
 
 // MayPick reports whether the event can strike viewers of a class, in the provider of some number.
@@ -183,6 +185,7 @@ const (
 	Join        Action = "join"
 	Throttle    Action = "throttle"
 	Pause       Action = "pause"
+	Stall       Action = "stall"
 	Partition   Action = "partition"
 	OriginCrash Action = "origin_crash"
 	OriginLoss  Action = "origin_loss"

@@ -28,6 +28,7 @@ var eventKeys = map[Action][]string{
 	Join:        {"over_s", "share", "class"},
 	Throttle:    {"over_s", "share", "pick", "upload_factor", "download_factor", "for_s"},
 	Pause:       {"over_s", "share", "pick", "for_s"},
+	Stall:       {"over_s", "share", "pick", "for_s", "stall_ms", "run_ms"},
 	Partition:   {"over_s", "share", "pick", "for_s"},
 	OriginCrash: {"for_s"},
 	OriginLine:  {"upload_factor"},
@@ -141,7 +142,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 }
 
 func (c *checker) event(e Event, classes []string) {
-	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Partition, OriginCrash, OriginLoss, OriginLine, CDNOutage)
+	oneOf(c, "do", e.Do, Leave, Join, Throttle, Pause, Stall, Partition, OriginCrash, OriginLoss, OriginLine, CDNOutage)
 	c.line(e)
 	// given reports whether a key is set, and complains if it should not be.
 	given := func(key string, set bool) bool {
@@ -149,6 +150,7 @@ func (c *checker) event(e Event, classes []string) {
 		c.that(!set || slices.Contains(keys, key), "%s does not take %s; it takes %s", e.Do, key, strings.Join(keys, ", "))
 		return set
 	}
+	c.stall(e, given("stall_ms", e.StallMs != nil), given("run_ms", e.RunMs != nil))
 	c.within("at_s", e.AtS, 0, maxSeconds)
 	if given("over_s", e.OverS != 0) {
 		c.within("over_s", e.OverS, 0, maxSeconds)
@@ -177,6 +179,14 @@ func (c *checker) event(e Event, classes []string) {
 	}
 	if given("for_s", e.ForS != 0) || e.Do == Pause || e.Do == Partition || e.Do == OriginCrash || e.Do == CDNOutage {
 		c.within("for_s", e.ForS, 0.001, maxSeconds)
+	}
+}
+
+// stall checks that a computer which stalls also runs.
+func (c *checker) stall(e Event, stalls, runs bool) {
+	if stalls || runs || e.Do == Stall {
+		c.pair("stall_ms", e.StallMs, 1, 60_000)
+		c.pair("run_ms", e.RunMs, 1, 1000*maxSeconds)
 	}
 }
 

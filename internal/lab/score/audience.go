@@ -76,6 +76,9 @@ func (s *scorer) auditMember(v *record.Viewer) {
 			s.Violations.add(WrongAudience, "no event changes the rates of viewer %d at %.0f ms", v.ID, rate.FromMs())
 		}
 	}
+	if len(v.Stalls) > 0 && !slices.ContainsFunc(s.Scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.Stall && e.MayPick(v.Class, v.Provider) }) {
+		s.Violations.add(WrongAudience, "no event stalls viewer %d", v.ID)
+	}
 	for _, cut := range v.CutOff {
 		if !s.explained(cut[0], scenario.Pause, scenario.Partition) || !s.explained(cut[1], scenario.Pause, scenario.Partition) {
 			s.Violations.add(WrongAudience, "no event cuts viewer %d off from %.0f to %.0f ms", v.ID, cut[0], cut[1])

@@ -174,7 +174,7 @@ func (s *service) auditPlays(v *record.Viewer) (played, fromMesh int64) {
 func (s *service) auditPlay(v *record.Viewer, p record.Play, segment *record.Segment, missed bool) {
 	at := float64(p.AtMs)
 	late := at - segment.DueMs
-	overdue := p.Layers > 0 && late > playSlackMs || late > skipSlackMs && !missed && s.answerable(v, segment)
+	overdue := p.Layers > 0 && late > playSlackMs || at > reportBy(v, segment) && !missed && s.answerable(v, segment)
 	if overdue || -late > s.earlyMs() {
 		s.found.add(Mistimed, "viewer %d reported segment %d, with %d layers, %+.0f ms from when it was due", v.ID, p.Seq, p.Layers, late)
 	}
@@ -202,7 +202,7 @@ func (s *service) auditMissed(v *record.Viewer) map[int]bool {
 			s.found.add(FalseMiss, "viewer %d said at %.0f ms that it had missed the deadline at %.0f", v.ID, m.AtMs(), m.DueMs())
 			continue
 		}
-		inTime[i], last = m.AtMs() <= s.Segments[i].DueMs+skipSlackMs, i
+		inTime[i], last = m.AtMs() <= reportBy(v, &s.Segments[i]), i
 	}
 	return inTime
 }
@@ -212,10 +212,21 @@ func (s *scorer) earlyMs() float64 {
 	return max(s.Scenario.Stream.SegmentMs, s.Scenario.Network.RTTMs[1])
 }
 
+// reportBy returns by when a skip must be reported: skipSlackMs after it is due, of the time for which the viewer's computer runs.
+func reportBy(v *record.Viewer, segment *record.Segment) float64 {
+	by := segment.DueMs + skipSlackMs
+	for _, stall := range v.Stalls {
+		if stall[0] <= by {
+			by += max(stall[1]-max(stall[0], segment.DueMs), 0)
+		}
+	}
+	return by
+}
+
 // answerable reports whether a viewer must report a segment's deadline on time. It must
 // if it was running, even behind a partition, and the origin was up.
 func (s *scorer) answerable(v *record.Viewer, segment *record.Segment) bool {
-	w := window{segment.HandedMs, segment.DueMs + skipSlackMs + 1}
+	w := window{segment.HandedMs, reportBy(v, segment) + 1}
 	for _, cut := range v.CutOff {
 		if s.mayBeFrozen(window{max(cut[0], w.from), min(cut[1], w.to)}) {
 			return false

@@ -64,6 +64,17 @@ func cutOff(by scenario.Action) func(*run) {
 	}
 }
 
+// stalled has the first viewer's computer stand still for 2 s from when a segment is due, and report the skip so long after that.
+func stalled(afterMs int64) func(*run) {
+	return func(r *run) {
+		addEvent(scenario.Event{Do: scenario.Stall, Share: 1})(r)
+		misplay(func(p *record.Play) {
+			r.Viewers[0].Stalls = [][2]float64{{float64(p.AtMs), float64(p.AtMs + 2000)}}
+			p.Layers, p.AtMs = 0, p.AtMs+2000+afterMs
+		})(r)
+	}
+}
+
 func everyone(edit func(*record.Viewer)) func(*run) {
 	return func(r *run) {
 		for _, v := range r.Viewers {
@@ -121,6 +132,9 @@ func TestEveryBrokenPromiseIsCaught(t *testing.T) {
 		"a late skip, missed late":       {Mistimed, miss(5000, 1001)},
 		"a late skip while frozen":       {allowed, cutOff(scenario.Pause)},
 		"a late skip behind a partition": {Mistimed, cutOff(scenario.Partition)},
+		"a skip a second after a stall":  {allowed, stalled(1000)},
+		"a skip longer after one":        {Mistimed, stalled(1001)},
+		"a stall of its own accord":      {WrongAudience, func(r *run) { r.Viewers[0].Stalls = [][2]float64{{30e3, 31e3}} }},
 		"missed early":                   {FalseMiss, miss(0, -1001)},
 		"missed twice":                   {FalseMiss, miss(0, 0, 0)},
 		"missed, and played":             {FalseMiss, func(r *run) { r.Viewers[0].Missed = []record.Miss{{60e3, 60e3}} }},

@@ -45,6 +45,7 @@ type Detector struct {
 	jury           []mesh.Addr // the witnesses behind that, who have not been discredited since
 	through        mesh.Time   // when the latest message to be answered was sent
 	clear          mesh.Time   // and the latest to be answered promptly
+	back           mesh.Time   // when the viewer's computer was last held up
 }
 
 // New returns a detector with no evidence.
@@ -59,6 +60,9 @@ func (d *Detector) Suspected(now mesh.Time) bool { return d.Choked(now) || now <
 
 // HasWitness reports whether the last small message to be judged was held up.
 func (d *Detector) HasWitness() bool { return d.witness != 0 }
+
+// Away notes that the viewer's computer has been held up until now. No request from before then is evidence of anything.
+func (d *Detector) Away(now mesh.Time) { d.back = now }
 
 // Through returns when the latest message that is known to have got out was sent.
 func (d *Detector) Through() mesh.Time { return d.through }
@@ -82,6 +86,9 @@ func Overdue(q *parents.Parent, asked, frame mesh.Time) bool {
 // Blame weighs such a request. If something sent since was answered promptly, the uplink was
 // clear, and the parent is discredited instead of being taken as a witness.
 func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
+	if asked < d.back {
+		return
+	}
 	if asked <= d.clear {
 		q.Discredit(now)
 		d.strike(q.Addr())
@@ -96,7 +103,7 @@ func (d *Detector) Blame(now mesh.Time, q *parents.Parent, asked mesh.Time) {
 // So for a block, and a parent that has served long, it is enough that nothing has been answered promptly.
 func (d *Detector) TimedOut(now mesh.Time, q *parents.Parent, asked mesh.Time, block bool) {
 	alone := asked > d.through || asked > d.clear && block && q.Delivered() >= longService
-	if alone && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
+	if alone && asked >= d.back && q.Proven() && !q.Quiet(now) && !q.Discredited(now) && q.Heard() > asked+q.RTT()+Delay/2 {
 		d.heldUp(now, q.Addr())
 	}
 }

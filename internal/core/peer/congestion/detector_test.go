@@ -90,3 +90,14 @@ func TestRequestsThatTimeOutShowAChokedUplinkUnlessALaterOneWasAnsweredPromptly(
 		}
 	}
 }
+
+func TestARequestThatWaitedForTheViewersOwnComputerIsNoEvidence(t *testing.T) {
+	d, table, now := congestion.New(uplink(true)), parents.New(), script.Start
+	d.Away(now)
+	for _, addr := range []mesh.Addr{script.Ann, script.Bob} {
+		d.Blame(now, table.At(table.Add(now, addr, 0)), now-time.Second)
+	}
+	if d.Suspected(now) {
+		t.Error("it suspects its uplink")
+	}
+}

@@ -41,6 +41,13 @@ func (r *request) fail() (first bool) {
 // expire makes the request overdue by some time at the latest.
 func (r *request) expire(by mesh.Time) { r.overdue = min(r.overdue, by) }
 
+// extend gives the request longer.
+func (r *request) extend(by time.Duration) {
+	if r.overdue != mesh.Never {
+		r.overdue += by
+	}
+}
+
 // requests is those that are open, oldest first.
 type requests struct {
 	all    []request
