@@ -99,11 +99,11 @@ func (g originGroup) startAll() {
 }
 
 func (g originGroup) presentLink(m int) string {
-	said, err := g.operate(m, "list")
-	for limit := time.Now().Add(10 * time.Second); err == nil && !strings.Contains(said, "#key=") && time.Now().Before(limit); { // a new group's comes a moment after its leader
-		said, err = g.operate(m, "list")
-	}
-	must(err)
+	var said string
+	rig.Await(10*time.Second, 0, func() bool { // a new group's comes a moment after its leader
+		said = string(machine.Output(g.member(m).Operate("group", "list")))
+		return strings.Contains(said, "#key=")
+	})
 	words := strings.Fields(said)
 	return words[len(words)-1]
 }
@@ -117,29 +117,22 @@ func (g originGroup) startMembers(members ...int) {
 
 func (g originGroup) killMembers(members ...int) { g.signal(killed, hostsOf(members)...) }
 
-// operate runs `layermesh group` on a member's host.
-func (g originGroup) operate(m int, args ...string) (string, error) {
-	said, err := g.member(m).Operate("group", args...).CombinedOutput()
-	return string(said), err
-}
-
-// order is operate for a command that is promised to work, or to be refused.
+// order runs `layermesh group` on a member's host, with a command that is promised to work, or to be refused.
 func (g originGroup) order(works bool, m int, args ...string) {
-	said, err := g.operate(m, args...)
+	said, err := g.member(m).Operate("group", args...).CombinedOutput()
 	g.observe(changes, err == nil == works, "`group %s` on %s gave %v: %s", strings.Join(args, " "), memberName(m), err, said)
 }
 
 // leader returns the member that says it leads, and waits for one if need be.
-func (g originGroup) leader() int {
-	for limit := time.Now().Add(2 * recoveryMs * time.Millisecond); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
-		for m := range mostMembers {
-			if p := g.running[memberHost+m]; p != nil && !p.Doomed() && g.member(m).Port(&client).Metrics()[fmt.Sprintf("member_leader{member=%q}", memberAddress(m))] == 1 {
-				return m
-			}
-		}
+func (g originGroup) leader() (leader int) {
+	leads := func(m int) bool {
+		p := g.running[memberHost+m]
+		return p != nil && !p.Doomed() && g.member(m).Port(&client).Metrics()[fmt.Sprintf("member_leader{member=%q}", memberAddress(m))] == 1
 	}
-	must(errors.New("the group has no leader"))
-	return 0
+	if !rig.Await(2*recoveryMs*time.Millisecond, 100*time.Millisecond, func() bool { leader = slices.IndexFunc(upTo(mostMembers), leads); return leader >= 0 }) {
+		must(errors.New("the group has no leader"))
+	}
+	return leader
 }
 
 // blank leaves a dead member only the secrets.

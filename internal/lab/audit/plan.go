@@ -3,9 +3,10 @@
 package main
 
 import (
-	"cmp"
 	"slices"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 // A plan is a fixed story of faults. Change none to make a run pass.
@@ -76,28 +77,18 @@ func sum(numbers []int) (total int) {
 func (p *plan) play(w *world) {
 	s := &script{world: w}
 	p.write(s)
-	slices.SortStableFunc(s.steps, func(a, b step) int { return cmp.Compare(a.second, b.second) })
-	began := time.Now()
-	for _, step := range s.steps {
-		time.Sleep(time.Until(began.Add(time.Duration(step.second * float64(time.Second)))))
-		step.do()
-	}
+	rig.Perform(time.Now(), s.steps)
 }
 
 // script collects a plan's steps, each at so many seconds from its start.
 type script struct {
 	*world
-	steps []step
-}
-
-type step struct {
-	second float64
-	do     func()
+	steps []rig.Step
 }
 
 func (s *script) at(second float64, do ...func()) {
 	for _, do := range do {
-		s.steps = append(s.steps, step{second, do})
+		s.steps = append(s.steps, rig.Step{At: time.Duration(second * float64(time.Second)), Do: do})
 	}
 }
 

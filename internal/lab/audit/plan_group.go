@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"layermesh/internal/lab/rig"
 )
 
 var groupPlans = []*plan{leaders, staleMembers, staleArchives, overlaps, minorities, blackouts, five, twoEncoders, oldEncoder, groupPauses, groupEncoder, churn, replacements, alone,
@@ -250,9 +252,7 @@ var churn = groupPlan("churn", 3, func(s *script) {
 func (s *script) awaitWhole() {
 	limit := time.Now().Add(recoveryMs * time.Millisecond)
 	for m := range s.plan.members {
-		for !healthAt(memberAdmin(m)).Well() && time.Now().Before(limit) {
-			time.Sleep(100 * time.Millisecond)
-		}
+		rig.Await(time.Until(limit), 100*time.Millisecond, func() bool { return healthAt(memberAdmin(m)).Well() })
 	}
 	s.group.expectHealth("", upTo(s.plan.members)...)
 }

@@ -61,14 +61,7 @@ var probe string
 // startSite serves a player's page from the middle of the internet, as a CDN
 // would, with the probe put in.
 func startSite(t *testing.T, folder string) (address string) {
-	page, err := os.ReadFile(filepath.Join(folder, "index.html"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	listener, err := net.Listen("tcp", serverIP+":0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	page := must(os.ReadFile(filepath.Join(folder, "index.html")))
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -78,10 +71,32 @@ func startSite(t *testing.T, folder string) (address string) {
 		w.Write(bytes.Replace(page, []byte("<head>"), []byte("<head><script>{"+probe+"}</script>"), 1))
 	})
 	compress, _ := gzhttp.NewWrapper(gzhttp.ExceptContentTypes([]string{"application/octet-stream"}))
-	server := http.Server{Handler: compress(mux)}
+	return serve(t, compress(mux))
+}
+
+// serve returns the address of a new site in the middle of the internet.
+func serve(t *testing.T, site http.Handler) string {
+	listener, server := must(net.Listen("tcp", serverIP+":0")), http.Server{Handler: site}
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
 	return "http://" + listener.Addr().String()
+}
+
+// hostPage is startSite for our own player.
+func hostPage(t *testing.T) (address string) {
+	folder := t.TempDir()
+	shell(t, nil, "%s player %s", program, folder)
+	return startSite(t, folder)
+}
+
+// encode starts the real encoder, wherever a wrapper enters.
+func (b *broadcast) encode(wrapper []string, args ...string) {
+	on(b.t, wrapper...).Run(rig.Job{Name: "encoder"}, append([]string{"encode", "--token-file", filepath.Join(b.data(), "ingest.token"), "--receipts", b.t.TempDir()}, args...)...)
+}
+
+// film has it encode the camera.
+func (b *broadcast) film(wrapper []string, flags ...string) {
+	b.encode(wrapper, append(flags, "--size", "384x216", "--allow-any-sender", camera, "--", "-f", "lavfi")...)
 }
 
 // sight is one report from probe.js. Its times are seconds.

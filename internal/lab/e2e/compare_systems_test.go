@@ -5,7 +5,6 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -43,12 +42,8 @@ func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
 		`-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g %d -c:a aac -b:a %dk -f hls -hls_time %d -hls_list_size 30
 		-hls_segment_type fmp4 -hls_flags delete_segments+independent_segments+temp_file -master_pl_name live.m3u8`, 30*segmentSeconds, soundKbps, segmentSeconds)),
 		[]string{"-var_stream_map", strings.Join(pairs, " "), filepath.Join(folder, "r%v-.m3u8")})...)
-	listener, err := net.Listen("tcp", serverIP+":0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	c, files := &ownCDN{master: "http://" + listener.Addr().String() + "/live.m3u8", kbps: kbps}, http.FileServer(http.Dir(folder))
-	server := http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c, files := &ownCDN{kbps: kbps}, http.FileServer(http.Dir(folder))
+	c.master = serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		for name, value := range map[string]string{"Access-Control-Allow-Origin": "*", "Access-Control-Allow-Headers": "*", "Access-Control-Expose-Headers": "*", "Cache-Control": "no-store"} {
 			w.Header().Set(name, value)
 		}
@@ -64,9 +59,7 @@ func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
 			w.Header().Set("ETag", `"`+r.URL.Path+`"`) // each is written once
 		}
 		files.ServeHTTP(w, r)
-	})}
-	go server.Serve(listener)
-	t.Cleanup(func() { server.Close() })
+	})) + "/live.m3u8"
 	time.Sleep(3 * segmentSeconds * time.Second) // for a playlist
 	return c
 }
@@ -99,16 +92,15 @@ func systemNamed(name string) system {
 
 // startLayermesh runs it as a broadcaster would. But for its addresses and its upload, every setting is the default.
 func startLayermesh(t *testing.T, origin []string, cdn *ownCDN) func(int) map[string]any {
-	data, page, kbps := t.TempDir(), t.TempDir(), 0
+	kbps := 0
 	for _, rate := range cdn.kbps {
 		kbps += rate
 	}
-	shell(t, nil, "%s player %s", program, page)
 	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer}, command: slices.Concat(origin,
-		[]string{program, "origin", "--data", data, "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
+		[]string{program, "origin", "--data", t.TempDir(), "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
 	b.start()
-	start(t, nil, slices.Concat(origin, []string{program, "encode", cdn.master, "--as-is", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir()})...)
-	settings := map[string]any{"link": b.link, "script": startSite(t, page) + "/" + web.LoaderScript}
+	b.encode(origin, cdn.master, "--as-is")
+	settings := map[string]any{"link": b.link, "script": hostPage(t) + "/" + web.LoaderScript}
 	return func(int) map[string]any { return map[string]any{"layermesh": settings} }
 }
 

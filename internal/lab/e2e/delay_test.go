@@ -3,17 +3,16 @@
 package e2e
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/record"
+	"layermesh/internal/lab/rig"
 	"layermesh/internal/lab/scenario"
 	"layermesh/internal/lab/score"
 	"layermesh/internal/lab/sim"
@@ -83,11 +82,7 @@ func stage(t *testing.T, plan *scenario.Plan, filmed bool) (score.Figures, []flo
 		homes[i] = connect(t, 1+i, int(v.Rates[0].Upload/mesh.Kbps), v.RTT, homeBuffer)
 		shape(t, nil, fmt.Sprint("home", 1+i), int(v.Rates[0].Download/mesh.Kbps), homeBuffer)
 	}
-	type step struct {
-		at time.Duration
-		do func()
-	}
-	var steps []step
+	var steps []rig.Step
 	var tabs []*browser
 	began := time.Now().Add(warmUp)
 	for i, v := range plan.Audience {
@@ -96,14 +91,10 @@ func stage(t *testing.T, plan *scenario.Plan, filmed bool) (score.Figures, []flo
 			viewers[i] = &tabs[len(tabs)-1].viewer
 			continue
 		}
-		steps = append(steps, step{v.Join, func() { viewers[i] = b.watch(append(slices.Clip(homes[i].computer), "env", "GOMAXPROCS=1")) }},
-			step{v.Leave, func() { viewers[i].Kill() }})
+		steps = append(steps, rig.Step{At: v.Join, Do: func() { viewers[i] = b.watch(append(slices.Clip(homes[i].computer), "env", "GOMAXPROCS=1")) }},
+			rig.Step{At: v.Leave, Do: func() { viewers[i].Kill() }})
 	}
-	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
-	for _, s := range steps {
-		time.Sleep(time.Until(began.Add(s.at)))
-		s.do()
-	}
+	rig.Perform(began, steps)
 	figures := score.Of(recordOf(plan, began, viewers)).Figures
 	if n := figures["viewers_under_99"]; n > 0 {
 		t.Errorf("%v viewers had under 99%% of the base", n)
@@ -115,21 +106,18 @@ func stage(t *testing.T, plan *scenario.Plan, filmed bool) (score.Figures, []flo
 }
 
 func startStaged(t *testing.T, plan *scenario.Plan, filmed bool) *broadcast {
-	origin, data, page := connectOrigin(t, plan).router, t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", program, page)
-	f := plan.Format()
+	origin, f := connectOrigin(t, plan).router, plan.Format()
 	b := newBroadcast(t, f.Ladder, 0)
 	b.format, b.filmed = f, filmed
-	b.command = slices.Concat(origin, []string{program, "origin", "--data", data, "--listen", originIP + ":8080"})
+	b.command = slices.Concat(origin, []string{program, "origin", "--data", t.TempDir(), "--listen", originIP + ":8080"})
 	for name, value := range map[string]any{
-		"ICE": stunServer, "PAGE": startSite(t, page), "SYNTHETIC": !filmed, "UPLOAD_MBPS": fmt.Sprintf("%.3f", plan.Origin.UploadMbps),
+		"ICE": stunServer, "PAGE": hostPage(t), "SYNTHETIC": !filmed, "UPLOAD_MBPS": fmt.Sprintf("%.3f", plan.Origin.UploadMbps),
 		"SEGMENT_MS": f.Segment.Milliseconds(), "DELAY_MS": f.Delay.Milliseconds(),
 	} {
 		b.env = append(b.env, fmt.Sprintf("LAYERMESH_ORIGIN_%s=%v", name, value))
 	}
 	if b.start(); filmed {
-		start(t, nil, slices.Concat(origin, []string{program, "encode", "--token-file", filepath.Join(data, "ingest.token"),
-			"--receipts", t.TempDir(), "--size", "384x216", "--allow-any-sender", camera, "--", "-f", "lavfi"})...)
+		b.film(origin)
 	}
 	return b
 }

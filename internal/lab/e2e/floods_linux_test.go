@@ -90,11 +90,16 @@ func newSiege(t *testing.T, loneTracker bool, sources int) *siege {
 	if s.link = must(streamlink.Parse(s.broadcast.link)); loneTracker {
 		start(t, nil, append(fewFiles, program, "tracker", s.broadcast.link, "--listen", s.public, "--proxies", proxyIP, "--upload-mbps", s.mbps(15))...)
 	}
-	for range audience {
-		s.viewers = append(s.viewers, s.watch(nil, loopback))
-	}
+	s.seat(audience)
 	s.await(s.viewers, "[1-5]", "before any attack")
 	return s
+}
+
+// seat starts the honest viewers.
+func (s *siege) seat(viewers int, flags ...string) {
+	for range viewers {
+		s.viewers = append(s.viewers, s.watch(nil, append(flags, loopback)...))
+	}
 }
 
 // withstand holds the broadcast to its promises for the length of one attack.
@@ -178,8 +183,6 @@ func (s *siege) port() rig.Admin {
 	client := &http.Client{Timeout: mostLate, Transport: &http.Transport{DisableKeepAlives: true}}
 	return rig.Admin{Client: client, URL: "http://" + s.admin, Token: rig.Token(s.data())}
 }
-
-func (s *siege) data() string { return s.command[slices.Index(s.command, "--data")+1] }
 
 // arrive has an honest newcomer load the page, if it was built, and then watch.
 func (s *siege) arrive(t *testing.T, from ownIP) {

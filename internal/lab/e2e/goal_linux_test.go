@@ -54,9 +54,7 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	for _, address := range addresses[:trackers] {
 		startTracker(address)
 	}
-	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback))
-	}
+	s.seat(*watching)
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
 	stranger()

@@ -41,9 +41,7 @@ func TestHeavyFloodsDoNotStopTheMatch(t *testing.T) {
 	}
 	s.start()
 	s.link = must(streamlink.Parse(s.broadcast.link))
-	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback))
-	}
+	s.seat(*watching)
 	s.await(s.viewers, "5", "before any flood")
 
 	for i, flood := range strings.Split(*floods, ",") {

@@ -81,9 +81,7 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	count := meter(t, s.public)
 	ticketKey := s.sellTickets(t)
 	s.start()
-	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback, "--ticket-key="+ticketKey))
-	}
+	s.seat(*watching, "--ticket-key="+ticketKey)
 	s.await(s.viewers, "[1-5]", "before the crowd")
 
 	stranger()

@@ -44,7 +44,7 @@ func TestTheLadderOfRealViewers(t *testing.T) {
 		cdn := httptest.NewServer(newCache(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { <-known; r.SetURL(pull) }}))
 		t.Cleanup(cdn.Close)
 		f := follow(t, 12, 8, "0.5", "CDN="+cdn.URL, "CDN_FILL=all")
-		pull = must(url.Parse(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(f.data, "pull.url")))))))
+		pull = must(url.Parse(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(f.data(), "pull.url")))))))
 		close(known)
 		time.Sleep(settlesIn)
 		f.want(ladder.DefaultMostKbps, ladder.DefaultMostKbps, func() { time.Sleep(followedFor) })
@@ -64,22 +64,20 @@ func TestTheLadderOfRealViewers(t *testing.T) {
 // following is a broadcast of noise, at whatever rates the origin advises.
 type following struct {
 	*siege
-	data string
-
 	mu     sync.Mutex
 	totals []int // of each segment
 }
 
 // follow starts one, and some viewers with an upload, each at an address of its own.
 func follow(t *testing.T, mbps, viewers int, upload string, settings ...string) *following {
-	f := &following{siege: &siege{public: ports.Loopback(), admin: ports.Loopback()}, data: t.TempDir()}
+	f := &following{siege: &siege{public: ports.Loopback(), admin: ports.Loopback()}}
 	f.broadcast = &broadcast{t: t, format: stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: ladder.First().Layers()}, filmed: true}
-	f.command = []string{program, "origin", "--data", f.data, "--admin", f.admin, "--listen", f.public, "--upload-mbps", fmt.Sprint(mbps)}
+	f.command = []string{program, "origin", "--data", t.TempDir(), "--admin", f.admin, "--listen", f.public, "--upload-mbps", fmt.Sprint(mbps)}
 	for _, s := range settings {
 		f.env = append(f.env, "LAYERMESH_ORIGIN_"+s)
 	}
 	f.start()
-	f.encode()
+	f.feed()
 	// A watch process cannot choose its address, so each of its sockets to the origin is given one.
 	var addresses []string
 	for i := range 200 {
@@ -87,15 +85,13 @@ func follow(t *testing.T, mbps, viewers int, upload string, settings ...string) 
 	}
 	_, port, _ := strings.Cut(f.public, ":")
 	shell(t, nil, "nft 'add rule ip homes out ip saddr 127.0.0.1 meta l4proto { tcp, udp } th dport %s snat to numgen inc mod 200 map { %s }'", port, strings.Join(addresses, ", "))
-	for range viewers {
-		f.viewers = append(f.viewers, f.watch(nil, loopback, "--upload-mbps", upload))
-	}
+	f.seat(viewers, "--upload-mbps", upload)
 	return f
 }
 
-func (f *following) encode() {
+func (f *following) feed() {
 	ctx := f.t.Context()
-	client := must(ingest.NewClient("http://"+f.admin, must(ingest.ReadToken(filepath.Join(f.data, "ingest.token")))))
+	client := must(ingest.NewClient("http://"+f.admin, must(ingest.ReadToken(filepath.Join(f.data(), "ingest.token")))))
 	feed := ingest.NewFeed(client, slog.New(slog.DiscardHandler))
 	go feed.Run(ctx)
 	go func() {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -80,14 +79,11 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 		importerBytes = 500_000 // a third of the base, in that time
 	)
 	startInternet(t)
-	data, page := t.TempDir(), t.TempDir()
-	shell(t, nil, "%s player %s", program, page)
 	b := newBroadcast(t, []int{400, 1200, 2400}, 5)
-	b.filmed, b.command = true, []string{program, "origin", "--data", data, "--listen", serverIP + ":8080", "--upload-mbps", b.mbps(5)}
-	b.env = []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS=" + serverIP, "LAYERMESH_ORIGIN_PAGE=" + startSite(t, page)}
+	b.filmed, b.command = true, []string{program, "origin", "--data", t.TempDir(), "--listen", serverIP + ":8080", "--upload-mbps", b.mbps(5)}
+	b.env = []string{"LAYERMESH_ORIGIN_ICE=" + stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS=" + serverIP, "LAYERMESH_ORIGIN_PAGE=" + hostPage(t)}
 	b.start()
-	start(t, nil, program, "encode", "--token-file", filepath.Join(data, "ingest.token"), "--receipts", t.TempDir(),
-		"--size", "384x216", "--layers-kbps", "400,1200,2400", "--allow-any-sender", camera, "--", "-f", "lavfi")
+	b.film(nil, "--layers-kbps", "400,1200,2400")
 	for i := range *officeOutside {
 		b.watch(newHome(t, 1+i, 6000, 15*time.Millisecond, false).computer)
 	}

@@ -130,6 +130,8 @@ func (b *broadcast) start() {
 	b.link = link
 }
 
+func (b *broadcast) data() string { return b.command[slices.Index(b.command, "--data")+1] }
+
 type viewer = rig.Viewer
 
 // watch starts a viewer, under a wrapper such as ip netns exec if one is given.
@@ -190,10 +192,8 @@ func (b *broadcast) await(viewers []*viewer, run, when string) {
 	b.t.Helper()
 	began := time.Now()
 	for _, v := range viewers {
-		for !regexp.MustCompile(run).MatchString(v.Layers(began.Add(b.format.Delay))) {
-			if time.Sleep(100 * time.Millisecond); time.Since(began) > patience {
-				b.t.Fatalf("%s, a viewer never played %s", when, run)
-			}
+		if !rig.Await(patience-time.Since(began), 100*time.Millisecond, func() bool { return regexp.MustCompile(run).MatchString(v.Layers(began.Add(b.format.Delay))) }) {
+			b.t.Fatalf("%s, a viewer never played %s", when, run)
 		}
 	}
 	b.t.Logf("%s, all had played %s within %.0f s", when, run, time.Since(began).Seconds())

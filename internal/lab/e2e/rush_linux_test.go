@@ -124,9 +124,7 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
 	ticketKey := s.sellTickets(t)
 	s.start()
-	for range *watching {
-		s.viewers = append(s.viewers, s.watch(nil, loopback, "--ticket-key="+ticketKey))
-	}
+	s.seat(*watching, "--ticket-key="+ticketKey)
 	guests := newGuests(t, s, ticketKey)
 	s.await(s.viewers, "[1-5]", "before the crowd")
 

@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
-	"time"
 )
 
 // T is the test that the rig works for, or a [Failing].
@@ -89,16 +88,6 @@ func (h Host) Output(cmd *exec.Cmd) []byte {
 func (h Host) Shell(format string, args ...any) []byte {
 	h.T.Helper()
 	return h.Output(h.Command("sh", "-ec", fmt.Sprintf(format, args...)))
-}
-
-// Await looks every so often until something holds, and reports whether it did within the limit.
-func Await(limit, every time.Duration, holds func() bool) bool {
-	for began := time.Now(); !holds(); time.Sleep(every) {
-		if time.Since(began) > limit {
-			return false
-		}
-	}
-	return true
 }
 
 // Commas returns a list as a setting takes it.
