@@ -44,7 +44,7 @@ or if it goes on once the viewers have been back for a second.
 
 ## Method
 
-`internal/lab/audit` imports only Go's standard library. Each process has a network namespace, behind a router that can cut it off or slow it. The
+`internal/lab/audit` imports only Go's standard library and [the rig](one-harness.md). Each process has a network namespace, behind a router that can cut it off or slow it. The
 audit's own encoder, written from ingest.md, sends three random layers of 400 kbit/s and throws away every seventh acknowledgement. Plans that need
 real video run `layermesh encode` through a tap. Every request, answer, fault and viewer's line goes into one record for each plan, on the audit's clock.
 

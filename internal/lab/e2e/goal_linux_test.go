@@ -27,6 +27,9 @@ var (
 	oldSource    = flag.String("old", "", "a checkout of another version, with which to compare the cost of an arrival")
 )
 
+// Known issue kick-off-test (arrivals): The second test of `make kick-off` fails, even at 200 arrivals a second: the slowest hundredth wait 1.3 s,
+// and it allows 1 s. Up to 0.9 s of that is the crowd's imitation of a page that is starting. It also counts only the trackers' TCP, though visits now go by UDP.
+
 // Four lone trackers take a crowd. A third of the way through, one's machine dies without a word, and stays in the link. Half way, a fifth is added.
 func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 	const trackers, crowds = 4, 4 // one process could not hold all of the crowd's sockets
