@@ -46,15 +46,25 @@ const (
 
 // WriteFile saves a file so that, whenever the power fails, it is either
 // absent or whole. It is certain to last once WriteFile has returned nil.
+// A folder can have only one such writer at a time, and a crash leaves it at most one draft.
 func WriteFile(fs FS, name string, chunks ...[]byte) error {
-	finish, err := Draft(fs, scratch, chunks...)
+	return writeBy(fs, scratch, name, chunks)
+}
+
+// Replace is [WriteFile] for a folder whose files have different writers. Each file has its own draft.
+func Replace(fs FS, name string, chunks ...[]byte) error {
+	return writeBy(fs, name+".new", name, chunks)
+}
+
+func writeBy(fs FS, draft, name string, chunks [][]byte) error {
+	finish, err := Draft(fs, draft, chunks...)
 	if err != nil {
 		return err
 	}
 	if err := finish(); err != nil {
 		return err
 	}
-	if err := fs.Rename(scratch, name); err != nil {
+	if err := fs.Rename(draft, name); err != nil {
 		return err
 	}
 	return fs.Sync()

@@ -167,7 +167,7 @@ func (d *Dashboard) KeepShowings(path string) func(context.Context) {
 			return
 		}
 		text, _ := json.Marshal(b) // fails only for numbers that are not finite
-		if err := replace(store.Peek(filepath.Dir(path)), filepath.Base(path), text); err != nil {
+		if err := store.Replace(store.Peek(filepath.Dir(path)), filepath.Base(path), text); err != nil {
 			warn.Do(func() { d.Log.Warn("what the CDN has been spared will not outlive a restart", "error", err) })
 			return
 		}

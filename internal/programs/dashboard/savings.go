@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -106,19 +105,7 @@ func loadSavings(path string) (s savings) {
 
 func (s savings) store(dir store.FS, name string) error {
 	data, _ := json.Marshal(s) // fails only for numbers that are not finite
-	return replace(dir, name, data)
-}
-
-// replace writes a file, so that a power cut leaves the old figures or the new.
-func replace(dir store.FS, name string, data []byte) error {
-	finish, err := store.Draft(dir, name+".new", data)
-	if err == nil {
-		err = finish()
-	}
-	if err == nil {
-		err = dir.Rename(name+".new", name)
-	}
-	return cmp.Or(err, dir.Sync())
+	return store.Replace(dir, name, data)
 }
 
 // savedShare returns the share of what was lately watched that the operator's servers did not send, or nil if that is unknown. A loss is negative.

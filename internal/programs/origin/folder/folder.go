@@ -73,7 +73,7 @@ func (f Folder) Note(name, line string) error {
 	if was, _ := f.Read(name); string(was) == line+"\n" {
 		return nil
 	}
-	return store.WriteFile(f, name, []byte(line+"\n"))
+	return store.Replace(f, name, []byte(line+"\n"))
 }
 
 // Token returns a secret, which it makes if there is none.
