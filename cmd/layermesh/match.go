@@ -54,18 +54,18 @@ func printProgramme(stdout io.Writer, l dashboard.Listing) error {
 		fmt.Fprintln(table, "MATCH\tSTATE\tSTART\t\tSEGMENTS\tTITLE")
 	}
 	for _, m := range l.Matches {
-		var when, segments string
+		var note, segments string
 		switch left := m.Planned.Sub(l.Now); {
 		case m.State == programme.Ended.String():
-			when = "until " + m.End.Local().Format("15:04")
+			note = "until " + m.End.Local().Format("15:04")
 		case m.State == programme.Live.String() && !l.OnAir:
-			when, summary = "held", fmt.Sprintf("Match %d may have ended, so no video goes out until `layermesh match start %[1]d`.", m.ID)
+			note, summary = "held", fmt.Sprintf("Match %d may have ended, so no video goes out until `layermesh match start %[1]d`.", m.ID)
 		case m.State == programme.Live.String():
-			when, summary = "for "+span(l.Now.Sub(m.Start)), fmt.Sprintf("Match %d is on air until `layermesh match end`.", m.ID)
+			note, summary = "for "+when.Span(l.Now.Sub(m.Start)), fmt.Sprintf("Match %d is on air until `layermesh match end`.", m.ID)
 		case left > 0:
-			when = "in " + span(left)
+			note = "in " + when.Span(left)
 		default:
-			when = "due now"
+			note = "due now"
 		}
 		if m.Last > 0 {
 			segments = fmt.Sprint(m.First, " to ", m.Last)
@@ -73,7 +73,7 @@ func printProgramme(stdout io.Writer, l dashboard.Listing) error {
 			segments = fmt.Sprint("from ", m.First)
 		}
 		start := cmp.Or(m.Start, m.Planned).Local().Format("Mon 2006-01-02 15:04 MST")
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.ID, m.State, start, when, cmp.Or(segments, "-"), cmp.Or(m.Title, "(untitled)"))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", m.ID, m.State, start, note, cmp.Or(segments, "-"), cmp.Or(m.Title, "(untitled)"))
 	}
 	fmt.Fprintln(table, summary)
 	advise(table, l.Matches)
@@ -88,20 +88,6 @@ func advise(out io.Writer, matches []dashboard.Match) {
 	if i := slices.IndexFunc(matches, func(m dashboard.Match) bool { return m.Restored && m.State == programme.Scheduled.String() }); i >= 0 {
 		fmt.Fprintf(out, "Match %d was scheduled before a restore. If it has not been played, give it its time again with `layermesh match change %[1]d --at TIME`, or it cannot be proved whole.\n", matches[i].ID)
 	}
-}
-
-// span returns a length of time in round words.
-func span(d time.Duration) string {
-	const day = 24 * time.Hour
-	switch minutes := int(d.Round(time.Minute).Minutes()); {
-	case d < 2*time.Minute:
-		return fmt.Sprintf("%.0f s", d.Seconds())
-	case minutes < 120:
-		return fmt.Sprintf("%d min", minutes)
-	case d < 2*day:
-		return fmt.Sprintf("%d h %d min", minutes/60, minutes%60)
-	}
-	return fmt.Sprintf("%d days", d.Round(day)/day)
 }
 
 // startFlags say when a match is to start.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/when"
 )
 
 // ProgrammeLine is what the signed programme says is on.
@@ -52,7 +53,7 @@ func countdown(on programme.Showing) string {
 	case !on.Waiting() || on.Next.ID == 0:
 		return ""
 	case left > 0:
-		return "  starts in " + left.Round(time.Second).String()
+		return "  starts in " + when.Span(left)
 	}
 	return "  starts soon"
 }

@@ -23,3 +23,19 @@ func TestAStatusIsDueAsAMatchLeavesTheScreen(t *testing.T) {
 		}
 	})
 }
+
+func TestTheCountdownIsInRoundWords(t *testing.T) {
+	for left, want := range map[time.Duration]string{
+		3076*time.Hour - 36*time.Second: "  starts in 128 days",
+		3*time.Hour + 5*time.Minute:     "  starts in 3 h 5 min",
+		10*time.Minute + time.Second:    "  starts in 10 min",
+		45 * time.Second:                "  starts in 45 s",
+		0:                               "  starts soon",
+	} {
+		const now = time.Hour
+		bill := programme.Programme{Count: 1, Matches: []programme.Match{{ID: 1, State: programme.Scheduled, Planned: now + left}}}
+		if got := countdown(bill.Showing(now, true)); got != want {
+			t.Errorf("%v before the match: %q, want %q", left, got, want)
+		}
+	}
+}

@@ -1,4 +1,4 @@
-// Package when reads a date and time as an operator writes it.
+// Package when reads and writes times as an operator does.
 package when
 
 import (
@@ -42,4 +42,18 @@ func checkSummerTime(t time.Time, clock, text string) error {
 		}
 	}
 	return nil
+}
+
+// Span returns a length of time in round words.
+func Span(d time.Duration) string {
+	const day = 24 * time.Hour
+	switch minutes := int(d.Round(time.Minute).Minutes()); {
+	case d < 2*time.Minute:
+		return fmt.Sprintf("%.0f s", d.Seconds())
+	case minutes < 120:
+		return fmt.Sprintf("%d min", minutes)
+	case d < 2*day:
+		return fmt.Sprintf("%d h %d min", minutes/60, minutes%60)
+	}
+	return fmt.Sprintf("%d days", d.Round(day)/day)
 }
