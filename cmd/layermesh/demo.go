@@ -23,8 +23,8 @@ const emulatedViewers, realViewers = 80, 8
 type demoCmd struct {
 	Viewers   *uint16 `placeholder:"N" help:"How many viewers to emulate (default: 80), or with --members, how many real ones to run (default: 8)."`
 	Members   uint8   `default:"1" help:"Run a group of this many origins, each a process of its own, whose leader you can kill."`
-	Listen    string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where viewers join."`
-	Dashboard string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the dashboard is. It asks for no password."`
+	Listen    string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where viewers join (default: a free port, for this machine only)."`
+	Dashboard string  `default:"127.0.0.1:0" placeholder:"IP:PORT" help:"Where the dashboard is (default: likewise). It asks for no password."`
 	UDP       string  `name:"udp" placeholder:"IP" help:"Use only this address for WebRTC. Some browsers will not use 127.0.0.1."`
 }
 

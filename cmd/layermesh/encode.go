@@ -52,7 +52,7 @@ type encodeCmd struct {
 	// the clear. Turn it on if you hold the rights, with tickets to say who may watch. No gain was measured. See journal/one-reader-of-ladders.md.
 	Decrypt bool `help:"Broadcast a playlist that is encrypted with AES-128. It goes out in the clear, to whoever can watch."`
 
-	SoundTrack   string   `placeholder:"TRACK" help:"The main sound track: its number from 1, its language or its name (default: the one marked as the default, or else the first)."`
+	SoundTrack   string   `placeholder:"TRACK[=NAME]" help:"The main sound track: its number from 1, its language or its name (default: the one marked as the default, or else the first). NAME is what viewers see beside the commentaries."`
 	Commentaries []string `placeholder:"TRACK[=NAME]" help:"Up to 4 other sound tracks that viewers may choose, or none (default: each that names another language). They need a relay or a CDN."`
 	Subtitles    []string `placeholder:"TRACK[=NAME]" help:"Up to 8 tracks of subtitles to carry, or none (default: all that are text)."`
 

@@ -22,7 +22,7 @@ type videoFlags struct {
 
 	// HLSPage lets a web player such as hls.js read that address. It is off because any page that was open could otherwise take the video.
 	// Turn it on for a page of your own. No gain was measured. See journal/bugs/watch-hls.md.
-	HLSPage []string `name:"hls-page" placeholder:"ORIGIN" help:"Let web pages from there, such as http://localhost:3000, read that address."`
+	HLSPage []string `name:"hls-page" placeholder:"SITE" help:"Let web pages from these sites, such as http://localhost:3000, read that address."`
 }
 
 // watch runs a viewer with the outputs that the flags ask for.

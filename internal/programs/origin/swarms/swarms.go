@@ -92,7 +92,7 @@ func (k *Keeper) Take(o ingest.Offer) (ingest.Offer, error) {
 	if err := check(o); err != nil {
 		return o, err
 	} else if hasLayers(k.cfg.Seat.Status()) {
-		return o, seat.Invalid("another encoder is feeding this channel in layers; stop it, or give this one another --channel")
+		return o, seat.Invalid("another encoder is feeding this channel in layers; stop it and wait for viewers to see its last segment, or give this one another --channel")
 	}
 	p, err := k.change(true, func(p *plan, st ledger.Status) error {
 		p.Tracks = slices.DeleteFunc(p.Tracks, func(t Track) bool {
