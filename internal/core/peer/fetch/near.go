@@ -47,8 +47,13 @@ func (f *Fetcher) allowed(now mesh.Time, slot *serving.Slot, seq uint32, piece i
 	return ^parents.Set(0)
 }
 
-// A block that nearHolders in the viewer's provider have is left to them until nearAge, or until it has failed as often.
-const nearHolders, nearAge = 2, 0.6
+// A block that nearHolders in the viewer's provider have is left to them until it is so old, or has failed so often.
+// Upper layers are mostly fetched at an age of 0.5 to 0.7, and busy parents refuse many requests for them, so those wait longer.
+const (
+	nearHolders                     = 2
+	nearBaseAge, nearBaseFailures   = 0.6, 2
+	nearUpperAge, nearUpperFailures = 0.8, 4
+)
 
 // nearFirst returns the parents that one who does not follow may ask.
 func (f *Fetcher) nearFirst(now mesh.Time, slot *serving.Slot, seq uint32, piece int) parents.Set {
@@ -56,7 +61,11 @@ func (f *Fetcher) nearFirst(now mesh.Time, slot *serving.Slot, seq uint32, piece
 	if near == 0 || slot == nil || (f.Window.Holders(seq, piece)&near).Len() < nearHolders {
 		return ^parents.Set(0)
 	}
-	if failures, _ := f.Window.Failures(seq, piece); failures >= nearHolders || f.Clock.Age(now, slot.Manifest) > nearAge {
+	mostAge, mostFailures := nearUpperAge, nearUpperFailures
+	if slot.LayerOf(piece) == 0 {
+		mostAge, mostFailures = nearBaseAge, nearBaseFailures
+	}
+	if failures, _ := f.Window.Failures(seq, piece); failures >= mostFailures || f.Clock.Age(now, slot.Manifest) > mostAge {
 		return ^parents.Set(0)
 	}
 	return near | f.Parents.Mates()
