@@ -105,3 +105,11 @@ func TestMostContactsAreInTheViewersProvider(t *testing.T) {
 		t.Errorf("of %v, %v are far", all, far)
 	}
 }
+
+func TestAFollowerIsNotSentToOneThatSharesNothing(t *testing.T) {
+	d := newLocator(t, func(a mesh.Addr) mesh.Place { return map[mesh.Addr]mesh.Place{bob: office}[a] })
+	d.hello(ann, wire.Hello{First: true})
+	if m := d.hello(bob, wire.Hello{Upload: 1e5, Circle: 5, Follows: true}); len(m.Contacts) > 0 {
+		t.Errorf("it was given %v", m.Contacts)
+	}
+}

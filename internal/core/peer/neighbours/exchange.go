@@ -68,9 +68,10 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	e.Rand.Shuffle(len(suppliers), func(i, j int) { suppliers[i], suppliers[j] = suppliers[j], suppliers[i] })
 
 	children, asker := e.Server.Children(), e.Server.Child(to)
+	givesNothing := asker != nil && asker.Upload == 0 || e.inSite(to) // a mate that asks is a follower
 	for range min(len(children), namedChildren) {
 		c := children[e.Rand.IntN(len(children))]
-		if asker != nil && asker.Upload == 0 && c.Upload == 0 {
+		if givesNothing && c.Upload == 0 {
 			continue // neither could serve the other
 		}
 		if c.Addr != to && c.Aim > 0 && !c.Throttled && !serving.TooSlow(c.Upload) && !slices.Contains(audience, c.Addr) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
@@ -80,5 +81,34 @@ func TestABadgeCannotBeBorrowed(t *testing.T) {
 	}
 	if v.badge(ann, ourProvider.Tag(ann, script.Me)); v.Parents.Near().Len() != 1 {
 		t.Error("her own did not")
+	}
+}
+
+func TestAMateIsNotSentToAChildThatSharesNothing(t *testing.T) {
+	v := newViewer(t, fast, 3)
+	v.Config.InSite = func(a mesh.Addr) bool { return a == ann }
+	v.Manager = neighbours.New(v.Config)
+	v.subscribe(script.Bob)
+	v.Wipe()
+	if _, err := v.Receive(v.situation(), ann, mesh.Frame{Head: wire.KindAskContacts.Append(nil)}); err != nil {
+		t.Fatal(err)
+	}
+	if m := v.Sent[0].Message().(*wire.Contacts); len(m.Children) > 0 {
+		t.Errorf("it named %v", m.Children)
+	}
+}
+
+func TestATrackerThatKnowsNobodyNewIsLeftAloneUntilAParentIsLost(t *testing.T) {
+	v := newViewer(t, slow, 3)
+	v.Parents.Want(parents.Least)
+	first := v.Parents.At(0).Addr()
+	if !v.Lonely(v.situation()) {
+		t.Error("it is content with three parents")
+	}
+	if v.Introduce(v.situation(), mesh.Tracker(0), []mesh.Addr{first}); v.Lonely(v.situation()) {
+		t.Error("it would ask again")
+	}
+	if v.hangUp(first); !v.Lonely(v.situation()) {
+		t.Error("it is content with two")
 	}
 }

@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"fmt"
-	"net/url"
 	"os/exec"
 	"strings"
 	"testing"
@@ -98,27 +97,11 @@ func TestATabAtARelayCountsWhatItSends(t *testing.T) {
 	}
 }
 
-// hideSite has native viewers reach the origin from a private address. From their public one they are a site, whose lead is the only one to serve a tab.
-func (o *origin) hideSite() {
-	port := must(url.Parse(o.link.Trackers[0])).Port()
-	script := fmt.Sprintf(`ip route replace local 10.9.9.9 dev lo
-		nft 'add table ip apart%[1]s; add chain ip apart%[1]s out { type nat hook postrouting priority 100; }
-		add rule ip apart%[1]s out ip saddr %[2]s ip daddr %[2]s th dport %[1]s snat to 10.9.9.9'`, port, serverIP)
-	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
-		o.t.Fatalf("%v: %s", err, out)
-	}
-}
-
-// Known issue outsider (sites): If the rest of a small audience is one site, a tab outside it that does not share sends up to
-// 21 kbit/s on a thin stream, where it sent 15. It probably keeps dialling the site's viewers, who refuse it. To see it, take
-// `hideSite` out of this test, and about one run in five fails.
-
 // Keepalives do not shrink with the stream, so no share of it bounds them alone.
 func TestATabThatDoesNotShareKeepsToItsAllowanceOnAThinStream(t *testing.T) {
 	t.Parallel()
 	o := startMeshFrom(t, []int{100}, 16, 4, func(o *origin) {
 		o.encode("test", "--size", "160x90", "--sound-kbps", "32")
-		o.hideSite()
 	})
 	const measured = 0.014 // in each of nine runs. The promise is far looser: 15% of the stream plus 50 kbit/s.
 	if _, sent := trafficAt(t, o, 0); sent > 1.25*measured {
