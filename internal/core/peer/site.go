@@ -20,6 +20,8 @@ const (
 	leadSpeed = 2
 	// One that has just taken over has caught up within leadSettles.
 	leadSettles = 20 * time.Second
+	// A follower hears the tide from only two parents, so it counts on sureTide of that.
+	sureTide = 0.9
 	// The network charges up to mateCost for each byte that a pacer counts, with the acknowledgements of mates' requests.
 	mateCost = 1.08
 )
@@ -28,6 +30,7 @@ func (p *Peer) newSite(net mesh.Network, cfg site.Config) *site.Site {
 	cfg.Stream, cfg.Self, cfg.Network, cfg.Parents, cfg.Outside = p.tag, p.cfg.Self, net, p.parents, p.server
 	cfg.Subscribe = func(now mesh.Time, i int) { p.fetcher.Subscribe(now, i, max(p.aim(), 1), p.budget.Upload()) }
 	cfg.Forget = func(i int) { p.fetcher.Forget(i) }
+	cfg.Wait = p.fetcher.Wait
 	cfg.Claim = func(now mesh.Time, addr mesh.Addr) { p.neighbours.Yield(now, addr) }
 	cfg.Release = func(addr mesh.Addr) { p.neighbours.Release(addr) }
 	return site.New(cfg)
@@ -83,16 +86,32 @@ func (p *Peer) follow(now mesh.Time) {
 	means := p.reviewMeans(now)
 	if layers := p.site.Layers(); layers > 0 {
 		means.Origin = 0
-		p.plan.Set(now, p.forQuality(now), means, layers)
+		p.plan.Set(now, p.forQuality(now), means, max(layers, p.outsideLayers()))
 	}
 }
 
-// sought returns how many layers of a segment the site could have given. One that shares nothing adds a layer as it can pay to ask, and only to new segments.
-func (p *Peer) sought(seq uint32) int {
-	if p.budget.Limit() < 0 {
-		return max(min(p.aim(), p.window.Aim(seq)), 1)
+// outsideLayers returns how many the mesh gives anyone, or 0 if the viewer has no word of that.
+func (p *Peer) outsideLayers() (layers int) {
+	f := p.window.Format()
+	if f.Sliced || p.parents.Trusted() == 0 {
+		return 0
 	}
-	return p.aim()
+	for layers < len(f.Ladder) && f.Rate(layers+1) <= sureTide*p.tide.Level() {
+		layers++
+	}
+	return layers
+}
+
+// forSite says how a segment was served. One that shares nothing adds a layer as it can pay to ask, and only to new segments.
+func (p *Peer) forSite(seq uint32, whole int) site.Segment {
+	seg := site.Segment{Had: whole, Sought: p.aim()}
+	if p.budget.Limit() < 0 {
+		seg.Sought = max(min(p.aim(), p.window.Aim(seq)), 1)
+	}
+	if p.site.Follows() && p.window.Slot(seq) != nil {
+		seg.Outside = min(p.outsideLayers(), p.aim())
+	}
+	return seg
 }
 
 // chooseLayers follows the tide. But a site's picture gets no worse until a new lead knows better, and what that lead then tries is not held against it.

@@ -32,13 +32,13 @@ const (
 	officeKbps   = 20_000
 )
 
-func newOffice(t *testing.T) *office {
-	o := &office{home: newHome(t, officeNumber, officeKbps, 10*time.Millisecond, false)}
+func newOffice(t *testing.T, kbps int) *office {
+	o := &office{home: newHome(t, officeNumber, kbps, 10*time.Millisecond, false)}
 	// A bridge with no address of its own changes it as desks are added, and some would go on sending to the old one.
 	shell(t, o.router, `ip link add name floor address 02:00:00:00:00:01 type bridge mcast_snooping 0; ip addr del 192.168.1.1/24 dev lan
 		ip addr add 192.168.1.1/24 dev floor; ip link set lan master floor; ip link set floor up`)
-	shape(t, o.router, "wan", officeKbps, 200*time.Millisecond)
-	shape(t, nil, fmt.Sprint("home", officeNumber), officeKbps, 200*time.Millisecond)
+	shape(t, o.router, "wan", kbps, 200*time.Millisecond)
+	shape(t, nil, fmt.Sprint("home", officeNumber), kbps, 200*time.Millisecond)
 	return o
 }
 
@@ -88,7 +88,7 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 		b.watch(newHome(t, 1+i, 6000, 15*time.Millisecond, false).computer)
 	}
 
-	o := newOffice(t)
+	o := newOffice(t, officeKbps)
 	var staff []*viewer
 	desks := map[*viewer]*home{}
 	hire := func(open func(*home) *viewer) {
@@ -163,4 +163,37 @@ func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 		}
 	})
 	measure("afterwards", 0.98, func() {})
+}
+
+func TestAnOfficeWithTooFewSharersStillPlaysTheTopLayer(t *testing.T) {
+	const (
+		keepers  = 7 // of whom the sharer can feed three
+		fastKbps = 200_000
+		climbing = 30 * time.Second // those who share nothing add a layer as they can pay to ask for it
+	)
+	startInternet(t)
+	b := newBroadcast(t, []int{400, 1200, 2400}, 15, "--listen", serverIP+":8080")
+	b.env = append(b.env, "LAYERMESH_ORIGIN_ICE="+stunServer, "LAYERMESH_ORIGIN_PUBLIC_IPS="+serverIP)
+	b.start()
+	o := newOffice(t, fastKbps)
+	staff := []*viewer{b.watch(o.desk().computer, "--upload-mbps", "25")}
+	b.await(staff, "3", "alone")
+	for range keepers {
+		staff = append(staff, b.watch(o.desk().computer, "--no-upload"))
+	}
+	time.Sleep(climbing)
+	began := time.Now()
+	inBefore, _ := o.crossed()
+	time.Sleep(150 * time.Second) // in which they look for room inside again
+	in, _ := o.crossed()
+	for i, v := range staff {
+		layers := v.Layers(began)
+		if t.Logf("viewer %d played %s", i, v.Layers(time.Time{})); strings.Count(layers, "3") < len(layers)*97/100 {
+			t.Errorf("viewer %d had the top layer too seldom", i)
+		}
+	}
+	copies := (in - inBefore) / bytesPlayed(staff[0], began)
+	if t.Logf("they drew %.2f copies", copies); copies > keepers {
+		t.Error("the sharer fed next to nobody")
+	}
 }

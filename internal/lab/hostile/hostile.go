@@ -58,6 +58,9 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		a = &misreporter{h, leastSaid, 1}
 	case scenario.Overstate:
 		a = &misreporter{h, mostSaid, stream.MaxLayers}
+	case scenario.Usurp:
+		cfg.Peer.MostKbps = 1
+		a = &usurper{host: h, began: now, now: now, told: map[mesh.Addr]mesh.Time{}}
 	default:
 		panic("hostile: unknown behaviour " + cfg.Behaviour)
 	}

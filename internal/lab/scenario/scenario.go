@@ -153,6 +153,7 @@ const (
 	Forge      Behaviour = "forge"      // sends its own manifests
 	Understate Behaviour = "understate" // serves honestly, but says that the mesh is as poor as can be
 	Overstate  Behaviour = "overstate"  // or as rich
+	Usurp      Behaviour = "usurp"      // claims to lead its site, under one name after another, and fetches only the base
 )
 
 // Event is something that happens to a share of the audience, or to the origin.

@@ -76,8 +76,8 @@ func (f *Fetcher) helpers(now mesh.Time, p pending, slot *serving.Slot, piece in
 	return set &^ parents.Only(f.Lanes.Carrier(slot, piece))
 }
 
-// wait returns how long a request would queue at a parent.
-func (f *Fetcher) wait(now mesh.Time, i int) time.Duration {
+// Wait returns how long a request would queue at a parent.
+func (f *Fetcher) Wait(now mesh.Time, i int) time.Duration {
 	wait := max(f.subscriptions[i].ready-now, 0)
 	if f.Lanes.Takes() && !f.Lanes.HasRoom(i) && !f.Parents.At(i).IsOrigin() {
 		wait += fullWait

@@ -67,8 +67,7 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	}
 	e.Rand.Shuffle(len(suppliers), func(i, j int) { suppliers[i], suppliers[j] = suppliers[j], suppliers[i] })
 
-	children, asker := e.Server.Children(), e.Server.Child(to)
-	givesNothing := asker != nil && asker.Upload == 0 || e.inSite(to) // a mate that asks is a follower
+	children, givesNothing := e.Server.Children(), e.givesNothing(to)
 	for range min(len(children), namedChildren) {
 		c := children[e.Rand.IntN(len(children))]
 		if givesNothing && c.Upload == 0 {
@@ -81,6 +80,12 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	m := e.provider.sort(to, suppliers, audience)
 	m.Parents = m.Parents[:min(len(m.Parents), namedParents)]
 	e.Uplink.Send(now, to, m.Append(e.Uplink.Buffer()))
+}
+
+// givesNothing reports whether a neighbour would serve none that it was told of. A mate that asks is a follower.
+func (e *exchange) givesNothing(addr mesh.Addr) bool {
+	c := e.Server.Child(addr)
+	return c != nil && c.Upload == 0 || e.inSite(addr)
 }
 
 // hear takes in an answer.

@@ -4,6 +4,7 @@ package parents
 
 import (
 	"iter"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
@@ -46,6 +47,22 @@ func (t *Table) each(set Set) iter.Seq2[int, *Parent] {
 			}
 		}
 	}
+}
+
+// A site's line is full if the last adverts of all its parents outside, and at least two, have queued for lineQueue.
+const lineQueue = 60 * time.Millisecond
+
+// LineIsFull reports whether that is so.
+func (t *Table) LineIsFull() bool {
+	queued := 0
+	for _, q := range t.Outside() {
+		if q.late > lineQueue {
+			queued++
+		} else if q.answered {
+			return false
+		}
+	}
+	return queued > 1
 }
 
 // Bring notes that a parent is in the viewer's provider.

@@ -1,7 +1,6 @@
 package site
 
 // The lead beats, and mates pass each beat on. A viewer that hears none claims the lead itself, and gives way to any who came before it.
-// Anyone can claim anything, so a lead is judged by what reaches the viewer.
 
 import (
 	"cmp"
@@ -18,12 +17,8 @@ const (
 	beatEvery = 250 * time.Millisecond
 	lapse     = 1100 * time.Millisecond
 	trial     = 350 * time.Millisecond
-	// A lead is passed over when the viewer has had less than it claims of segment after segment, and the parts that it lacked add up to letDowns.
-	letDowns = 2
-	// After mostStrikes such leads within strikeMemory, the viewer leaves the site for as long, and twice as long each time, up to mostDoublings.
-	mostStrikes   = 3
-	strikeMemory  = 2 * time.Minute
-	mostDoublings = 4
+	// mostStruck bounds the leads that it remembers having passed over.
+	mostStruck = 8
 	// A viewer whose download has been narrow for narrowFor is unfit. But if it took over from an unfit lead, the cause may be the line that all share, so it stays fit for heirFor.
 	narrowFor = 6 * time.Second
 	heirFor   = 10 * time.Minute
@@ -35,14 +30,11 @@ type election struct {
 	since   mesh.Time // when that became so
 	heard   mesh.Time // its latest beat
 	follows bool
-	led     mesh.Time // when it last followed
 	wide    mesh.Time // when its download was last not narrow
 	heir    mesh.Time // until when that is not held against it
 
-	had, claimed int     // layers of the last segment to fall due: the viewer's, and the lead's as of then
-	short        float64 // see letDowns
+	had, claimed int // layers of the last segment to fall due: the viewer's, and the lead's as of then
 	struck       []resting
-	departures   int
 }
 
 // outranks reports whether a claim is better than another.
@@ -56,7 +48,7 @@ func outranks(a, b wire.Lead) bool {
 // hear takes a mate's word, and reports whether it is news.
 func (e *election) hear(now mesh.Time, self mesh.Addr, l wire.Lead) bool {
 	switch {
-	case l.Addr == 0 || l.Addr == self || l.Layers == 0 || slices.ContainsFunc(e.struck, func(r resting) bool { return r.addr == l.Addr && now < r.until }):
+	case l.Addr == 0 || l.Addr == self || l.Layers == 0 || e.distrusts(now, l):
 		return false
 	case l.Addr == e.current.Addr:
 		if int16(l.Count-e.current.Count) <= 0 {
@@ -65,7 +57,7 @@ func (e *election) hear(now mesh.Time, self mesh.Addr, l wire.Lead) bool {
 	case !outranks(l, e.current):
 		return false
 	default:
-		e.since, e.short = now, 0
+		e.since = now
 	}
 	e.current, e.heard, e.follows = l, now, true
 	return true
@@ -86,9 +78,6 @@ func (e *election) contest(now mesh.Time, own wire.Lead, mates bool) {
 
 // review reports whether the viewer is the lead, and it is time for its beat.
 func (e *election) review(now mesh.Time, own wire.Lead, mates bool) bool {
-	if e.follows {
-		e.led = now
-	}
 	if e.contest(now, own, mates); e.current.Addr != own.Addr {
 		e.follows = mates && now-e.heard <= lapse+2*trial // one that cannot lead gives the rest time to choose
 		return false
@@ -110,27 +99,27 @@ func (e *election) hampered(now mesh.Time, narrow bool) bool {
 	return now-e.wide > narrowFor
 }
 
-// judge notes the layers that the viewer had of a segment, and those that it could take. It reports whether the site has failed it too often.
-func (e *election) judge(now mesh.Time, had, wanted int, settled time.Duration) bool {
-	owed := min(e.claimed, e.current.Had, wanted) // the lead's word may be of this segment, or of the last
-	if e.had, e.claimed = had, e.current.Had; !e.follows || now-e.since < settled || had >= owed {
-		e.short = 0
-	} else {
-		e.short += 1 - float64(had)/float64(owed)
+// played notes the layers that the viewer had of a segment. It returns those that its lead had, by its word, once that has settled in.
+func (e *election) played(now mesh.Time, had int, settled time.Duration) (claimed int) {
+	if now-e.since >= settled {
+		claimed = min(e.claimed, e.current.Had) // the word may be of this segment, or of the last
 	}
-	if e.short < letDowns {
-		return false
-	}
-	e.struck = append(slices.DeleteFunc(e.struck, func(r resting) bool { return now >= r.until }), resting{e.current.Addr, now + strikeMemory})
-	e.current, e.short = wire.Lead{}, 0
-	return len(e.struck) >= mostStrikes
+	e.had, e.claimed = had, e.current.Had
+	return claimed
 }
 
-// depart returns how long to stay away.
-func (e *election) depart() time.Duration {
-	e.struck, e.departures = nil, e.departures+1
-	return strikeMemory << min(e.departures-1, mostDoublings)
+// passOver has the viewer ignore its lead until a time.
+func (e *election) passOver(until mesh.Time) {
+	e.struck = append(e.struck[len(e.struck)/mostStruck:], resting{e.current.Addr, until})
+	e.current = wire.Lead{}
 }
+
+// distrusts reports whether a lead is passed over. After its time, it still is while it has less than the viewer.
+func (e *election) distrusts(now mesh.Time, l wire.Lead) bool {
+	return l.Addr != e.current.Addr && slices.ContainsFunc(e.struck, func(r resting) bool { return r.addr == l.Addr && (now < r.until || l.Had < e.had) })
+}
+
+func (e *election) forgive() { e.struck = nil }
 
 // elect reports whether the viewer has a beat of its own to send.
 func (s *Site) elect(now mesh.Time) bool {
@@ -142,15 +131,8 @@ func (s *Site) elect(now mesh.Time) bool {
 	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)
 }
 
-// Played notes how many layers of a segment were whole when it fell due, and how many the viewer's own download and choice allow.
-func (s *Site) Played(now mesh.Time, had, allowed int) {
-	if s.lead.judge(now, had, allowed, s.viewer.Format.Delay) {
-		s.depart(now)
-	}
-}
-
 // Follows reports whether another viewer fetches from outside for this one.
-func (s *Site) Follows() bool { return s.lead.follows }
+func (s *Site) Follows() bool { return s.lead.follows && !s.judge.apart }
 
 // Leads reports whether this one does so for others.
 func (s *Site) Leads() bool {
@@ -158,7 +140,7 @@ func (s *Site) Leads() bool {
 }
 
 // Followed reports whether it has followed since a time.
-func (s *Site) Followed(since mesh.Time) bool { return s.lead.led != 0 && s.lead.led >= since }
+func (s *Site) Followed(since mesh.Time) bool { return s.led != 0 && s.led >= since }
 
 // Layers returns how many the lead expects to have, or 0 if there is none.
 func (s *Site) Layers() int { return s.lead.current.Layers }

@@ -46,6 +46,8 @@ type Config struct {
 	// Subscribe and Forget tell the fetcher of a parent, by its index.
 	Subscribe func(now mesh.Time, parent int)
 	Forget    func(parent int)
+	// Wait returns how long a request would queue at one.
+	Wait func(now mesh.Time, parent int) time.Duration
 	// Claim ends any other dealings with a node that is to be a mate, and Release hangs up on one unless there are some.
 	Claim   func(now mesh.Time, addr mesh.Addr)
 	Release func(addr mesh.Addr)
@@ -68,6 +70,8 @@ type Site struct {
 	viewer Viewer
 	mates  mates
 	lead   election
+	judge  judge
+	led    mesh.Time // when it last followed
 
 	uplink *serving.Uplink // nil until there has been a mate, as is server
 	server *serving.Server
@@ -100,7 +104,11 @@ func (s *Site) Tick(now mesh.Time, v Viewer) {
 	if s.viewer = v; s.server != nil {
 		s.tend(now)
 	}
+	if s.Follows() {
+		s.led = now
+	}
 	s.reviewMates(now)
+	s.judge.weigh(now, s.offer(now), s.Follows())
 	if s.elect(now) || shared != s.shares() {
 		s.beat(now, 0)
 	}
@@ -127,23 +135,30 @@ func (s *Site) tend(now mesh.Time) {
 		s.depart(now)
 	}
 	rate := s.uplink.Goodput()
-	s.server.SetReport(wire.Report{Upload: rate, Share: rate / float64(max(s.server.Taking(), 1)), Aim: max(s.viewer.Layers, 1)})
+	share := max(rate/float64(max(s.server.Taking(), 1)), rate-s.uplink.Given()) // or what it has to spare
+	s.server.SetReport(wire.Report{Upload: rate, Share: share, Aim: max(s.viewer.Layers, 1)})
 	s.server.Advertise(now)
 }
 
 // slow reports whether the way to the mates has proved to be no local network.
 func (s *Site) slow(now mesh.Time) bool {
-	rate, stream := s.uplink.Rate(), s.viewer.Format.Rate(stream.MaxLayers)
-	local := stream > 0 && rate >= min(localRate, localCopies*stream)
-	if s.proven = s.proven || local; local || len(s.mates.all) == 0 || s.uplink.Idle() > slowIdle || s.limit > 0 && rate >= s.limit/2 {
+	rate, v := s.uplink.Rate(), s.viewer
+	whole := v.Format.Rate(stream.MaxLayers)
+	local := whole > 0 && rate >= min(localRate, localCopies*whole)
+	// Behind a full line there is too little video to show that much.
+	ample := v.Narrow && rate >= localCopies*max(v.Format.Rate(v.Layers), firstRate)
+	s.proven = s.proven || local || ample
+	// An idle way has yet to show its rate, unless that has fallen below the first guess.
+	untried := s.uplink.Idle() > slowIdle && (s.proven || rate >= firstRate)
+	if local || untried || len(s.mates.all) == 0 || s.limit > 0 && rate >= s.limit/2 {
 		s.quick = now
 	}
 	return now-s.quick > slowFor
 }
 
-// depart leaves mates that have failed the viewer.
+// depart leaves mates to whom the way is too slow.
 func (s *Site) depart(now mesh.Time) {
-	s.Leave(now, s.lead.depart())
+	s.Leave(now, s.judge.away(grudge))
 	s.uplink.Guess(firstRate)
 	s.proven = false
 }
@@ -154,6 +169,7 @@ func (s *Site) open(now mesh.Time) {
 		s.uplink = serving.NewUplink(now, s.cfg.Network, nil, 0)
 		s.uplink.Guess(firstRate)
 		s.server = s.cfg.Outside.Beside(s.uplink)
+		s.judge = judge{lot: 1 - s.cfg.Rand.Float64()}
 		s.tend(now)
 	}
 }

@@ -48,6 +48,7 @@ type desk struct {
 	self    mesh.Addr
 	viewer  site.Viewer
 	parents *parents.Table
+	wait    time.Duration // for which its requests would queue at any mate
 }
 
 func newFloor(t *testing.T, way time.Duration) *floor {
@@ -87,6 +88,7 @@ func (f *floor) arrive(self, mate mesh.Addr, label wire.Label, v site.Viewer) *d
 	d.Site = site.New(site.Config{
 		Self: self, Rand: script.Rand(1, uint64(self)), Network: d, Parents: d.parents, Outside: serving.NewServer(serving.NewUplink(f.now, d, nil, 0)),
 		Subscribe: func(mesh.Time, int) {}, Forget: func(int) {}, Claim: func(mesh.Time, mesh.Addr) {}, Release: d.Hangup,
+		Wait: func(mesh.Time, int) time.Duration { return d.wait },
 	})
 	f.desks[self] = d
 	d.Locate(f.now, mesh.Tracker(0), wire.Whereabouts{Site: label, Mate: mate})
@@ -117,10 +119,6 @@ func (f *floor) wantImporters(when string, want ...mesh.Addr) {
 		f.t.Errorf("%s, %v fetch from outside, want %v", when, got, want)
 	}
 }
-
-// Known issue few-sharers (sites): Those whom a site's sharers cannot feed have a poor picture for 15 to 45 s before they fetch
-// from outside, and try the site again every two minutes. To see it, put one `watch --upload-mbps 25` and seven `watch
-// --no-upload` behind one NAT with a fast line.
 
 func TestAnOfficeOfAnySizeHasOneLeadAndSoonHasAnother(t *testing.T) {
 	f := newFloor(t, 2*time.Millisecond)
@@ -181,42 +179,6 @@ func TestALeadWhoseDownloadNarrowsGivesWayButOnlyOnce(t *testing.T) {
 	f.wantImporters("where it was the office's line", bob)
 }
 
-func TestALeadIsJudgedByWhatReachesTheViewer(t *testing.T) {
-	f := newFloor(t, time.Millisecond)
-	for _, addr := range []mesh.Addr{ann, bob, cat} {
-		f.arrive(addr, ann, label, site.Viewer{})
-	}
-	play := func(segments, lead, others int) {
-		for range segments {
-			f.desks[ann].Played(f.now, lead, 3)
-			f.desks[bob].Played(f.now, others, 3)
-			f.desks[cat].Played(f.now, others, 3)
-			f.run(time.Second)
-		}
-	}
-	play(20, 1, 1)
-	f.wantImporters("where the lead has no more than the rest", ann)
-	play(6, 3, 1)
-	f.wantImporters("where it keeps layers back", ann, bob)
-}
-
-func TestOneThatSharesNothingGoesOutsideIfTheLeadCannotFeedIt(t *testing.T) {
-	f := newFloor(t, time.Millisecond)
-	f.arrive(ann, 0, label, site.Viewer{})
-	f.arrive(bob, ann, label, site.Viewer{Limit: -1})
-	play := func(allowed int) {
-		for range 15 {
-			f.desks[ann].Played(f.now, 3, 3)
-			f.desks[bob].Played(f.now, 1, allowed)
-			f.run(time.Second)
-		}
-	}
-	play(1)
-	f.wantImporters("where he asks only for the base", ann)
-	play(3)
-	f.wantImporters("where he asks for more in vain", ann, bob)
-}
-
 func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
 	f := newFloor(t, time.Millisecond)
 	f.carries = 2 * mesh.Mbps
@@ -228,4 +190,25 @@ func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
 	f.carries = 20 * mesh.Mbps
 	f.run(time.Second)
 	f.wantImporters("on a local network", ann)
+}
+
+func TestOneBehindAFullLineLeadsOnLessProof(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.carries = 2 * mesh.Mbps
+	for _, addr := range []mesh.Addr{ann, bob} {
+		d := f.arrive(addr, ann, label, site.Viewer{})
+		d.viewer.Layers, d.viewer.Narrow = 1, true
+	}
+	f.run(2 * time.Second)
+	f.wantImporters("where only the base comes in", ann)
+}
+
+func TestMatesPartOnceTheWayBetweenThemHasProvedSlow(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.carries = mesh.Mbps / 2
+	f.arrive(ann, 0, label, site.Viewer{})
+	f.arrive(bob, ann, label, site.Viewer{})
+	if f.run(2 * time.Second); f.desks[bob].Has(ann) {
+		t.Error("they are still mates, since they ask little of each other")
+	}
 }
