@@ -136,8 +136,8 @@ compare: build video-tools browser-tools ## Race p2p-media-loader for CDN bytes,
 	go mod download # while there is still a network
 	go test -C internal/lab/e2e -tags netns -exec 'nice -n -10 unshare --net' -timeout 0 -run P2PMediaLoader $(COMPARE)
 
-audit: player video-tools browser-tools ## Hold real processes to the promises while they fail, in all plans or PLANS (Linux, as root; about 10 minutes on 32 cores)
-	CGO_ENABLED=0 $(BUILD) -o bin/audit/ ./cmd/layermesh ./internal/lab/audit/...
+audit: player video-tools browser-tools player-tools ## Hold real processes to the promises while they fail, in all plans or PLANS (Linux, as root; about 10 minutes on 32 cores)
+	CGO_ENABLED=0 $(BUILD) -o bin/audit/ ./cmd/layermesh ./internal/lab/audit/... ./internal/lab/e2e/stranger
 	rm -rf bin/audit/run
 	bin/audit/audit bin/audit/layermesh bin/audit/run $(PLANS)
 

@@ -46,11 +46,19 @@ const (
 	sameProgramme = "29 no member answers with an old programme"
 	sameSummary   = "30 every member gives the same summary, and a true one"
 	replays       = "31 older video is served as it was broadcast"
+	ownBytes      = "32 the loader gives a player only what its own CDN has for it"
+	playsOn       = "33 a player with the loader never stalls, and sees no error"
+	loaderObeys   = "34 the loader carries when it can, and stays out when it must"
+	fewRequests   = "35 a viewer asks a CDN at most 2.5 times a segment"
+	languages     = "36 a commentary is played if it is true, and subtitles keep to their pictures"
+	staysInside   = "37 a site draws at most 2.5 copies"
+	channelsApart = "38 a channel that fails gives no wrong video or number"
+	doorHolds     = "39 the door keeps its rate, and the turns that it gives"
 )
 
 var promises = []string{rightBytes, inOrder, onTime, baseOnTime, numbering, nothingLost, notStarved, answers, timetable, carriesOn, pauses, toldTruly, reasons, uploads,
 	firstCome, oneOrigin, outputs, relayHealth, noPrying, pageKeeps, hlsTrue, ticketsHold, trueFigures, noSignal, trueHealth, needsMajority, changes,
-	exportsWhole, ordersKept, onlyMatches, sameProgramme, sameSummary, replays}
+	exportsWhole, ordersKept, onlyMatches, sameProgramme, sameSummary, replays, ownBytes, playsOn, loaderObeys, fewRequests, languages, staysInside, channelsApart, doorHolds}
 
 // verdict is what a record shows.
 type verdict struct {
@@ -179,7 +187,14 @@ func check(p *plan, events []event) *verdict {
 	c.checkFeedOrder()
 	c.checkGroup(events)
 	c.checkProgramme(events)
+	for _, e := range events {
+		if e.Kind == inRush {
+			c.checkTurn(c.viewers[slices.IndexFunc(c.viewers, func(v *node) bool { return v.name == e.Node })])
+		}
+	}
 	c.checkViewers()
+	c.checkLoader(events)
+	c.checkLanguages(events)
 	c.checkPauses()
 	c.checkOutages()
 	c.checkUploads()

@@ -33,7 +33,7 @@ func TestAFaultlessRecordPassesAndNoDoctoredOneDoes(t *testing.T) {
 	if broken := check(match, faultless()).broken; len(broken) > 0 {
 		t.Error(broken)
 	}
-	if err := catchForgeries(faultless()); err != nil {
+	if err := catchForgeries(match, faultless(), forgeries); err != nil {
 		t.Error(err)
 	}
 }

@@ -138,7 +138,7 @@ func (d loneDisk) free() {
 // survey notes which segments are on the disk.
 func (d loneDisk) survey() { d.note(event{Kind: surveyed, IDs: d.encoder.segmentsIn(dataDir)}) }
 
-// segmentsIn knows nothing of a folder's format, except that a file holds a segment's layers, joined, at its end.
+// segmentsIn knows nothing of a folder's format, except that a file holds a segment's layers, joined, and then its commentaries, at its end.
 func (e *encoder) segmentsIn(folder string) (ids []string) {
 	segments := e.everything()
 	must(filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
@@ -152,7 +152,7 @@ func (e *encoder) segmentsIn(folder string) (ids []string) {
 			return nil
 		}
 		for _, s := range segments {
-			if bytes.HasSuffix(data, s.body) {
+			if rest, found := bytes.CutSuffix(data, s.sounds); found && bytes.HasSuffix(rest, s.body) {
 				ids = append(ids, s.id)
 			}
 		}

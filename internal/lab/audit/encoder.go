@@ -59,6 +59,7 @@ type segment struct {
 	id, sizes string
 	body      []byte
 	layers    [][]byte
+	sounds    []byte // its commentaries, joined
 	ready     time.Time
 	keeps     bool   // whether to say that those before it can be handed over again
 	standby   bool   // whether to say that its feed has been turned away, and not invited since
@@ -194,8 +195,8 @@ func (e *encoder) encode(id string) segment {
 }
 
 // keep records a segment that has been ready for so long.
-func (e *encoder) keep(id string, layers [][]byte, ageMs int64) segment {
-	s := segment{id: id, layers: layers}
+func (e *encoder) keep(id string, layers [][]byte, ageMs int64, sounds ...[]byte) segment {
+	s := segment{id: id, layers: layers, sounds: slices.Concat(sounds...)}
 	var sizes, hashes []string
 	for _, layer := range layers {
 		s.body = append(s.body, layer...)

@@ -52,8 +52,8 @@ var forgeries = []forgery{
 }
 
 // catchForgeries checks the checker: each forgery must add a complaint about its promise.
-func catchForgeries(events []event) error {
-	honest := check(match, events)
+func catchForgeries(p *plan, events []event, forgeries []forgery) error {
+	honest := check(p, events)
 	for _, f := range forgeries {
 		doctored, left := slices.Clone(events), f.count
 		for i := range doctored {
@@ -63,7 +63,7 @@ func catchForgeries(events []event) error {
 			}
 		}
 		isNew := func(complaint string) bool { return !slices.Contains(honest.broken[f.promise], complaint) }
-		if !slices.ContainsFunc(check(match, doctored).broken[f.promise], isNew) {
+		if !slices.ContainsFunc(check(p, doctored).broken[f.promise], isNew) {
 			return fmt.Errorf("the checker missed a record doctored to show %s", f.name)
 		}
 	}

@@ -122,7 +122,7 @@ func judgeRecord(p *plan, path string) error {
 		fmt.Printf("KNOWN   %s stands (%d complaints), such as %s\n", p.bug, len(shown), shown[0])
 	}
 	if p == match {
-		if err := catchForgeries(events); err != nil {
+		if err := catchForgeries(p, events, forgeries); err != nil {
 			return err
 		}
 		fmt.Printf("the checker caught all %d doctored copies of this record\n", len(forgeries))

@@ -33,7 +33,7 @@ type plan struct {
 }
 
 // plans has the longest first, so that the rest can run beside them.
-var plans = slices.Concat([]*plan{match, links, archives, orders, season, rough, loneArchive, roughPage, smallPackets, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
+var plans = slices.Concat([]*plan{match, links, badCDN, loader, loaderLies, office, commentary, channels, rush, archives, orders, season, rough, loneArchive, roughPage, smallPackets, disks, relays, tickets, figures, televisions, crowd, strictNATs, standbys, rollback, slowTracker, outages, exodus, realEncoder, hostile, withholders, bothKilled, busy, players, page, twins, trackedTwins}, groupPlans)
 
 func planNamed(name string) *plan {
 	if i := slices.IndexFunc(plans, func(p *plan) bool { return p.name == name }); i >= 0 {

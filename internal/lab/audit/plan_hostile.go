@@ -72,6 +72,10 @@ var withholders = &plan{name: "withholders", cores: 2, originKbps: 3000, tests: 
 }}
 
 func (w *world) startForger(host int, name string, hear func(line string), flags ...string) {
+	w.startForgerAt(w.link, host, name, hear, flags...)
+}
+
+func (w *world) startForgerAt(link string, host int, name string, hear func(line string), flags ...string) {
 	forger := filepath.Join(filepath.Dir(w.router.Program), "forger")
-	w.running[host] = w.admit(host, name, 0).Start(rig.Job{Name: name, Hear: hear}, slices.Concat([]string{forger}, flags, []string{w.link})...)
+	w.running[host] = w.admit(host, name, 0).Start(rig.Job{Name: name, Hear: hear}, slices.Concat([]string{forger}, flags, []string{link})...)
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"html"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -80,11 +79,13 @@ var page = &plan{name: "page", cores: 2, originKbps: 8000, tests: append(slices.
 func (s *script) open(web *site, host int) {
 	shell("%s player /run/site >/dev/null", s.router.Program)
 	at := network(host) + ".1:8000" // on the router, which counts only what it passes on
-	l, err := net.Listen("tcp", at)
-	must(err)
-	go http.Serve(l, web.handler(s.link))
-	s.running[host] = s.admit(host, "chromium", 0).Browse(rig.Job{Name: "chromium"}, rig.Browser{Program: "chromium", Profile: "/run/profile",
-		Flags: "--disable-dev-shm-usage --disable-features=WebRtcHideLocalIpsWithMdns --autoplay-policy=no-user-gesture-required"}, "http://"+at)
+	serve(at, web.handler(s.link))
+	s.browse(host, "chromium", "", "http://"+at)
+}
+
+func (w *world) browse(host int, name, flags, address string) {
+	w.running[host] = w.admit(host, name, 0).Browse(rig.Job{Name: name}, rig.Browser{Program: "chromium", Profile: "/run/profile-" + name,
+		Flags: "--disable-dev-shm-usage --disable-features=WebRtcHideLocalIpsWithMdns --autoplay-policy=no-user-gesture-required " + flags}, address)
 }
 
 func (s *site) handler(link string) http.Handler {

@@ -97,10 +97,15 @@ func (w *world) expectVideo(what, file string, segments int) {
 }
 
 // pictures counts those that a viewer has reported so far.
-func (w *world) pictures(name string) (n int) {
+func (w *world) pictures(name string) int {
+	return w.count(func(e event) bool { return e.Kind == played && e.Node == name && e.Layers > 0 })
+}
+
+// count reads the record so far.
+func (w *world) count(picks func(event) bool) (n int) {
 	events, _ := readRecord(filepath.Join(w.router.Logs, "record.jsonl"))
 	for _, e := range events {
-		if e.Kind == played && e.Node == name && e.Layers > 0 {
+		if picks(e) {
 			n++
 		}
 	}

@@ -92,6 +92,13 @@ const (
 	diskFull = "disk full"
 	diskFree = "disk free"
 
+	fetched  = "fetched"  // a Node asked the CDN for an ID, with the range as Reason. Text is the file's hash, or the CDN's fault
+	given    = "given"    // a player with the loader was given a file: ID, and its hash as Text
+	faltered = "faltered" // it stalled, or had an error: Text
+	reached  = "reached"  // its picture is at Ms, its loader's state is Text, and the mesh has given it Bytes
+	listens  = "listens"  // a viewer has chosen the commentary
+	inRush   = "in rush"  // it came with a crowd
+
 	played  = "played"  // Seq, Layers, Due, the hash as Text, and the viewer's own clock as Ms
 	missed  = "missed"  // a deadline that passed with no word of a segment: Due
 	told    = "told"    // a viewer's state: Text, and its Reason

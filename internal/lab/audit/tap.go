@@ -5,8 +5,8 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"io"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -22,7 +22,9 @@ const (
 )
 
 // startEncoder runs the real encoder on a small test pattern, and records what passes between it and the origin.
-func (w *world) startEncoder() {
+func (w *world) startEncoder() { w.encode("test") }
+
+func (w *world) encode(source string) {
 	admins, taps := []string{w.encoder.admin}, []string(nil)
 	if members := w.encoder.members.Load(); members != nil {
 		admins = *members
@@ -30,13 +32,11 @@ func (w *world) startEncoder() {
 	for i, admin := range admins {
 		tap := "127.0.0.1:" + strconv.Itoa(tapPort+i)
 		if taps = append(taps, "http://"+tap); w.running[routerHost] == nil {
-			l, err := net.Listen("tcp", tap)
-			must(err)
-			go http.Serve(l, http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) { w.encoder.passOn(admin, to, r) }))
+			serve(tap, http.HandlerFunc(func(to http.ResponseWriter, r *http.Request) { w.encoder.passOn(admin, to, r) }))
 		}
 	}
 	w.note(event{Kind: newFeed})
-	w.start(routerHost, "encoder", 0, nil, "encode", "test", "--size", "320x180", "--fps", strconv.Itoa(framesEach),
+	w.start(routerHost, "encoder", 0, nil, "encode", source, "--size", "320x180", "--fps", strconv.Itoa(framesEach),
 		"--preset", "ultrafast", "--token", token, "--origin", strings.Join(taps, ","), "--receipts", "/run/receipts")
 }
 
@@ -56,8 +56,10 @@ func (e *encoder) passOn(admin string, w http.ResponseWriter, r *http.Request) {
 			n, _ := strconv.Atoi(size)
 			layers = append(layers, rest.Next(n))
 		}
+		var sounds [][]byte
+		layers[0], sounds = splitSounds(layers[0])
 		age, _ := strconv.ParseInt(r.Header.Get("Layermesh-Age-Ms"), 10, 64)
-		e.keep(id, layers, age)
+		e.keep(id, layers, age, sounds...)
 	}
 	onward, err := http.NewRequest(r.Method, admin+r.URL.RequestURI(), bytes.NewReader(body))
 	must(err)
@@ -73,4 +75,17 @@ func (e *encoder) passOn(admin string, w http.ResponseWriter, r *http.Request) {
 	}
 	w.WriteHeader(cmp.Or(status, http.StatusBadGateway))
 	w.Write(answer)
+}
+
+// splitSounds returns a base as the mesh carries it, and the track in each of its boxes for sounds, after the language and the name.
+func splitSounds(base []byte) (rest []byte, tracks [][]byte) {
+	for len(base) > 0 {
+		box := base[:binary.BigEndian.Uint32(base)]
+		if base = base[len(box):]; string(box[4:8]) != "lmst" {
+			rest = append(rest, box...)
+		} else {
+			tracks = append(tracks, bytes.SplitN(box[8:], []byte{0}, 3)[2])
+		}
+	}
+	return rest, tracks
 }

@@ -52,6 +52,7 @@ type world struct {
 	group     originGroup
 	secrets   []byte // the group's
 	link      string
+	listen    string // the origin's public IP address, if not its host's
 	running   [hostCount]*rig.Process
 	lives     [hostCount]int
 	residents sync.Map // the name of the last process at each address
@@ -165,9 +166,13 @@ func (w *world) start(host int, name string, kbps int, hear func(line string), a
 	w.running[host] = w.admit(host, name, kbps).Run(rig.Job{Name: name, Hear: hear}, args...)
 }
 
+func (w *world) originArgs() []string {
+	return []string{"origin", "--data", dataDir, "--key", keyFile, "--upload-mbps", mbps(w.plan.originKbps),
+		"--listen", cmp.Or(w.listen, address(originHost)) + ":8080", "--admin", address(originHost) + ":8081"}
+}
+
 func (w *world) startOrigin() {
-	args := []string{"origin", "--data", dataDir, "--key", keyFile, "--name", "audit", "--upload-mbps", mbps(w.plan.originKbps),
-		"--listen", address(originHost) + ":8080", "--admin", address(originHost) + ":8081"}
+	args := append(w.originArgs(), "--name", "audit")
 	if w.link == "" {
 		args = append(args, "--new")
 	}
@@ -202,7 +207,7 @@ func (w *world) startViewer(host, kbps int, flags ...string) {
 	}
 	w.running[host] = w.admit(host, name, kbps).Watch(name, w.link, func(line rig.Line) {
 		if p := line.Play; p != nil {
-			w.note(event{Kind: played, Node: name, Seq: int(p.Seq), Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs})
+			w.note(event{Kind: played, Node: name, Seq: int(p.Seq), Layers: p.Layers, Due: p.DueMs, Text: p.SHA256, Ms: line.AtMs, Said: []byte(line.Text)})
 		} else if m := line.Missed; m != nil {
 			w.note(event{Kind: missed, Node: name, Due: m.DueMs, Ms: line.AtMs})
 		} else {
