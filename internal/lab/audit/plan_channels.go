@@ -5,11 +5,9 @@ package main
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // channels audits one channel, which nothing excuses, while another of the same origin fails: its feed stops, its disk fills,
@@ -21,13 +19,11 @@ var channels = &plan{name: "channels", cores: 2, originKbps: 8000, tests: append
 	start := func() {
 		south.note(event{Kind: started, Node: origin})
 		s.start(originHost, origin, s.plan.originKbps, nil, append(s.originArgs(), "-c", "/run/origin.toml")...)
-		for _, w := range []*world{s.world, south} {
-			line := s.running[originHost].Next()
-			w.link = line[max(0, strings.Index(line, "http")):]
-		}
+		s.awaitLink(originHost)
+		s.note(event{Kind: linked, Text: s.link})
 	}
 	gather := func() { each(audience, func(host int) { south.startViewer(host, []int{meagre, fast}[host%2]) }) }
-	s.at(0, start, s.encoder.restart, south.encoder.restart, gather)
+	s.at(0, start, func() { south.link = s.running[originHost].Next() }, s.encoder.restart, south.encoder.restart, gather)
 	for host := range 8 {
 		s.join(float64(host)/4, host, []int{fast, slow}[host%2])
 	}
@@ -36,14 +32,12 @@ var channels = &plan{name: "channels", cores: 2, originKbps: 8000, tests: append
 	s.at(50, func() { shell("! cat /dev/zero >%s/ballast 2>/dev/null", folder) })
 	s.at(62, func() { shell("rm %s/ballast", folder) })
 	s.at(75, func() { south.signal(killed, audience...) }, gather)
-	s.at(100, func() {
+	s.at(100.5, func() {
 		south.note(event{Kind: diskLost, Node: origin})
-		shell("find %s -mindepth 1 -delete || true", folder)
+		shell("until rm -rf %s/*; do :; done", folder) // a file may be written meanwhile
 	})
 	s.at(115.5, s.killOrigin, func() { shell("mount -o remount,ro %s", folder) })
-	s.at(116.5, func() {
-		s.start(originHost, origin, s.plan.originKbps, nil, append(s.originArgs(), "-c", "/run/origin.toml")...)
-	})
+	s.at(116.5, start)
 	s.at(140, s.stopOrigin, func() {
 		south.note(event{Kind: ended})
 		events, err := readRecord(filepath.Join(south.router.Logs, "record.jsonl"))
@@ -64,6 +58,6 @@ func (w *world) beside(channel string) *world {
 	must(err)
 	other.recorder = &recorder{out: json.NewEncoder(f)}
 	other.encoder = newEncoder(other.recorder, w.plan, originHost)
-	other.encoder.admin += fmt.Sprint("/channels/", channel)
+	other.encoder.admin += "/channels/" + channel
 	return other
 }
