@@ -1,6 +1,6 @@
 # The independent check
 
-**Decided.** The promises are checked from outside, by models that did not write the code. `make audit` puts real processes through 52 plans of
+**Decided.** The promises are checked from outside, by models that did not write the code. `make audit` puts real processes through 58 plans of
 faults, with a checker that shares no code with them. Reviewing models read each change, attack it with scripts, and check every test that its own author
 changed.
 
@@ -100,10 +100,10 @@ These plans came with the programme, the archive and the native transport. An ar
 | --- | --- |
 | `orders`, `season` | Servers fail the moment that a match's start or end is confirmed. In `season` each member then exports each match, and gives its summary. |
 | `archives`, `lone-archive` | Exports are compared with the encoder's bytes after each kind of fault. |
-| `commentaries` | The real encoder sends a commentary while the leader is killed, each member loses its disk, and all lose power. Every member's export, and a relay's replay of every segment, are compared with the encoder's bytes. |
-| `channels` | An origin with two channels is killed five times, just as one of them acknowledges a segment. Three of those are power cuts. Each channel has its own encoder, viewers and record. |
 | `rough`, `rough-page`, `small-mtu` | All UDP passes through a TUN device, where the audit drops, delays and duplicates it, since not every kernel has netem. |
 | `arrivals` | Newcomers come while the lone trackers are dead or frozen. |
+
+[The check of release 0.5](runs/check-0.5.md) added seven more, for the loader, a CDN, commentaries, sites, channels and the door.
 
 Three of their first complaints were the audit's own. It expected no parameter sets in an export's samples. It wanted some segments before the first pause, where a season begins with one.
 And in `rough-page` everyone lost 20 s or more, twice. That looked like a collapse of the new SCTP under reordering, but 16 runs of such paths without Chromium missed nothing.

@@ -7,6 +7,7 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | --- | --- | --- |
 | [real-webrtc](real-webrtc.md) | real | hundreds of native viewers and browsers, on 30 machines |
 | [promises](promises.md) | real | the check of every promise, before and after the fixes of 0.2 |
+| [check-0.5](check-0.5.md) | real | the independent check of that release, and its new plans |
 | [audit](audit.md) | real | `make audit`, while it had one plan |
 | [loader](loader.md) | real | the race for CDN bytes, and three players with and without the loader |
 | [p2p-media-loader](p2p-media-loader.md) | real | release 0.1's comparison in browsers, and the search for the rival's best settings |
