@@ -19,4 +19,19 @@ No plan has the kit, the ladder, `low_delay`, providers, a group's channels or t
 
 ## Runs
 
-RUNS
+All were on eight cores of a shared machine, whose load was 60 to 230.
+
+| commit | what was run | result |
+| --- | --- | --- |
+| 56449f41 | The 51 earlier plans | 50 passed. **`bad-lines` failed**: an acknowledgement took 3,395 ms, where the limit is 3,000. |
+| 7c8998b8 | `bad-lines`, eight times, for its rate | **One failed**, at 3,011 ms. The others' longest waits were 952 to 2,259 ms. |
+| 9a2323d6 | `cdn`, `office`, `channels`, `loader-lies` | Passed. In `channels`, a write raced the removal of the folder, which therefore stayed. The plan now insists, and passed again. |
+| the same | `commentary` | **Failed by the check's fault**, which looked for a segment at the very end of its file. It now looks for the commentary too, and passed. |
+| later | `loader` | Passed |
+| later | `rush`, twice | **Failed** both times. |
+
+**`bad-lines`** is the product's, and is open as `slow-leader`. In the first failure, a leader that lost a tenth of its packets kept the lead for 8 s, and took 1.5 s to answer.
+In the second, the next leader came 2.7 s after the last one's connection was thinned. No viewer missed a segment that it was owed, and the audit's timer was never late.
+
+**`rush`** showed that a restart voided every turn, and that a viewer learned so only when its turn came. One was told 57 s, and had a picture at 112 s, while a later one walked in.
+Admissions fell from 307 a second to about 225 for the next 50 s.
