@@ -13,7 +13,7 @@ func TestTheChecksThatThePromisesNameExist(t *testing.T) {
 		files          []string
 	}{
 		{`(Test\w+)`, `\nfunc (Test\w+)`, glob("cmd/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go")},
-		{`([a-z-]+)`, `(?:&plan\{name: |groupPlan\()"([a-z-]+)"`, glob("internal/lab/audit/plan_*.go")},
+		{`([a-z-]+)`, `(?:&plan\{name: |\w+Plan\()"([a-z-]+)"`, glob("internal/lab/audit/plan_*.go")},
 		{`make ([a-z-]+)`, `\n([a-z-]+):`, glob("Makefile", "make/*.mk")},
 	} {
 		defined, definition := map[string]bool{}, regexp.MustCompile(kind.defined)
