@@ -32,8 +32,6 @@ const (
 	vainMeetings = 8
 	vainAfter    = 15 * time.Second
 	vainFor      = 10 * time.Minute
-	// Of a viewer's contacts, one in farEvery is drawn with no regard to its provider.
-	farEvery = 4
 )
 
 // site is what is known of one.
@@ -227,9 +225,10 @@ func (v visitor) inProvider() visitor {
 	return v
 }
 
-// drawNear is drawFor, but most of a viewer's tries are among those of its own provider, if there are any.
+// drawNear is drawFor, but every second try is among those of the viewer's own provider, if there are any.
+// The rest lean to the fast, of whom a provider of phones has none.
 func (d *directory) drawNear(now mesh.Time, to visitor, try int) visitor {
-	if near := d.providers.sources.find(to.inProvider().source); near != nil && try%farEvery != farEvery-1 && try < wire.MaxContacts {
+	if near := d.providers.sources.find(to.inProvider().source); near != nil && try%2 == 1 && try < wire.MaxContacts {
 		if v := *d.visitors.find((*near)[d.rng.IntN(len(*near))]); d.present(now, v) {
 			return v
 		}

@@ -91,7 +91,7 @@ func TestSitesCostAFixedPartOfTheUploadWhateverTheAudience(t *testing.T) {
 	}
 }
 
-func TestMostContactsAreInTheViewersProvider(t *testing.T) {
+func TestHalfOfTheContactsAreInTheViewersProvider(t *testing.T) {
 	const providers = 20
 	d := newLocator(t, func(a mesh.Addr) mesh.Place { return mesh.Place{Provider: 1 + uint64(a)%providers} })
 	for i := range mesh.Addr(1000) {
@@ -101,7 +101,7 @@ func TestMostContactsAreInTheViewersProvider(t *testing.T) {
 	d.Run(3 * time.Second)
 	all := d.hello(ann, newcomer).Contacts
 	far := slices.DeleteFunc(slices.Clone(all), func(a mesh.Addr) bool { return a%providers == ann%providers || a == mesh.Origin })
-	if len(far) == 0 || 2*len(far) > len(all) {
+	if 3*len(far) < len(all) || 3*len(far) > 2*len(all) {
 		t.Errorf("of %v, %v are far", all, far)
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// With leastFar far parents each, no provider is an island, and liars inside one are never all that a viewer hears.
 	leastFar = 2
+	// A newcomer cannot yet tell whether its provider is poor, so it begins with firstExtra more.
+	firstExtra = 4
 	// At each review a viewer wants farRise more of them if their supply is over poorer times its own, and farFall fewer if it is not.
 	poorer           = 1.15
 	farRise, farFall = 0.25, 0.1

@@ -112,3 +112,17 @@ func TestATrackerThatKnowsNobodyNewIsLeftAloneUntilAParentIsLost(t *testing.T) {
 		t.Error("it is content with two")
 	}
 }
+
+func TestANewcomerSeeksMoreThanTwoFarParents(t *testing.T) {
+	v := newViewer(t, slow, parents.Least)
+	v.Locate(ourProvider)
+	for i, q := range v.Parents.All() {
+		if i >= 2 {
+			v.badge(q.Addr(), ourProvider.Tag(q.Addr(), script.Me))
+		}
+	}
+	v.answer = func(mesh.Addr) {}
+	if v.search(time.Second); v.Parents.Len() == parents.Least {
+		t.Error("it is content with a provider of which it knows nothing")
+	}
+}
