@@ -64,6 +64,10 @@ type Frame struct {
 // Len returns the frame's encoded length.
 func (f Frame) Len() int { return len(f.Head) + len(f.Body) }
 
+// LongBeat is how seldom a driver may call a viewer that has time in hand. A wake-up costs more than the frames that
+// it handles. With a longer one, the queue that a pacer keeps in its uplink would run dry in between.
+const LongBeat = 16 * time.Millisecond
+
 // A link spends PacketHeader bytes on each started PacketPayload of a frame.
 const (
 	PacketPayload = 1200

@@ -36,6 +36,8 @@ type Config struct {
 	// Slept, if set, returns a count that rises by any time which the driver did not see pass: a sleep, or a step of the
 	// clock that looks like one. Without it, every long wait for the processor is taken for such.
 	Slept func() time.Duration
+	// Waited, if set, returns how long ago a parent's frame arrived. It is called while the peer is being handed one.
+	Waited func() time.Duration
 
 	// Upload and Download are the most to use, or 0 for whatever the peer finds
 	// that the link can carry. A negative Upload shares nothing.

@@ -31,7 +31,7 @@ func (p *Peer) keepTime(now mesh.Time) {
 		p.resume(now, gap)
 	}
 	if late < longestStall {
-		p.playout.WokenLate(now, late)
+		p.playout.WokenLate(now, p.lateness(now, mesh.LongBeat))
 	}
 	if now >= p.playout.NextWake() {
 		p.play(now)

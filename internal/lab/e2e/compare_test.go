@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/scenario"
 )
@@ -51,7 +53,7 @@ var best = map[string]string{"mixed": "more-peers+urgent-2+fast-share", "ample":
 func TestAgainstP2PMediaLoader(t *testing.T) {
 	startInternet(t)
 	fmt.Println("| system | audience | seed | upload over demand | CDN to viewers % | all of the CDN % | with the origin % | requests a segment | stalls | no picture % | Mbps played |",
-		"first picture s | behind the camera s | machine busy % |")
+		"first picture s | behind the camera s | machine busy % | a browser's CPU ms/s | its page's thread |")
 	for _, seed := range numbers(t, *seeds) {
 		s, err := scenario.Load("cup-final", scenario.Overrides{Viewers: racers, Seed: new(int64(seed))})
 		if err != nil {
@@ -103,9 +105,9 @@ func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, in
 	}
 
 	time.Sleep(time.Until(arrival.Add(settle)))
-	before := readMeters(t, origin, cdn)
+	before := readMeters(t, origin, cdn, browsers)
 	time.Sleep(*window)
-	after := readMeters(t, origin, cdn)
+	after := readMeters(t, origin, cdn, browsers)
 
 	r, seconds, viewers := judge(t, browsers, before.at, after.at), after.at.Sub(before.at).Seconds(), float64(len(homes))
 	for i, b := range browsers {
@@ -115,9 +117,10 @@ func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, in
 	}
 	played, toViewers := r.playedMbps*mesh.Mbps*seconds*viewers, float64(after.cdn-before.cdn)
 	fromCDN := toViewers + float64(after.followed-before.followed)
-	return fmt.Sprintf("%.2f | %.1f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f", uploadMbps/viewers/r.playedMbps, 100*toViewers/played, 100*fromCDN/played,
+	return fmt.Sprintf("%.2f | %.1f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f | %.0f | %.0f", uploadMbps/viewers/r.playedMbps, 100*toViewers/played, 100*fromCDN/played,
 		100*(fromCDN+float64(after.origin-before.origin))/played, float64(after.requests-before.requests)/viewers/(seconds/segmentSeconds), r.stalls, 100*r.frozen,
-		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks))
+		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks),
+		1000*(after.browsers-before.browsers)/viewers/seconds, 1000*(after.pages-before.pages)/viewers/seconds)
 }
 
 // meters are the counts of what the CDN and the origin's machine have sent, and of the whole machine's CPU.
@@ -126,11 +129,13 @@ type meters struct {
 	cdn, followed, requests int64
 	origin                  int
 	idle, ticks             int
+	browsers, pages         float64 // seconds of CPU
 }
 
-func readMeters(t *testing.T, origin *home, cdn *ownCDN) meters {
+func readMeters(t *testing.T, origin *home, cdn *ownCDN, browsers []*browser) meters {
 	m := meters{at: time.Now(), cdn: cdn.bytes.Load(), followed: cdn.followed.Load(), requests: cdn.requests.Load()}
 	m.origin, _ = origin.counters()
+	m.browsers, m.pages = cpuOfBrowsers(browsers)
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil {
 		t.Fatal(err)
@@ -141,4 +146,28 @@ func readMeters(t *testing.T, origin *home, cdn *ownCDN) meters {
 	}
 	m.idle = ticks[3] + ticks[4]
 	return m
+}
+
+// cpuOfBrowsers returns the seconds that all of their processes have taken, and the part that was the threads which run their pages' scripts.
+func cpuOfBrowsers(browsers []*browser) (all, pages float64) {
+	children := map[int][]procfs.ProcStat{}
+	for _, p := range must(procfs.AllProcs()) {
+		if stat, err := p.Stat(); err == nil { // or it has just ended
+			children[stat.PPID] = append(children[stat.PPID], stat)
+		}
+	}
+	var walk func(parent int)
+	walk = func(parent int) {
+		for _, stat := range children[parent] {
+			all += stat.CPUTime()
+			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", stat.PID)); strings.Contains(string(command), "--type=renderer") {
+				pages += must(must(must(procfs.NewProc(stat.PID)).Thread(stat.PID)).Stat()).CPUTime()
+			}
+			walk(stat.PID)
+		}
+	}
+	for _, b := range browsers {
+		walk(b.Process.Process.Pid)
+	}
+	return all, pages
 }

@@ -24,6 +24,34 @@ type Alarm interface {
 // NewAlarm returns one that is not set. It must be closed, and only once.
 func NewAlarm() Alarm { return source.Load().newAlarm() }
 
+// Timer calls a function, and needs no goroutine of its caller's.
+type Timer interface {
+	// Set has it call once d has passed, and not at any time that was set before.
+	Set(d time.Duration)
+	Close()
+}
+
+// newTimer makes each loop's.
+var newTimer = func(ring func()) Timer { return ringOn(NewAlarm(), ring) }
+
+// UseTimers has loops go by a platform's own timers. It must be called before there is a loop.
+func UseTimers(own func(ring func()) Timer) {
+	newTimer = func(ring func()) Timer { return beating{own(ring)} }
+}
+
+type beating struct{ Timer }
+
+func (t beating) Set(d time.Duration) { t.Timer.Set(onBeat(d)) }
+
+func ringOn(a Alarm, ring func()) Timer {
+	go func() {
+		for a.Wait() {
+			ring()
+		}
+	}()
+	return a
+}
+
 // goAlarm is an Alarm on Go's own timers.
 type goAlarm struct {
 	timer  *time.Timer

@@ -33,10 +33,11 @@ type Waker interface {
 type Loop struct {
 	mu      sync.Mutex
 	wakers  []Waker
-	timer   Alarm
+	timer   Timer
 	alarm   mesh.Time // when timer rings
 	entered mesh.Time
 	stopped bool
+	driven  bool // see [Loop.Beat]
 
 	clock struct {
 		sync.Mutex
@@ -47,19 +48,17 @@ type Loop struct {
 }
 
 // NewLoop returns a running loop.
-func NewLoop() *Loop { return newLoop(NewAlarm()) }
+func NewLoop() *Loop { return newLoop(newTimer) }
 
 // NewQuietLoop is NewLoop for machines that are seldom woken. It uses Go's own timers, which a test can fake.
-func NewQuietLoop() *Loop { return newLoop(newGoAlarm()) }
+func NewQuietLoop() *Loop {
+	return newLoop(func(ring func()) Timer { return ringOn(newGoAlarm(), ring) })
+}
 
-func newLoop(timer Alarm) *Loop {
-	l := &Loop{timer: timer, alarm: mesh.Never}
+func newLoop(timer func(ring func()) Timer) *Loop {
+	l := &Loop{alarm: mesh.Never}
 	l.clock.name = ClockName()
-	go func() {
-		for l.timer.Wait() {
-			l.Do(func(mesh.Time) { l.alarm = mesh.Never })
-		}
-	}()
+	l.timer = timer(func() { l.Do(func(mesh.Time) { l.alarm = mesh.Never }) })
 	return l
 }
 
@@ -72,8 +71,29 @@ func (l *Loop) Do(f func(now mesh.Time)) {
 		return
 	}
 	l.entered = l.Now()
-	f(l.entered)
-	now, next := l.Now(), l.nextWake()
+	if f(l.entered); !l.driven {
+		l.keepTime()
+	}
+}
+
+// Beat is for a caller that wakes often enough to stand in for the timer. It runs the wake-ups that are due, and reports
+// what again does. While that is true they run only here, so the caller must go on until Beat returns false.
+func (l *Loop) Beat(again func(now mesh.Time) bool) (driven bool) {
+	l.Do(func(now mesh.Time) {
+		l.wake(now)
+		driven = again(now)
+		l.driven = driven
+	})
+	return driven
+}
+
+// keepTime runs the wake-ups that are due, and sets the timer for the next.
+func (l *Loop) keepTime() {
+	next := l.nextWake()
+	if next > l.entered && next >= l.alarm {
+		return // without reading the clock, which in a page is slow
+	}
+	now := l.Now()
 	if next <= now {
 		l.entered = now
 		l.wake(now)

@@ -55,6 +55,32 @@ func TestALoopKeepsTheTimeThatItIsSetToAndNeverRunsBackwards(t *testing.T) {
 	}
 }
 
+func TestALoopThatIsDrivenWakesOnlyOnItsBeatsAndThenByItselfAgain(t *testing.T) {
+	l, a := NewLoop(), &alarm{mesh.Never, make(chan mesh.Time, 1)}
+	defer l.Stop()
+	always := func(mesh.Time) bool { return true }
+	l.Beat(always)
+	l.Do(func(now mesh.Time) {
+		a.at = now
+		l.Add(a)
+	})
+	if len(a.woken) > 0 {
+		t.Fatal("it was woken between beats")
+	}
+	if !l.Beat(always) || len(a.woken) == 0 {
+		t.Fatal("it was not woken on the beat")
+	}
+	<-a.woken
+	l.Beat(func(now mesh.Time) bool {
+		a.at = now + 10*time.Millisecond
+		return false
+	})
+	<-a.woken
+	if l.Stop(); l.Beat(always) {
+		t.Error("a stopped loop wants more beats")
+	}
+}
+
 // tally is a network that counts what it is given.
 type tally struct {
 	mesh.Network

@@ -37,6 +37,7 @@ type writer struct {
 	due      agenda
 	timer    node.Alarm
 	alarm    mesh.Time // when it rings
+	driven   bool      // the reader flushes on every beat, so it is not set
 }
 
 // place is the writer's part of a link.
@@ -100,6 +101,14 @@ func (w *writer) release() {
 	w.flush()
 }
 
+// drive says whether the reader is to meet the deadlines.
+func (w *writer) drive(driven bool) {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	w.driven = driven
+	w.flush()
+}
+
 // flush needs flushing.
 func (w *writer) flush() {
 	w.mu.Lock()
@@ -120,7 +129,7 @@ func (w *writer) flush() {
 	w.batch.Flush()
 
 	// Setting the alarm is far cheaper than a needless wake-up, but not free. So one that is too early is moved only when it is near.
-	if len(w.due) > 0 {
+	if len(w.due) > 0 && !w.driven {
 		if next := w.due[0].next + slack; next+slack < w.alarm || w.alarm < min(next-slack, now+slack) {
 			w.alarm = next
 			w.timer.Set(next - now)

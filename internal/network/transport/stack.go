@@ -10,6 +10,7 @@ package transport
 import (
 	"net/netip"
 	"runtime"
+	"time"
 )
 
 // inBrowser keeps out of the page, which must stay small, what only a native node can reach.
@@ -56,6 +57,15 @@ type Server interface {
 	Capacity() float64
 }
 
+// Batcher is a [Stack] that knows when each message arrived, and so can keep them back without spoiling the mesh's measurements.
+type Batcher interface {
+	// Batch has the connections' messages handed over once each [mesh.LongBeat], and beat called after them, off the loop,
+	// until that returns false. It replaces any earlier request that has not yet begun. A system that cannot do so ignores it.
+	Batch(beat func() (again bool))
+	// Waited returns how long ago a connection's message arrived. It is for calling while that is being handed over.
+	Waited() time.Duration
+}
+
 // Pipe is a socket or a WebRTC connection.
 type Pipe interface {
 	// Send queues a message of up to MaxMessage bytes, which it may keep.
@@ -66,7 +76,7 @@ type Pipe interface {
 	Close()
 }
 
-// Gatherer is a [Pipe] that needs no copy of a block to put a header before it. A browser's does.
+// Gatherer is a [Pipe] that needs no new copy of a block to put a header before it.
 type Gatherer interface {
 	// SendParts is Send for a message that is head followed by body.
 	SendParts(lane Lane, head, body []byte)

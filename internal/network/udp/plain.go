@@ -20,7 +20,7 @@ func (p *plain) writeOne(packet []byte, to Path) bool {
 	return err == nil
 }
 
-func (p *plain) read(take func([]byte, Path)) (bool, error) {
+func (p *plain) read(take func([]byte, Path), _ bool) (bool, error) {
 	n, from, err := p.conn.ReadFromUDPAddrPort(p.in[:])
 	if errors.Is(err, net.ErrClosed) {
 		return false, err

@@ -5,6 +5,7 @@ package udp
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"layermesh/internal/network/host"
 )
@@ -26,15 +27,16 @@ const (
 // Socket is a UDP port. One goroutine at a time may call Read.
 // Writes report no errors: a failure is a lost packet, since the network may come back.
 type Socket struct {
-	addr netip.AddrPort
-	way  way
-	full bool // the last batch
+	addr   netip.AddrPort
+	way    way
+	full   bool          // the last batch
+	waited time.Duration // the packet in hand
 	system
 }
 
 // way is how packets come and go: plainly, or by the system's own calls for batches.
 type way interface {
-	read(take func([]byte, Path)) (more bool, err error)
+	read(take func([]byte, Path), wait bool) (more bool, err error)
 	writeOne(packet []byte, to Path) (left bool)
 	writeBatch(*Batch)
 	close() error
@@ -88,8 +90,19 @@ func Unmapped(a netip.AddrPort) netip.AddrPort { return netip.AddrPortFrom(a.Add
 // Read waits for packets, and lends each of a batch to take. It fails only once the socket is closed.
 // It reports whether more may be waiting.
 func (s *Socket) Read(take func(packet []byte, from Path)) (more bool, err error) {
-	return s.way.read(take)
+	return s.way.read(take, true)
 }
+
+// Stamp has the system note when each packet arrives, and reports whether it can.
+func (s *Socket) Stamp() bool { return s.stamp() }
+
+// ReadNow is Read, but does not wait. It is only for a socket that stamps.
+func (s *Socket) ReadNow(take func(packet []byte, from Path)) (more bool, err error) {
+	return s.way.read(take, false)
+}
+
+// Waited returns how long the packet that is being lent lay unread, or 0 if it has no stamp.
+func (s *Socket) Waited() time.Duration { return s.waited }
 
 // Backlogged reports whether the last Read is known to have left packets waiting. A system that has no batches cannot tell.
 func (s *Socket) Backlogged() bool { return s.full }

@@ -20,6 +20,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -42,6 +43,7 @@ type system struct {
 	in       []byte
 	listen   func(bell uintptr) bool
 	armed    bool
+	drained  time.Time // when a read last left nothing
 }
 
 type systemBatch struct{ outgoing call }
@@ -83,7 +85,7 @@ type slot struct {
 	address [unix.SizeofSockaddrInet6]byte
 	control struct {
 		_    [0]unix.Cmsghdr // for its alignment
-		data [64]byte        // the length of a run's packets, and the near address
+		data [96]byte        // the length of a run's packets, the near address, and a stamp
 	}
 }
 
@@ -154,13 +156,20 @@ func (s *Socket) close() error {
 	return errors.Join(s.bell.Close(), s.port.Close())
 }
 
-func (s *Socket) read(take func([]byte, Path)) (bool, error) {
+func (s *Socket) stamp() (on bool) {
+	if s.way == way(s) {
+		_ = s.port.Control(func(fd uintptr) { on = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil }) // or it has been closed
+	}
+	return on
+}
+
+func (s *Socket) read(take func([]byte, Path), wait bool) (bool, error) {
 	c := &s.incoming
 	for i := range c.headers {
 		c.headers[i].Namelen = unix.SizeofSockaddrInet6
 		c.headers[i].SetControllen(int(unsafe.Sizeof(c.slots[i].control)))
 	}
-	if c.done < readRuns {
+	if wait && c.done < readRuns {
 		if err := s.bell.Read(s.listen); err != nil {
 			return false, err
 		}
@@ -168,9 +177,13 @@ func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 	if err := s.port.Control(c.try); err != nil {
 		return false, err
 	}
+	now := time.Now()
 	for i := range c.done {
 		h, slot := &c.headers[i], &c.slots[i]
-		each, near := readControl(slot.control.data[:h.Controllen])
+		each, near, at := readControl(slot.control.data[:h.Controllen])
+		if s.waited = now.Sub(at); s.waited < 0 || at.IsZero() || s.waited > now.Sub(s.drained)+time.Millisecond { // the wall clock has been stepped
+			s.waited = 0
+		}
 		each, from := cmp.Or(each, int(h.len)), Path{slot.from(), near}
 		if each > 0 && each <= MaxPacket {
 			for packet := range slices.Chunk(s.in[i*longestRun:][:h.len], each) {
@@ -178,7 +191,9 @@ func (s *Socket) read(take func([]byte, Path)) (bool, error) {
 			}
 		}
 	}
-	s.full = c.done == readRuns
+	if s.full = c.done == readRuns; !s.full {
+		s.drained = now
+	}
 	return s.full, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,25 @@ func TestPacketsArriveWhenGSOIsRefused(t *testing.T) {
 		}
 	})
 	checkBatches(t, s)
+}
+
+func TestAPacketIsKnownToHaveWaited(t *testing.T) {
+	const rest = 20 * time.Millisecond
+	s := listen(t, ":0")
+	if !s.Stamp() {
+		t.Fatal("the socket does not stamp")
+	}
+	s.ReadNow(func([]byte, Path) { t.Error("a packet came from nowhere") })
+	// The kernel begins to stamp a little later, and until then gives the time of reading.
+	for waited := time.Duration(0); waited < rest; {
+		sent := time.Now()
+		s.Write([]byte{1}, local(s))
+		time.Sleep(rest)
+		s.Read(func([]byte, Path) { waited = s.Waited() })
+		if waited > time.Since(sent) {
+			t.Fatalf("it waited %v, of %v", waited, time.Since(sent))
+		}
+	}
 }
 
 // next returns the path of the next packet.

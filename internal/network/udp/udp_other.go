@@ -12,3 +12,5 @@ func (s *Socket) adopt(*net.UDPConn) error { return nil }
 type systemBatch struct{}
 
 func (systemBatch) prepare() {}
+
+func (s *Socket) stamp() bool { return false }

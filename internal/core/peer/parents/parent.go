@@ -47,6 +47,7 @@ type Parent struct {
 	stockedUntil mesh.Time // see hollowAfter
 	report       wire.Report
 
+	kept    time.Duration // see [Parent.Kept]
 	rtt     time.Duration
 	transit wire.Stamp    // the shortest delay seen on the link, plus the clocks' difference
 	late    time.Duration // its last advert, beyond that
@@ -85,6 +86,12 @@ func (q *Parent) Since() mesh.Time { return q.since }
 // Hear notes that a frame has come from it.
 func (q *Parent) Hear(now mesh.Time) { q.heard = now }
 
+// Kept notes how long that frame lay unread on this side, which is no part of its delay.
+func (q *Parent) Kept(d time.Duration) { q.kept = d }
+
+// Arrival returns when the frame in hand really came.
+func (q *Parent) Arrival(now mesh.Time) mesh.Time { return now - q.kept }
+
 // Heard returns when the last one did.
 func (q *Parent) Heard() mesh.Time { return q.heard }
 
@@ -102,7 +109,7 @@ func (q *Parent) Advertised(now mesh.Time, m *wire.Advert) (late time.Duration, 
 			q.stockedUntil = now + hollowAfter
 		}
 	}
-	transit := wire.StampAt(now) - m.Sent
+	transit := wire.StampAt(q.Arrival(now)) - m.Sent
 	if !q.answered {
 		// One that came behind a queue has never been seen without it, so that is taken off, as far as its round trip bears it out.
 		q.late = min(q.behind, max(now-q.since-q.usual, 0))
@@ -154,7 +161,7 @@ func (q *Parent) Late(now mesh.Time, sent wire.Stamp) time.Duration {
 	if q.untimed {
 		return 0
 	}
-	return (wire.StampAt(now) - sent).Since(q.transit)
+	return (wire.StampAt(q.Arrival(now)) - sent).Since(q.transit)
 }
 
 // Answer notes when a frame was sent that answers a request. If that seems to be before the request was made, the

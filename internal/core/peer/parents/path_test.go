@@ -24,3 +24,14 @@ func TestOnlyASteadyDelayIsTakenForALongerPath(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTimeThatAFrameLayUnreadIsNoPartOfItsDelay(t *testing.T) {
+	q := table("1").At(0) // whose first advert was stamped 0, and came now
+	q.Kept(12 * ms)
+	if late := q.Late(now+30*ms, 0); late != 18*ms {
+		t.Errorf("a slice is %v late", late)
+	}
+	if late, _ := q.Advertised(now+30*ms, &wire.Advert{}); late != 18*ms {
+		t.Errorf("an advert is %v late", late)
+	}
+}

@@ -2,6 +2,7 @@
 
 import newGo from "go:wasm_exec";
 import { Forbidden } from "./errors.js";
+import { Exchange } from "./exchange.js";
 import { Experience } from "./experience.js";
 import { fetchObject } from "./fetch.js";
 import { Connection } from "./pipes.js";
@@ -152,7 +153,9 @@ export const putOff = (signal) => (call) => (...args) => queueMicrotask(() => si
 export async function instantiate(module, player, signal) {
   /** @type {Record<string, unknown>} */
   const globals = { Object, Array, Uint8Array, JSON, Date, TextEncoder, TextDecoder, crypto, performance };
-  const go = newGo(globals, setTimeout, clearTimeout), instance = await WebAssembly.instantiate(module, go.importObject), later = putOff(signal);
+  const go = newGo(globals, setTimeout, clearTimeout), exchange = new Exchange(), later = putOff(signal);
+  const instance = await WebAssembly.instantiate(module, { ...go.importObject, exchange: exchange.imports });
+  exchange.attach(instance, go);
   /** @type {<P extends { leave(): void }>(host: object, joined?: (peer: P) => void) => Promise<P>} */
   const start = (host, joined) => new Promise((resolve, reject) => {
     signal.throwIfAborted();
@@ -172,6 +175,7 @@ export async function instantiate(module, player, signal) {
       reserve: (/** @type {string} */ url, /** @type {string} */ direct, /** @type {(ms: number) => void} */ told) => void reserve(url, direct, player).then(later(told)),
       ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address, /** @type {(token: string, refusal?: string) => void} */ done) =>
         player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
+      ...exchange.host,
       ...host,
     };
     go.exit = later((status) => status && player.stopped(new Error("the peer has crashed")));

@@ -5,7 +5,7 @@ import { forbid } from "./policy.js";
 import { hear } from "./route.js";
 import { setTimeout } from "./timers.js";
 
-// Events, as wasm/stack.go numbers them. A message's is its lane.
+// Events, as wasm/exchange.go numbers them. A message's is its lane.
 export const CONTROL = 0, BULK = 1, DESCRIBED = 2, OPENED = 3, CLOSED = 4;
 
 // How long a closing connection waits for its last words to leave, in ms.
@@ -92,7 +92,7 @@ class Pipe {
    */
   send(lane, bytes, length) {
     try {
-      this.lanes[lane].send(bytes.subarray(0, length));
+      this.lanes[lane].send(length < bytes.length ? bytes.subarray(0, length) : bytes);
     } catch {
       this.close();
     }

@@ -17,7 +17,7 @@ const (
 	handshakeBytes = 2100
 	keepaliveRate  = 100 // bytes a second, for each connection
 	// The meter is read several times for each frame, and a page's clock is slow to read.
-	readsPerLook = 8
+	readsPerLook = 32
 )
 
 // meter is a [mesh.Meter] for the browser's connections. A page has one thread, so it needs no lock.

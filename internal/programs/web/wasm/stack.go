@@ -5,6 +5,7 @@ package main
 import (
 	"syscall/js"
 	"time"
+	"unsafe"
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/streamlink"
@@ -13,8 +14,9 @@ import (
 
 // stack implements [transport.Stack] with player/pipes.js.
 type stack struct {
-	ice   js.Value
-	meter *meter
+	ice     js.Value
+	meter   *meter
+	batched *bool // it is on the long beat
 }
 
 func newStack(servers []streamlink.ICEServer) stack {
@@ -22,7 +24,7 @@ func newStack(servers []streamlink.ICEServer) stack {
 	for _, s := range servers {
 		ice = append(ice, map[string]any{"urls": s.URL, "username": s.Username, "credential": s.Password})
 	}
-	return stack{js.ValueOf(ice), new(meter)}
+	return stack{js.ValueOf(ice), new(meter), new(bool)}
 }
 
 func (s stack) Connect(offer *transport.Description, ev transport.Events) transport.Conn {
@@ -46,7 +48,7 @@ func (s stack) Connect(offer *transport.Description, ev transport.Events) transp
 		}
 		ev.Closed()
 	}
-	return &pipe{host.Call("connect", s.ice, sdp, listener(metered)), s.meter}
+	return s.newPipe(metered, true, func(listener js.Value) js.Value { return host.Call("connect", s.ice, sdp, listener) })
 }
 
 func (s stack) Socket(url string, ev transport.Events) transport.Pipe { return s.Call(url, "", ev) }
@@ -58,7 +60,9 @@ func (s stack) Call(url string, d servers.Direct, ev transport.Events) transport
 		s.meter.receivedOnSocket(len(msg))
 		ev.Message(lane, msg)
 	}
-	return &pipe{host.Call("socket", url, listener(metered), streamlink.DirectText(d)), s.meter}
+	return s.newPipe(metered, false, func(listener js.Value) js.Value {
+		return host.Call("socket", url, listener, streamlink.DirectText(d))
+	})
 }
 
 // Knock implements [transport.Knocker].
@@ -79,53 +83,36 @@ func reserve(url string, d servers.Direct, told func(time.Duration)) {
 	host.Call("reserve", url, streamlink.DirectText(d), f)
 }
 
-// The events of a pipe, as pipes.js numbers them. A message's is its lane.
-const (
-	described = iota + transport.Bulk + 1
-	opened
-	closed
-)
-
-// listener takes a pipe's events, of which closed is always the last.
-func listener(ev transport.Events) (f js.Func) {
-	f = js.FuncOf(func(_ js.Value, args []js.Value) any {
-		switch kind := transport.Lane(args[0].Int()); kind {
-		case described:
-			if d, ok := transport.ParseSDP(args[1].String()); ok {
-				ev.Described(d, args[2].Bool())
-			}
-		case opened:
-			ev.Opened()
-		case closed:
-			f.Release()
-			ev.Closed()
-		default:
-			if n := args[2].Int(); n <= transport.MaxMessage {
-				msg := make([]byte, n)
-				js.CopyBytesToGo(msg, args[1])
-				ev.Message(kind, msg)
-			}
-		}
-		return nil
-	})
-	return f
-}
-
 // pipe is handed out by pointer, because the transport compares pipes.
 type pipe struct {
 	js.Value
+	id    int32
 	meter *meter
 }
 
-// outbox carries every message out, since the browser copies what it is given.
-var outbox = uint8Array.New(transport.MaxMessage)
+// newPipe opens one. Only the messages of a neighbour may wait for the beat.
+func (s stack) newPipe(ev transport.Events, neighbour bool, open func(listener js.Value) js.Value) *pipe {
+	id := listen(&ev)
+	p := &pipe{open(host.Call("listener", id, neighbour)), id, s.meter}
+	host.Call("enrol", id, p.Value)
+	return p
+}
 
 func (p pipe) Send(lane transport.Lane, msg []byte) {
 	p.meter.sent(len(msg))
-	p.Call("send", int(lane), outbox, js.CopyBytesToJS(outbox, msg))
+	send(p.id, int32(lane), unsafe.Pointer(unsafe.SliceData(msg)), int32(len(msg)))
 }
 
-func (p pipe) Buffered(lane transport.Lane) int    { return p.Call("buffered", int(lane)).Int() }
+// joined holds each message that is sent in parts, since the browser copies what it is given.
+var joined []byte
+
+// SendParts implements [transport.Gatherer].
+func (p pipe) SendParts(lane transport.Lane, head, body []byte) {
+	joined = append(append(joined[:0], head...), body...)
+	p.Send(lane, joined)
+}
+
+func (p pipe) Buffered(lane transport.Lane) int    { return int(buffered(p.id, int32(lane))) }
 func (p pipe) Accept(answer transport.Description) { p.Call("accept", answer.SDP(false)) }
 func (p pipe) AddCandidate(c transport.Candidate)  { p.Call("addCandidate", c.SDP()) }
 func (p pipe) IsDirect() bool                      { return p.Get("isDirect").Bool() }

@@ -84,7 +84,7 @@ interface Tracks { video: Track; lowest: Track; sound: Track; subtitles: Subtitl
 /** A segment's part of one track. Its cues are plain text, and their times are in seconds from the first picture. */
 interface Subtitles { label: string; language: string; cues: { from: number; to: number; text: string }[] }
 
-/** Takes a pipe's events: the kind, and what ../../wasm/stack.go expects with it. */
+/** Takes a pipe's events: the kind, and what ../../wasm/exchange.go expects with it. */
 type PipeListener = (kind: number, ...details: unknown[]) => unknown;
 
 // ../../pack supplies these four.
