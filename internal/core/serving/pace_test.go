@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
@@ -62,5 +63,34 @@ func TestLoneAdvertsTakeLittleOfEitherEndsPace(t *testing.T) {
 	}
 	if free, thin := adverts(0, 0, 1e5), adverts(0, 0, 5000); 2*thin > free {
 		t.Errorf("%d adverts were sent to a child with a brisk uplink, and %d to one with a trickle", free, thin)
+	}
+}
+
+func TestInASlicedStreamACommonBlockIsNoNewsToSendAlone(t *testing.T) {
+	for _, c := range []struct {
+		sliced   bool
+		holders  int
+		wantTold bool
+	}{{true, 2, true}, {true, 3, false}, {false, 3, true}} {
+		s := newFixture(t, 1e6, ann)
+		s.Say(ann, &wire.Request{Aim: 3, Upload: 1e5})
+		seg := s.show.Segment(s.seq + 1)
+		manifest := *seg.Manifest
+		manifest.Format.Sliced = c.sliced
+		slot := s.Open(&manifest)
+		slot.Put(0, seg.Pieces[0])
+		s.Tell(s.Now, s.Child(ann))
+		s.Wipe()
+
+		slot.Put(1, seg.Pieces[1])
+		s.Gained(c.holders)
+		s.Advertise(s.Now + 300*time.Millisecond)
+		if told := len(script.Heard[*wire.Advert](s.Scene, ann)) > 0; told != c.wantTold {
+			t.Errorf("%+v: told is %v", c, told)
+		}
+		s.Advertise(s.Now + serving.Heartbeat)
+		if all := script.Heard[*wire.Advert](s.Scene, ann); len(all) == 0 || len(all[0].Holdings) != 1 || !all[0].Holdings[0].Pieces.Has(1) {
+			t.Errorf("%+v: by the next heartbeat it has not been told", c)
+		}
 	}
 }
