@@ -135,6 +135,7 @@ type Gate struct {
 	shown         float64 // the most that it has been measured to bring, after leastTrial
 	watching      bool
 	behind        bool // see heavyLack
+	rushed        bool // it came in a rush, and has not been queued since. The trackers get over one before the cover does.
 	seated        bool // it has ever watched from a place
 	full          bool // there is no place for this viewer
 }
@@ -171,6 +172,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
 		r.Cover = max(r.Cover, g.cover)
 	}
+	g.noteRush(r)
 	weight := max(smoothing, 1/float64(g.readings))
 	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
 	if r.Measured && tried > leastTrial {
@@ -225,14 +227,16 @@ func (g *Gate) yields(r Reading, lack float64) bool {
 	return newcomer && lack > heavyLack && r.Cover < doubtedCover && g.lateness > timely+borneSpread*(1-g.lot)
 }
 
+func (g *Gate) noteRush(r Reading) { g.rushed = r.Rushed || g.rushed && !g.EverQueued() }
+
 // trusted reports whether a newcomer is taken to fit: see modestLack.
-func (g *Gate) trusted(r Reading, lack float64) bool {
-	return r.Rushed && !g.seated && lack < modestLack && g.cover > evenCover && g.lateness < tooLate
+func (g *Gate) trusted(lack float64) bool {
+	return g.rushed && !g.seated && lack < modestLack && g.cover > evenCover && g.lateness < tooLate
 }
 
 // provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.
 func (g *Gate) provided(r Reading, tried, lack float64) bool {
-	return r.Granted || g.trusted(r, lack) || tried >= 1 && g.inHand >= ampleHand
+	return r.Granted || g.trusted(lack) || tried >= 1 && g.inHand >= ampleHand
 }
 
 // pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.

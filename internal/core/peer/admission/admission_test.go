@@ -258,3 +258,13 @@ func TestInARushOneThatLacksLittleHasAPlaceUnlessTheMeshIsOverfull(t *testing.T)
 		})
 	}
 }
+
+func TestANewcomerIsTrustedThoughTheTrackersGetOverTheRushBeforeItHasAPicture(t *testing.T) {
+	always(t, 0.8, func(v *viewer) bool {
+		v.Rushed, v.Lateness = true, 0.5
+		v.read(time.Second, 1)
+		v.Rushed = false
+		v.read(7*time.Second, 1)
+		return v.State() == Placed
+	})
+}

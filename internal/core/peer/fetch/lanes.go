@@ -18,7 +18,9 @@ const (
 	// A parent has nothing else to do if it has room for a lane, and under idleQueue to send.
 	idleQueue = 150 * time.Millisecond
 	// Until queuedLimit of the delay, a block of the base that is in its carrier's queue is asked only of such a parent.
+	// The last that it lacks is asked of any from lastLimit, while there is still time to be refused once.
 	queuedLimit = 0.9
+	lastLimit   = 0.8
 	// A parent with no room for a lane is taken to keep a request waiting fullWait longer than it says: more of its lanes' blocks will come meanwhile.
 	fullWait = 400 * time.Millisecond
 	// No request follows a lane's block, and its parent measures its uplink by fresh receipts. So one goes with the
@@ -58,9 +60,17 @@ func (f *Fetcher) awaitLane(i int, slot *serving.Slot, piece int, age, travelled
 		if !q.Unreliable() {
 			q.TimeOut()
 		}
-	case wait == lanes.Late, held && age < queuedLimit:
+	case wait == lanes.Late, held && age < queuedUntil(slot):
 		f.outlook.delay(ref)
 	}
+}
+
+// queuedUntil returns the age up to which a block that is overdue is left in its carrier's queue.
+func queuedUntil(slot *serving.Slot) float64 {
+	if (slot.Base() &^ slot.Have).Len() == 1 {
+		return lastLimit
+	}
+	return queuedLimit
 }
 
 // helpers returns the parents that may be asked for a block. Only some may be for one that is late on its lane.

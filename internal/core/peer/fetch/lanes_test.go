@@ -190,6 +190,20 @@ func TestAnOverdueBlockIsAskedOfAnyParent(t *testing.T) {
 	}
 }
 
+func TestTheLastBlockIsLeftInItsCarriersQueueOnlyWhileAnotherCouldStillSendIt(t *testing.T) {
+	v, block := withLane(t)
+	v.offer(ann, block)
+	v.offer(bob, block)
+	v.ageTo(0.75)
+	if asked := v.round(); len(asked) > 0 {
+		t.Errorf("ann has it, bob is full, and it asked for %v", asked)
+	}
+	v.ageTo(0.82)
+	if asked := v.round(); asked[ann]|asked[bob] != block {
+		t.Errorf("with little time left it asked for %v", asked)
+	}
+}
+
 func TestALanesBlockThatOvertakesItsManifestIsKept(t *testing.T) {
 	v, _ := withLane(t)
 	next := v.show.Segment(v.seg.Seq + 1)

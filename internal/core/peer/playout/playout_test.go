@@ -134,7 +134,7 @@ func TestAViewerKeepsItsPlaceThroughSixSkipsButNotSeven(t *testing.T) {
 	}
 }
 
-func TestOnlyAFirstPictureIsWaitedForUntilTheLastMoment(t *testing.T) {
+func TestABaseIsWaitedForUntilTheLastMoment(t *testing.T) {
 	for _, c := range []struct {
 		name, story string        // which ends when the 0 has a second left
 		early       time.Duration // how long before it is due its base comes
@@ -142,7 +142,8 @@ func TestOnlyAFirstPictureIsWaitedForUntilTheLastMoment(t *testing.T) {
 	}{
 		{"a first picture is just in time", "0333333", 100 * time.Millisecond, "1"},
 		{"it is too late", "0333333", 10 * time.Millisecond, ""},
-		{"a player that is running cannot wait", "30333333", 100 * time.Millisecond, "30"},
+		{"a player that is running gets it with less in hand", "30333333", 100 * time.Millisecond, "31"},
+		{"but never late", "30333333", 10 * time.Millisecond, "30"},
 	} {
 		v := arrive(roomy)
 		v.place.Since -= time.Minute // so that it takes any start
@@ -180,9 +181,10 @@ func TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassedOver(t *
 	}
 }
 
-func TestInARushAFirstPictureWaitsForTheSecond(t *testing.T) {
-	for rushed, want := range map[bool]string{false: "10111", true: "111"} {
-		v := arrive(playout.Place{Aim: 3, Roomy: true, Rushed: rushed})
+func TestInARushOrOnANarrowDownloadAFirstPictureWaitsForTheSecond(t *testing.T) {
+	for place, want := range map[playout.Place]string{{}: "10111", {Rushed: true}: "111", {Narrow: true}: "111"} {
+		place.Aim, place.Roomy = 3, true
+		v := arrive(place)
 		v.buffer.next -= 7 // it has gone back for segments that are nearly due
 		for i, layers := range []int{1, 0, 1, 1, 1} {
 			seg := v.show.Segment(v.buffer.next + uint32(i))
@@ -190,7 +192,7 @@ func TestInARushAFirstPictureWaitsForTheSecond(t *testing.T) {
 			v.timetable.Saw(seg.Manifest)
 		}
 		if v.wait(5 * time.Second); v.reported != want {
-			t.Errorf("in a rush (%v), it reported %q", rushed, v.reported)
+			t.Errorf("with %+v, it reported %q", place, v.reported)
 		}
 	}
 }
