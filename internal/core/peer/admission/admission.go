@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 )
 
 // Rates are in base layers, and times are in delays.
@@ -135,6 +136,7 @@ type Gate struct {
 	shown         float64 // the most that it has been measured to bring, after leastTrial
 	watching      bool
 	behind        bool // see heavyLack
+	rushed bool
 	seated        bool // it has ever watched from a place
 	full          bool // there is no place for this viewer
 }
@@ -227,7 +229,8 @@ func (g *Gate) yields(r Reading, lack float64) bool {
 
 // trusted reports whether a newcomer is taken to fit: see modestLack.
 func (g *Gate) trusted(r Reading, lack float64) bool {
-	return r.Rushed && !g.seated && lack < modestLack && g.cover > evenCover && g.lateness < tooLate
+	g.rushed = r.Rushed || g.rushed && x.On("sticky") && g.waits == 0
+	return g.rushed && !g.seated && (lack < x.F("ml", modestLack) || g.lateness < x.F("cold", -1)) && g.cover > evenCover && g.lateness < tooLate
 }
 
 // provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.

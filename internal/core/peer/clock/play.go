@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 	"layermesh/internal/core/stream"
 )
 
@@ -54,6 +55,14 @@ func (c *Clock) Sooner(due mesh.Time, d time.Duration) mesh.Time {
 func (c *Clock) LastChance(due mesh.Time) mesh.Time {
 	_, most := c.bounds(due - c.agreed.Least)
 	return due - most - timerSlack
+}
+
+// GiveUpTime returns the local time at which to skip a segment whose base was not whole at [Clock.PlayTime]. The lead is only
+// for the player's comfort, and a picture with less of it is better than none. The next segment keeps most of its own.
+func (c *Clock) GiveUpTime(due mesh.Time) mesh.Time {
+	at := c.PlayTime(due)
+	if !x.On("wait") { return at }
+	return max(at, min(c.LastChance(due), at+c.segment/2))
 }
 
 // InTime reports whether a segment whose [Clock.PlayTime] has come can still be played.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 )
 
 const (
@@ -30,7 +31,7 @@ func (d *Downlink) Queued(now mesh.Time, by time.Duration) {
 }
 
 // Holds reports whether the viewer's own link has lately been seen to hold its frames up.
-func (d *Downlink) Holds() bool { return d.began < d.lean.common }
+func (d *Downlink) Holds() bool { return x.On("xHolds") || d.began < d.lean.common }
 
 // Lean reports whether the link seems to have little room beyond the base, or lately did.
 // Among slow parents, the cause may be their own uplinks: see [Downlink.Holds].

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 	"layermesh/internal/core/peer/lanes"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
@@ -58,7 +59,7 @@ func (f *Fetcher) awaitLane(i int, slot *serving.Slot, piece int, age, travelled
 		if !q.Unreliable() {
 			q.TimeOut()
 		}
-	case wait == lanes.Late, held && age < queuedLimit:
+	case wait == lanes.Late && !(x.On("lastl") && age > x.F("lastq", 2) && (slot.Base()&^slot.Have).Len() == 1), held && age < queuedLimit && !(age > x.F("lastq", 2) && (slot.Base()&^slot.Have).Len() == 1):
 		f.outlook.delay(ref)
 	}
 }
