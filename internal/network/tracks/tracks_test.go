@@ -87,7 +87,6 @@ func TestTheListIsAskedOfTheCDNAndThenOfTheMembers(t *testing.T) {
 	}
 }
 
-// The expected bytes are those of sha256sum and `openssl enc -aes-128-ctr`.
 func TestAnyPartOfAFileCanBeLockedAlone(t *testing.T) {
 	for _, size := range []int{1, recordLen - 1, recordLen, recordLen + 1, 3 * recordLen, 10_000} {
 		plain, f := bytes.Repeat([]byte("0123456789"), 2000)[:size], File{"v1/seg5.m4s", `"a"`, size}

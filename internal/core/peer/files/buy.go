@@ -99,7 +99,7 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 			shut = w.bought | w.end()
 		}
 		if !s.come(now, at) {
-			front, back = 0, 0
+			front, back = 0, s.ahead(w)
 		}
 	}
 	if inFlight {
@@ -110,6 +110,15 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	if missing == 0 && len(w.open) == 0 {
 		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
 	}
+}
+
+// ahead returns what to buy before a wait begins. The CDN is then asked as soon as it would have been with no mesh, while the player
+// has the most in hand. So if that stands still during the wait, the mesh must fail too for the player to notice.
+func (s *Shelf) ahead(w *want) stream.Set {
+	if w.bought != 0 {
+		return 0
+	}
+	return (w.missing(true)&^w.Upto(cmp.Or(s.Window.Aim(w.Seq), stream.Slices)) | w.end()).Hull()
 }
 
 // expects reports whether the mesh is still being asked for any of some blocks, or may yet be.

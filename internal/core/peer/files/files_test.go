@@ -189,6 +189,25 @@ func TestTheMeshIsWaitedForUntilTheRestOnlyJustComesInTime(t *testing.T) {
 	}
 }
 
+func TestACDNThatStandsStillDuringTheWaitDelaysNothingThatTheMeshBrings(t *testing.T) {
+	for _, aim := range []int{3, stream.Slices} {
+		h := proven(t)
+		seg := h.sign(size)
+		h.Window.SetAim(seg.Seq, aim)
+		h.Want(h.now, seg.File(), h.now+3*s)
+		h.Round(h.now, h.viewer)
+		h.now += s
+		for _, r := range h.asked {
+			outcome, body := h.answer(r)
+			h.Answer(h.now, r, outcome, body)
+		}
+		h.bring(seg, seg.Upto(aim))
+		if h.Round(h.now, h.viewer); h.done[seg.File()].Blocks == nil || len(h.asked) != 1 {
+			t.Errorf("with an aim of %d, it is still waiting for the CDN, having asked for %v", aim, h.asked)
+		}
+	}
+}
+
 func TestTwoRangesLeaveOutTheLongestRunThatIsHeld(t *testing.T) {
 	h := proven(t)
 	seg := h.sign(size)
@@ -321,7 +340,7 @@ func TestAPlayerThatIsAlwaysAheadOfTheManifestsStillProvesItsCDN(t *testing.T) {
 	}
 }
 
-func TestAViewerThatSharesBuysAtOnceWhatItWillNotAskOfTheMesh(t *testing.T) {
+func TestAViewerBuysAtOnceWhatItWillNotAskOfTheMesh(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		viewer files.Viewer
@@ -332,7 +351,7 @@ func TestAViewerThatSharesBuysAtOnceWhatItWillNotAskOfTheMesh(t *testing.T) {
 		{"a late one", files.Viewer{Shares: true, Tide: format.Rate(3)}, s, 3},
 		{"a child of the origin", files.Viewer{Shares: true, Upstream: true, Tide: format.Rate(3)}, 0, 3},
 		{"with upload to spare", files.Viewer{Shares: true, Tide: format.Rate(8)}, 0, 3},
-		{"one that shares nothing", files.Viewer{Tide: format.Rate(3)}, 0, stream.Slices},
+		{"one that shares nothing", files.Viewer{Tide: format.Rate(3)}, 0, 3},
 	} {
 		h := proven(t)
 		seg := h.sign(size)
