@@ -42,6 +42,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-ladder-that-holds-still](a-ladder-that-holds-still.md) | It tells a plunge from a drain, hears a small audience at once, and gives a rich one's narrow downloads a middle rendition. |
 | [a-ladder-that-follows](a-ladder-that-follows.md) | The origin sizes the renditions to the supply and the downloads that the census reports. |
 | [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
+| [the-last-viewers](the-last-viewers.md) | A late base is waited for until it is nearly due, and a tight mesh no longer makes a poor corner of its first viewers. |
 | [a-computer-that-stalls](a-computer-that-stalls.md) | A viewer leaves out the time for which it was away, and keeps more in its uplink when its timers are late. |
 | [a-deep-mesh-keeps-missing](a-deep-mesh-keeps-missing.md) | Repeated misses of old blocks lower a ceiling on the load, which lifts slowly. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |

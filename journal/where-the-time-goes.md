@@ -100,7 +100,7 @@ The five that the score lists are all on that machine, in a stall of 2 s.
 The uplinks are the busy resource, and the job is within a tenth of its limit. A segment takes six times its limit, but that is not what a viewer sees: it is due at 8 s in any case.
 The waiting is the queue that keeps the uplinks full. What is left to gain is in this order:
 
-1. **The picture climbs slowly after a rush.** Viewers played 3.5 layers at 60 s, 3.9 at 85 s, 4.07 at 100 s and 4.2 only at 195 s. Fibre, which is 45% of the upload, stood idle 14% of the time. The simulated audience reached 4.2 at 99 s, and its uplinks were idle 6% of the time, so most of this comes from late timers, or from stalls that the pacer takes for congestion. Those two have not been told apart.
+1. **The picture climbs slowly after a rush.** Viewers played 3.5 layers at 60 s, 3.9 at 85 s, 4.07 at 100 s and 4.2 only at 195 s. Fibre, which is 45% of the upload, stood idle 14% of the time. The simulated audience reached 4.2 at 99 s, and its uplinks were idle 6% of the time, so most of this comes from late timers, or from stalls that the pacer takes for congestion. It was [the late timers](a-computer-that-stalls.md).
 2. **The door has no slack.** It can admit 3% more than came, so a queue takes long to drain. The origin's machine lost 16% of its time to its hypervisor, which probably made that queue.
 3. **A viewer whose machine stalls is put out**, though the cover is 8.5.
 4. **The base takes nine times its limit**, nearly all in hops. That matters only at a short delay.

@@ -211,6 +211,23 @@ func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
 	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
 }
 
+// The peer waits for a base that is not whole until it is nearly due, by when the video has run dry.
+func TestASegmentThatComesAtTheLastMomentIsShownAndCostsNoOther(t *testing.T) {
+	t.Parallel()
+	o, b := filmClip(t, newLoneTab(t))
+	eval[any](b, `{
+		const { play } = layermeshHost;
+		layermeshHost.play = (s) => {
+			const came = performance.now();
+			if (s.seq % 4) return play(s);
+			setTimeout(() => play({ ...s, left: s.left - (performance.now() - came) / 1000 }), 1000 * (s.left - 0.03));
+		};
+	}`)
+	b.awaitSegments(20)
+	b.wantOnTime(o)
+	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
+}
+
 // After a break the video waits just beyond what it holds, which is where the next segment is put.
 func TestASegmentThatReachesTheVideoTooLateIsNotShown(t *testing.T) {
 	t.Parallel()
