@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/abema/go-mp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/ts"
 )
 
@@ -65,8 +65,8 @@ func pictureOf(file []byte, header func() ([]byte, error)) ([][]byte, error) {
 	if parts, is := pictureOfTS(file); is {
 		return parts, nil
 	}
-	var fragments fmp4.Parts
-	if err := fragments.Unmarshal(file); err != nil {
+	fragments, err := mp4time.ReadParts(file)
+	if err != nil {
 		return nil, fmt.Errorf("%w (%.80v)", errUnread, err)
 	}
 	samples, video := map[int][][]byte{}, 0
@@ -107,6 +107,9 @@ func pictureOfTS(file []byte) (parts [][]byte, is bool) {
 
 // videoTrack returns the ID of the first in a header, or -1. Package fmp4 would pass over one that is encrypted.
 func videoTrack(header []byte) int {
+	if mp4time.Check(header) != nil {
+		return -1
+	}
 	r, trak := bytes.NewReader(header), mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak()}
 	boxes, _ := mp4.ExtractBoxesWithPayload(r, nil, []mp4.BoxPath{
 		slices.Concat(trak, mp4.BoxPath{mp4.BoxTypeTkhd()}), slices.Concat(trak, mp4.BoxPath{mp4.BoxTypeMdia(), mp4.BoxTypeHdlr()}),

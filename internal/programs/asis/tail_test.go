@@ -70,6 +70,7 @@ func TestAFileWithNoPictureToMakeItsKeyIsRefused(t *testing.T) {
 	header, still := packaged(t, "color", "-hls_segment_type fmp4")
 	_, moving := packaged(t, "testsrc2", "-hls_segment_type fmp4")
 	_, stillTS := packaged(t, "color", "")
+	circle := []byte("\x00\x00\x00\x08free\x00\x00\x00\x01free\xff\xff\xff\xff\xff\xff\xff\xf8") // its last box ends where the first begins
 	for name, c := range map[string]struct {
 		header, file []byte
 		want         error
@@ -78,6 +79,8 @@ func TestAFileWithNoPictureToMakeItsKeyIsRefused(t *testing.T) {
 		"a still in MPEG-TS":     {nil, stillTS, errNoPicture},
 		"a header with no video": {[]byte("nothing"), moving, errNoPicture},
 		"a file that is cut":     {header, moving[:len(moving)/2], errUnread},
+		"a file in a circle":     {header, circle, errUnread},
+		"a header in a circle":   {circle, moving, errNoPicture},
 		"WebM":                   {nil, append([]byte("\x1f\x43\xb6\x75"), moving[9000:]...), errUnread},
 	} {
 		if _, err := tailAt(c.file, false, given(c.header)); !errors.Is(err, c.want) {

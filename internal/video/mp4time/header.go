@@ -22,6 +22,9 @@ type Header struct {
 
 // ReadHeader leaves out the tracks whose codecs are not known.
 func ReadHeader(header []byte) (Header, error) {
+	if err := Check(header); err != nil {
+		return Header{}, err
+	}
 	header = bytes.Clone(header)
 	timings, err := survey(header)
 	if err != nil {

@@ -90,8 +90,8 @@ func survey(header []byte) (map[int]Timing, error) {
 // eachTime passes on those of a segment's first track of each kind, if it can be read.
 func eachTime(header, data []byte, add func(isVideo bool, decoded, shown int64)) {
 	h, err := ReadHeader(header)
-	var parts fmp4.Parts
-	if err != nil || parts.Unmarshal(data) != nil {
+	parts, damage := ReadParts(data)
+	if err != nil || damage != nil {
 		return
 	}
 	found := map[bool]bool{}

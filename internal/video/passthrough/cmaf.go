@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"layermesh/internal/video/mp4time"
@@ -18,8 +17,8 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 	} else if err != nil {
 		return fmt.Errorf("its header cannot be read: %w", err)
 	}
-	var parts fmp4.Parts
-	if err := parts.Unmarshal(data); err != nil {
+	parts, err := mp4time.ReadParts(data)
+	if err != nil {
 		return fmt.Errorf("a segment is damaged: %w", err)
 	}
 	for _, track := range h.Tracks {

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/abema/go-mp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
@@ -93,9 +92,12 @@ func plain(text string) string {
 
 // parseMP4 reads WebVTT as ISO/IEC 14496-30 packs it: each sample has the cues that are shown for as long as it lasts.
 func parseMP4(header, data []byte) (cues []Cue, err error) {
+	parts, err := mp4time.ReadParts(data)
+	if err != nil || mp4time.Check(header) != nil {
+		return nil, ErrNotWebVTT
+	}
 	found, err := mp4.ExtractBoxWithPayload(bytes.NewReader(header), nil, mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMdhd()})
-	var parts fmp4.Parts
-	if err != nil || len(found) == 0 || !bytes.Contains(header, []byte("wvtt")) || parts.Unmarshal(data) != nil {
+	if err != nil || len(found) == 0 || !bytes.Contains(header, []byte("wvtt")) {
 		return nil, ErrNotWebVTT
 	}
 	scale, usual := found[0].Payload.(*mp4.Mdhd).Timescale, uint32(0)
