@@ -26,12 +26,24 @@ What is left is to have the CDN say which variant it would send, and to ask as m
 | `Last-Modified`, which any page can read | A packager writes both variants in the same second. |
 | `Repr-Digest` | It would be proof, but few CDNs send it, and those can make an ETag of it. |
 | The address after redirects | It has tokens and edges' names in it, so equal files would differ. |
-| **Two tokens at the encoder** | Chosen, and required of an address that seems to have one. It needs nothing of the CDN, and finds any mark that all viewers get: one with two versions passes eight files once in 256, and is still looked for in every later one. |
+| **Two tokens at the encoder** | Chosen, and required of an address that seems to have one. It needs nothing of the CDN, and finds any mark that all viewers get: one with two versions, drawn afresh for each file, passes eight files once in 256, and is still looked for in every later one. |
 | A viewer that finds a difference tells the origin | One liar could turn the mesh off for all. |
 | Trust that doubles, from one file to 63 | Five more whole files at each joining, for a case that two tokens find. |
 
-A mark now passes only if neither of the encoder's viewers has it, it spares the length and the tail, and the CDN gives two contents one strong ETag. The ETag of nginx does that for files of one length that are written in one second.
+A mark now passes only while the encoder's two viewers are given the same, marked or not, and the viewer's last range is just as theirs would be, ETag included.
+So it spares the length and the tail, and either the CDN gives two contents one strong ETag, or it marks whole files but not ranges. The ETag of nginx is the same for files of one length that are written in one second.
 We did not refuse that form, since it would shut out most origins for a case that needs all three.
+
+A mock CDN put one of two marks a quarter of the way into each file, by token. Each row is one run of hls.js, Shaka and video.js, for about 45 s.
+
+| who is marked | from | ETags | files that were not the player's own |
+| --- | --- | --- | --- |
+| all | the start | the same | 0 of 69, since nothing was shared |
+| all, but the encoder's two agree for six files | mid-stream | the same | 9 of 84, until those differed |
+| not the encoder's | mid-stream | a hash | 0 of 83 |
+| not the encoder's | mid-stream | the same | 27 of 85 |
+| not the encoder's | the start | the same | 8 of 69, all of one viewer whose first whole file matched |
+| not the encoder's, and not in ranges | the start | a hash | 25 of 68 |
 
 The price is that a server with no ETag or a weak one, as Express has, is not shared until that is changed. Nor are byte ranges of one growing file, whose ETag is another for each viewer. Each cause is named.
 
