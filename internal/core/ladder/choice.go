@@ -80,6 +80,18 @@ func (a *audience) affords(present Rates, most int, in room) bool {
 	return both.Total() <= most && a.served(both, spareDownload, in) >= 1
 }
 
+// Lasting returns the rates that a ladder keeps for good, if the mesh can carry all of a total. Under gives the
+// part of the audience whose download does not carry a rate. A middle that is only just worth having takes minutes to be added, but then stays.
+func Lasting(most int, under func(kbps float64) float64) Rates {
+	const step = 20
+	a, present := audience{voices: math.MaxInt32}, Rates{Base: First().Base, Middle: fairMiddle}
+	for kbps := 0.0; kbps < 2*float64(most); kbps += step {
+		a.limits = append(a.limits, say{kbps, under(kbps)})
+	}
+	a.ample = a.affords(present, most, boundless)
+	return a.best(present, most, boundless)
+}
+
 // best returns the rates to have in place of the present ones, within a total. If no top fits that, it has the least. It has a middle only if there is room for all of it.
 func (a *audience) best(present Rates, most int, in room) Rates {
 	best, highest := Rates{Base: present.Base, Top: leastTop}, math.Inf(-1)

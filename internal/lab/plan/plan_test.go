@@ -213,3 +213,16 @@ func FuzzSummary(f *testing.F) {
 		}
 	})
 }
+
+func TestASampleOfARichAudienceHasTheMiddleThatItWouldComeTo(t *testing.T) {
+	for audience, want := range map[string]bool{"fibre": true, "match-day": false} {
+		p, err := begin(question(t, "--audience "+audience))
+		if err != nil {
+			t.Fatal(err)
+		}
+		layers := swarms(p.Audience, p.Broadcast)[0].scenario(p.Audience, p.Broadcast, leastSample, 1).Stream.LayersKbps
+		if has := layers[1] > 100; has != want {
+			t.Errorf("for %s, it begins with %v", audience, layers)
+		}
+	}
+}

@@ -169,6 +169,11 @@ func (s swarm) scenario(a *Audience, b Broadcast, n int, seed int64) *scenario.S
 	return run
 }
 
+// narrowerThan returns the share of its viewers whose download does not carry a rate.
+func (s swarm) narrowerThan(kbps float64) float64 {
+	return s.classes.downloading(0, kbps/usable).total()
+}
+
 func (s swarm) stream(b Broadcast, supplyKbps float64) scenario.Stream {
 	made := scenario.Stream{SegmentMs: float64(b.SegmentMs), DelayMs: float64(b.DelayMs), SizeJitter: 0.2, Sliced: b.AsIs, Groups: !b.AsIs, MostKbps: b.MostKbps}
 	layers := b.RenditionsKbps
@@ -180,6 +185,8 @@ func (s swarm) stream(b Broadcast, supplyKbps float64) scenario.Stream {
 		first.Top = min(max(int(settlesAt*supplyKbps)-first.Base, leastTop), b.MostKbps-first.Base)
 		if b.CDNFill == string(scenario.FillAll) {
 			first.Top = b.MostKbps - first.Base
+		} else if lasting := ladder.Lasting(b.MostKbps, s.narrowerThan); first.Total() == b.MostKbps && lasting.Middle > 0 {
+			first, made.MostKbps = lasting, 0 // a run would end before that middle was added, so it is fixed
 		}
 		layers = first.Layers()
 	}

@@ -41,9 +41,6 @@ func whole(t *testing.T, q Question) *Answer {
 
 func covers(e Estimate, x float64) bool { return math.Abs(e.Value-x) <= e.Margin+1e-6 }
 
-// Known issue plan-fibre (origin): `layermesh plan --audience fibre` gives a picture 17% above a whole simulation of 3,000,
-// though within its margin. `make test-plan` shows it.
-
 func TestPlansHoldForTheWholeAudience(t *testing.T) {
 	for _, flags := range []string{
 		"--audience match-day",
