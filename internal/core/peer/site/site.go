@@ -148,8 +148,8 @@ func (s *Site) slow(now mesh.Time) bool {
 	// Behind a full line there is too little video to show that much.
 	ample := v.Narrow && rate >= localCopies*max(v.Format.Rate(v.Layers), firstRate)
 	s.proven = s.proven || local || ample
-	// An idle way has yet to show its rate, unless that has fallen below the first guess.
-	untried := s.uplink.Idle() > slowIdle && (s.proven || rate >= firstRate)
+	// An idle way has yet to show its rate, unless that has fallen below the first guess. Where a lead has proved it fast, that shows only a busy computer.
+	untried := s.uplink.Idle() > slowIdle && (s.proven || s.lead.follows || rate >= firstRate)
 	if local || untried || len(s.mates.all) == 0 || s.limit > 0 && rate >= s.limit/2 {
 		s.quick = now
 	}

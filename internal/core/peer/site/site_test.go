@@ -27,12 +27,13 @@ var format = stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder:
 
 // floor is some viewers who can all reach each other.
 type floor struct {
-	t       *testing.T
-	now     mesh.Time
-	way     time.Duration // between any two
-	carries float64       // that way
-	desks   map[mesh.Addr]*desk
-	pending []event // in order
+	t        *testing.T
+	now      mesh.Time
+	way      time.Duration // between any two
+	carries  float64       // that way
+	sluggish mesh.Addr     // one who finds that it carries next to nothing
+	desks    map[mesh.Addr]*desk
+	pending  []event // in order
 }
 
 type event struct {
@@ -74,6 +75,9 @@ func (d *desk) Send(to mesh.Addr, f mesh.Frame) {
 // tick also says what a fetcher would, to show that the viewer lives.
 func (d *desk) tick() {
 	d.Carry(d.carries)
+	if d.self == d.sluggish {
+		d.Carry(mesh.Mbps / 2)
+	}
 	if d.Tick(d.now, d.viewer); d.now%time.Second == 0 {
 		for _, q := range d.parents.All() {
 			d.Send(q.Addr(), mesh.Frame{Head: (&wire.Request{}).Append(nil)})
@@ -211,4 +215,14 @@ func TestMatesPartOnceTheWayBetweenThemHasProvedSlow(t *testing.T) {
 	if f.run(2 * time.Second); f.desks[bob].Has(ann) {
 		t.Error("they are still mates, since they ask little of each other")
 	}
+}
+
+func TestAFollowerWhoseComputerIsBusyKeepsItsMates(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.arrive(ann, 0, label, site.Viewer{})
+	f.sluggish = cat
+	f.arrive(bob, ann, label, site.Viewer{})
+	f.arrive(cat, ann, label, site.Viewer{})
+	f.run(5 * time.Second)
+	f.wantImporters("where one is slow to send", ann)
 }
