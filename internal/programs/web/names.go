@@ -10,9 +10,12 @@ import (
 	"strings"
 )
 
+// firstVisit is a script that does not wait for the player's.
+const firstVisit = "built/layermesh-visit.js"
+
 // renamed lists the files that are named by their content, so that no cache can give one release another's.
 // Each comes before those that refer to it. The bundler has already named whatever the script loads later.
-var renamed = []string{peer, loaderPeer, "built/timer-worker.js", LoaderScript, Script, "hint.js", "page.js", "page.css"}
+var renamed = []string{peer, loaderPeer, "built/timer-worker.js", LoaderScript, Script, firstVisit, "hint.js", "page.js", "page.css"}
 
 // contentName matches a name that is never used for other bytes.
 var contentName = regexp.MustCompile(`-[0-9A-Z]{8,}\.\w+$`)

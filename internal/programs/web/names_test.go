@@ -15,7 +15,7 @@ func release(core string) site {
 	for name, text := range map[string]string{
 		peer: core, loaderPeer: core, LoaderScript: "./loader.bin ./timer-worker.js",
 		"built/timer-worker.js": "worker", Script: "./mesh.bin ./timer-worker.js?no-inline", "hint.js": "built/mesh.bin",
-		"page.js": Script, "page.css": "style", index: "hint.js page.js page.css " + Script,
+		firstVisit: "visit", "page.js": Script, "page.css": "style", index: "hint.js page.js page.css " + Script,
 	} {
 		s[name] = file{plain: []byte(text)}
 	}

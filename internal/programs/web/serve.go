@@ -32,6 +32,7 @@ func inlined(files site) file {
 	page := strings.NewReplacer(
 		`<script src="`+files.nameOf("hint.js")+`">`, "<script>"+text("hint.js"),
 		`<script type="module" src="`+files.nameOf("page.js")+`"></script>`, "",
+		`<script type="module" src="`+files.nameOf(firstVisit)+`"></script>`, "",
 		`<link rel="modulepreload" href="`+files.nameOf(Script)+`">`, `<base href="built/">`, // where the script looks for its files
 		"</body>", `<script type="module" async>`+text("page.js")+`</script><script type="module">`+text(Script)+"</script></body>",
 		`<link rel="stylesheet" href="`+files.nameOf("page.css")+`">`, "<style>"+text("page.css")+"</style>",

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"mime"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,13 +14,18 @@ import (
 	"testing"
 
 	"layermesh/internal/programs/explain"
+	"layermesh/internal/programs/web"
 )
 
 // openSlowly films a page whose peer's last bytes come only once they are released.
-func (b tab) openSlowly(o *origin) (release func()) {
-	module, released, files := must(os.ReadFile(filepath.Join(siteFolder, corePath))), make(chan struct{}), http.NewServeMux()
+func (b tab) openSlowly(o *origin) (release func()) { return b.openWithout(o, corePath) }
+
+// openWithout does that to any of its files.
+func (b tab) openWithout(o *origin, path string) (release func()) {
+	module, released, files := must(os.ReadFile(filepath.Join(siteFolder, path))), make(chan struct{}), http.NewServeMux()
 	files.Handle("/", http.FileServer(http.Dir(siteFolder)))
-	files.HandleFunc("/"+corePath, func(w http.ResponseWriter, r *http.Request) {
+	files.HandleFunc("/"+path, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", mime.TypeByExtension(filepath.Ext(path)))
 		w.Write(module[:len(module)-1000])
 		select {
 		case <-released:
@@ -112,4 +118,36 @@ func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
 	release()
 	b.watch(1)
 	b.until("early.bytes > 20e3")
+}
+
+// notingVisits counts the pipes that have brought a message, and notes whether the page has spoken on the first.
+const notingVisits = `{
+	window.visits = { heard: 0, first: false };
+	const note = (pipe) => {
+		pipe.addEventListener("message", () => {
+			const first = ++visits.heard === 1, { send } = pipe;
+			pipe.send = (data) => ((visits.first ||= first), send.call(pipe, data));
+		}, { once: true });
+		return pipe;
+	};
+	const { createDataChannel } = RTCPeerConnection.prototype;
+	RTCPeerConnection.prototype.createDataChannel = function (...args) {
+		return note(createDataChannel.apply(this, args));
+	};
+	window.WebSocket = new Proxy(WebSocket, { construct: (Socket, args) => note(new Socket(...args)) });
+}`
+
+func TestAVisitThatBeginsBeforeThePlayersScriptIsThePlayersOwn(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 60)
+	o.playClip()
+	o.awaitVideo(5)
+	b := newLoneTab(t)
+	b.before(notingVisits)
+	needs, _ := web.Needs(must(os.ReadFile(filepath.Join(siteFolder, "index.html"))))
+	release := b.openWithout(o, needs[1])
+	b.until("window.visits?.heard")
+	release()
+	b.until("visits.first")
+	b.watch(1)
 }

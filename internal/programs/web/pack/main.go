@@ -44,6 +44,9 @@ var products = []product{
 	{[]api.EntryPoint{{InputPath: "player/loader/index.js", OutputPath: "layermesh-loader"}}, "loader.bin", "loader"},
 }
 
+// firstVisit has no peer. It is bundled apart, so that it shares no file with the player, and comes in one flight.
+var firstVisit = product{entries: []api.EntryPoint{{InputPath: "player/first-visit.js", OutputPath: "layermesh-visit"}}}
+
 func main() {
 	// The glue must come from the same release as the compiler.
 	glue, err := os.ReadFile(filepath.Join(goTool("env", "GOROOT"), "lib", "wasm", "wasm_exec.js"))
@@ -61,6 +64,7 @@ func main() {
 	for i, p := range products {
 		check(p.bundle(string(glue), sizes[i]))
 	}
+	check(firstVisit.bundle("", 0))
 }
 
 // compile writes the module, and returns its size before packing.

@@ -3,7 +3,7 @@
 // The page knows none of the mesh's messages. It gives a tracker plain offers, and the tracker finds the parents and
 // brings back their answers: see network/transport/usher.go. The peer then takes over the pipes, and hears all that they have said.
 
-import { firstToAnswer, fromBase64, under } from "./link.js";
+import { firstToAnswer, fromBase64, socketOf } from "./link.js";
 import { CLOSED, Connection, CONTROL, DESCRIBED } from "./pipes.js";
 import { setTimeout } from "./timers.js";
 import { joined } from "./verify.js";
@@ -84,11 +84,11 @@ export class Handshakes {
     const { ice, open } = link;
     this.#ice = ice.join();
     this.#open = open;
-    this.#challenge = firstToAnswer(link, (tracker) => this.#call(under(tracker.replace(/^http/, "ws"), "/tracker"), link.direct[link.trackers.indexOf(tracker)] ?? ""));
+    this.#challenge = firstToAnswer(link, (tracker) => this.#call(socketOf(tracker), link.direct[link.trackers.indexOf(tracker)] ?? ""));
     this.#challenge.catch(() => {}); // the peer will try again
     // A place on a TURN server is too dear to take on a guess.
     if (ice.every((urls) => urls.startsWith("stun:"))) this.#dials = Array.from({ length: FIRST_DIALS }, () => this.#dial(ice));
-    setTimeout(() => this.close(), FRESH);
+    setTimeout(() => this.close(), this.#began + FRESH - performance.now());
   }
 
   /**
@@ -100,7 +100,7 @@ export class Handshakes {
     return new Promise((resolve, reject) => {
       if (this.#over) return;
       let heard = false;
-      const held = new Held((listener) => new Visit(url, direct, listener), (kind, message) => {
+      const held = new Held((listener) => this.#takeOver(direct, listener) ?? new Visit(url, direct, listener), (kind, message) => {
         if (kind === CLOSED && !heard && !this.#over) this.#refused.add(url);
         heard ||= message instanceof Uint8Array;
         const answer = readAnswer(message);
@@ -110,6 +110,23 @@ export class Handshakes {
       });
       this.#sockets.set(url, held);
     });
+  }
+
+  /**
+   * takeOver returns the visit that first-visit.js has begun, if that will do.
+   * @param {string} direct
+   * @param {PipeListener} listener
+   */
+  #takeOver(direct, listener) {
+    const first = globalThis.layermeshVisit;
+    globalThis.layermeshVisit = undefined;
+    if (first?.direct !== direct || performance.now() - first.began > FRESH) return void first?.visit.close();
+    this.#began = first.began;
+    queueMicrotask(() => {
+      for (const event of first.heard.splice(0)) listener(...event);
+      first.listener = listener;
+    });
+    return first.visit;
   }
 
   // A tracker takes a second call for that of a viewer with no UDP, which costs it far more to answer.

@@ -13,7 +13,7 @@ export const fromBase64 = (text) => Uint8Array.from(atob(text.replaceAll("-", "+
 /** @param {string[]} servers */
 function choose(servers) {
   const warm = [...document.querySelectorAll("link[rel=preconnect]")].map((link) => link.getAttribute("href"));
-  const found = servers.findIndex((server) => warm.includes(server));
+  const found = servers.findIndex((server) => warm.includes(server) || server === globalThis.layermeshVisit?.tracker);
   return found >= 0 ? found : Math.floor(Math.random() * servers.length);
 }
 
@@ -22,6 +22,9 @@ function choose(servers) {
  * @param {string} path
  */
 export const under = (server, path) => server.replace(/\/*(\?.*)?$/, path);
+
+/** @param {string} tracker */
+export const socketOf = (tracker) => under(tracker.replace(/^http/, "ws"), "/tracker");
 
 // skim returns nothing unless the link begins as a broadcaster's does, so that it cannot find another key than the peer will.
 /** @param {string} link */

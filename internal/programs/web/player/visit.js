@@ -1,40 +1,18 @@
 // The page's way to a tracker: a data channel straight to its UDP port, or else a WebSocket. It is the same as network/rtc/caller.go.
 // No local description is edited, which browsers are ceasing to allow. The tracker's answer is written here, from what the link says of it.
 
-import { fromBase64 } from "./link.js";
-import { CLOSED, Connection, CONTROL, DESCRIBED, hasHint, OPENED, Socket } from "./pipes.js";
-import { clearTimeout, now, setTimeout, sleep } from "./timers.js";
+import { ask, knock, KNOCKING, readDirect, time } from "./knock.js";
+import { CLOSED, Connection, CONTROL, hasHint, OPENED, Socket } from "./pipes.js";
+import { clearTimeout, setTimeout } from "./timers.js";
 
-// A door's answer is an address of one of these forms. With its port, that is a pass: see network/knock.
-const PASS = / (?:(24[0-7]\.[\d.]+)|100::(f[0-7]\w\w):(\w+)) (\d+) typ srflx/, QUOTE_BIT = 4, FIRST_PORT = 1024, TURN_UNIT = 50;
-// Times are in ms. An answer has KNOCKING to come, and each of a tracker's ports has HEAD_START over the next.
-const KNOCKING = 2000, HEAD_START = 150;
-// A socket is tried as well if a knock has had no answer in HEDGE, or a check in that and two of the knock's round trips. The channel then has OPENING.
+// Times are in ms. A socket is tried as well if a knock has had no answer in HEDGE, or a check in that and two of the knock's round trips. The channel then has OPENING.
 const HEDGE = 300, OPENING = 2500;
 // A quote is reserved only within FRESH, by checks that go on for BOOKING. A pass is shown from EARLY before its turn until LATE after.
 const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000;
 // No shorter wait than LEAST_GAIN is brought forward: see core/door/streams.go.
 const LEAST_GAIN = 3000;
 
-/**
- * @typedef {{ ip: string, port: number }} Port
- * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number, owner?: object }} Turn
- */
-
-const time = () => 1000 * now();
-
-/** @param {Iterable<number>} bytes */
-const hex = (bytes) => [...bytes].map((b) => b.toString(16).padStart(2, "0"));
-
-/** @param {string} direct as a link has it */
-function readDirect(direct) {
-  const bytes = fromBase64(direct), ports = [];
-  for (let at = 32; at < bytes.length; at += 3 + bytes[at]) {
-    const end = at + 1 + bytes[at], ip = bytes.subarray(at + 1, end);
-    ports.push({ ip: ip.length === 4 ? ip.join(".") : hex(ip).join("").replace(/.{4}\B/g, "$&:"), port: 256 * bytes[end] + bytes[end + 1], order: ip.length + Math.random() });
-  }
-  return { fingerprint: hex(bytes.subarray(0, 32)), ports: ports.sort((a, b) => a.order - b.order) };
-}
+/** @typedef {import("./knock.js").Turn} Turn */
 
 // Channel is a connection to a tracker. That is no neighbour, and says nothing of the page's route.
 class Channel extends Connection {
@@ -64,48 +42,18 @@ class Channel extends Connection {
   }
 }
 
-/**
- * knock asks a door as if it were a STUN server. It resolves to nothing if there is no answer.
- * @param {Port} door whose ip may be a name
- * @returns {Promise<Turn | undefined>}
- */
-function knock(door) {
-  return new Promise((resolve) => {
-    let began = 0;
-    const asking = new Channel([{ urls: `stun:${door.ip.includes(":") ? `[${door.ip}]` : door.ip}:${door.port}` }], "", (kind, sdp) => {
-      if (kind === CLOSED) resolve(undefined);
-      const [, ipv4, high, low, port] = (kind === DESCRIBED && `${sdp}`.match(PASS)) || [];
-      began ||= time();
-      if (!port) return;
-      const address = ipv4 ? hex(ipv4.split(".").map(Number)).join("") : high + low.padStart(4, "0"), told = time();
-      const pass = address + Number(port).toString(16).padStart(4, "0"), reserved = !(Number(pass[1]) & QUOTE_BIT);
-      resolve({ door, pass, reserved, told, at: told + (Number(port) - FIRST_PORT) * TURN_UNIT, trip: told - began });
-      asking.drop();
-    });
-    setTimeout(() => asking.drop(), KNOCKING);
-  });
-}
-
 // Whether the last knock went unanswered, and the socket did not.
 let noUDP = false;
 
-/**
- * ask knocks at a tracker's ports in turn. Those of IPv4 come first, since its packets are shorter.
- * @param {string} direct
- */
-async function ask(direct) {
-  let answered = false;
-  const turn = await Promise.any(readDirect(direct).ports.map(async (door, i) => {
-    if (i > 0) await sleep(i * HEAD_START);
-    return (answered ? undefined : await knock(door)) ?? Promise.reject();
-  })).catch(() => undefined);
-  answered = true;
+/** @param {string} direct */
+async function enquire(direct) {
+  const turn = await ask(direct);
   noUDP &&= !turn;
   return turn;
 }
 
 /** @type {(Turn & { direct: string })[]} Those that the page's players have been told. Two may be in one queue. */
-let turns = [];
+export const turns = globalThis.layermeshVisit?.turns ?? [];
 
 /**
  * recall removes one that will do.
@@ -114,7 +62,7 @@ let turns = [];
  */
 function recall(direct, suits) {
   const found = turns.find((turn) => turn.direct === direct && suits(turn));
-  turns = turns.filter((turn) => turn !== found && time() < (turn.reserved ? turn.at + LATE : turn.told + FRESH));
+  turns.splice(0, Infinity, ...turns.filter((turn) => turn !== found && time() < (turn.reserved ? turn.at + LATE : turn.told + FRESH)));
   return found;
 }
 
@@ -149,10 +97,10 @@ export async function reserve(url, direct, owner) {
     return turn?.reserved ? turn.at - turn.told : -1;
   }
   /** @type {Turn | undefined} */
-  let turn = recall(direct, ({ reserved, told }) => !reserved && time() < told + FRESH) ?? (await ask(direct));
+  let turn = recall(direct, ({ reserved, told }) => !reserved && time() < told + FRESH) ?? (await enquire(direct));
   if (!turn) return -1;
   if (!turn.reserved && turn.at > turn.told && await book(direct, turn)) {
-    const again = await ask(direct);
+    const again = await enquire(direct);
     if (again && again.at < turn.at) turn = again;
   }
   turns.push({ ...turn, direct, owner, reserved: true });
@@ -197,7 +145,7 @@ export class Visit {
    */
   async #call(direct, owner) {
     const held = recall(direct, (turn) => turn.owner === owner && turn.reserved && time() >= turn.at - EARLY && time() < turn.at + LATE);
-    const asking = held ?? ask(direct), channel = this.#enter((listener) => new Channel([], "", listener));
+    const asking = held ?? enquire(direct), channel = this.#enter((listener) => new Channel([], "", listener));
     // A busy page may take long to make its first connection, and the knock has not left until then.
     if (noUDP && !held) this.#trySocket();
     else channel.steps.then(() => this.#channel || this.#hedge(HEDGE));

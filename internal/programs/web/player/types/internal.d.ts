@@ -103,6 +103,12 @@ declare module "go:wasm_exec" {
 // ../../static/hint.js may leave this.
 declare var layermeshHint: { socket: WebSocket; heard: unknown[] } | undefined;
 
+// And ../first-visit.js this.
+declare var layermeshVisit: undefined | {
+  tracker: string; direct: string; began: number; visit: import("../visit.js").Visit; heard: Parameters<PipeListener>[]; listener: PipeListener;
+  turns: (import("../knock.js").Turn & { direct: string })[];
+};
+
 // A site may have loaded hls.js.
 declare var Hls: undefined | {
   isSupported(): boolean;
