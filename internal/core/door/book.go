@@ -53,9 +53,10 @@ type lane struct {
 // book holds the turns that have been given out.
 type book struct {
 	light, heavy lane
-	late         lane    // turns that were put off
-	favoured     lane    // and those that were brought forward
-	missed       float64 // the part of recent turns that nobody kept
+	late         lane          // turns that were put off
+	favoured     lane          // and those that were brought forward
+	slack        time.Duration // the gaps that have been left for that, since the queue was last on time
+	missed       float64       // the part of recent turns that nobody kept
 }
 
 // add gives a source the first free turn from some time on, where a visit takes each.
@@ -89,11 +90,18 @@ func (b *book) hasRoom(now, at mesh.Time, s *source, each time.Duration) bool {
 	return at <= now+LongestWait && len(s.turns) <= max(int(heavyHold/(2*each)), fewTurns) && b.len() < mostKept
 }
 
-// delay makes the queue run later. Those whose turns come meanwhile are given new ones, in the late lane, until it has caught up.
-func (b *book) delay(now mesh.Time, by time.Duration) {
-	b.late.next = max(b.late.next, now) + by
-	b.light.next += by
+// putOff gives a source a turn in the late lane, from some time on. So will those be given whose turns come meanwhile,
+// until the queue has caught up. A gap is left at its end for that. These turns are loosely spaced, and any who are on time fill in.
+func (b *book) putOff(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {
+	from = max(now, from)
+	at := b.late.give(max(from, b.late.next), each+each/looseDivisor, key, s)
+	if more := (at-from)*looseDivisor/(looseDivisor+1) - b.slack; more > 0 {
+		b.leaveGap(more)
+	}
+	return at
 }
+
+func (b *book) leaveGap(gap time.Duration) { b.light.next, b.slack = b.light.next+gap, b.slack+gap }
 
 func (b *book) len() int {
 	return len(b.light.turns) + len(b.heavy.turns) + len(b.late.turns) + len(b.favoured.turns)
@@ -119,6 +127,9 @@ func (b *book) keep(now mesh.Time, s *source) bool {
 // past removes the turns that it is too late to keep, and yields each, kept or not.
 func (b *book) past(now mesh.Time) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
+		if len(b.late.turns)+len(b.favoured.turns) == 0 {
+			b.slack = 0
+		}
 		for _, q := range [...]*queue{&b.light.turns, &b.heavy.turns, &b.late.turns, &b.favoured.turns} {
 			for q.due(now-latest) && yield(q.pop()) {
 			}

@@ -49,8 +49,9 @@ func (c *cpu) begin(now mesh.Time, waited, cost time.Duration) {
 	c.last, c.work, c.time = now, c.work+cost.Seconds(), c.time+took.Seconds()
 }
 
-// review renews the estimate after a span of time, which keeps a part of the sums.
-func (c *cpu) review(span time.Duration, keep float64, uploadToSpare bool) {
+// review renews the estimate after a span of time. A long one may have been a freeze, and what comes just after that is no measure by itself.
+func (c *cpu) review(span time.Duration, uploadToSpare bool) {
+	keep := math.Exp(-float64(min(span, 2*reviewEvery)) / float64(memory))
 	if c.held > span/2 && uploadToSpare {
 		c.cores, c.well = sureCPU*c.work/c.time, 0
 	} else if c.well += span; c.well < lastingShortage {

@@ -21,8 +21,10 @@ const (
 	BriskPatience = 200 * time.Millisecond
 	// While others hold turns, a caller with none walks in only if it would wait under gap. It takes the place of one who did not come.
 	gap = 50 * time.Millisecond
-	// If callers are kept waiting inside for over mostBehind, too many turns were booked. The queue then runs late, in its order.
+	// If more turns have come than would take mostBehind, as after a stall, the queue runs late, in its order. One who has been
+	// put off once is not again, short of mostInside. Any longer, and it would give up on a visit that had been paid for.
 	mostBehind = 1250 * time.Millisecond
+	mostInside = 2 * time.Second
 
 	// A source that has made over household calls within callMemory is many viewers, or a flood. It has half the patience.
 	household  = 8
@@ -63,6 +65,7 @@ type Config struct {
 
 // Door is the state of one. Times must never decrease.
 type Door struct {
+	opened   mesh.Time
 	patience time.Duration
 	pace     pace
 	book     book
@@ -72,7 +75,6 @@ type Door struct {
 	calls    queue // within callMemory
 
 	busy       mesh.Time // until when the visits that have begun will take
-	delayed    mesh.Time // until when the queue's last delay has yet to tell
 	telling    mesh.Time // until when the share for telling is spoken for
 	explaining mesh.Time // and the one for explaining
 	counts     Counts
@@ -85,6 +87,8 @@ type source struct {
 	returns int       // 1 if it has kept or missed a turn among those, and may call again
 	putOff  int       // of those, the calls that had a turn
 	late    int       // turns that it holds in place of others
+	direct  bool      // it has returned a stamp, so it has UDP
+	spurned bool      // a socket of its own has been refused for that
 	repeats int       // answers that it may yet be given again
 	refused mesh.Time // when the first of a run of those that it has not asked for was
 	sooner  mesh.Time // until when it is told its first turn and not its last, since that was brought forward
@@ -104,51 +108,76 @@ type Counts struct {
 
 // New returns a door with nobody waiting.
 func New(now mesh.Time, cfg Config) *Door {
-	return &Door{patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, delayed: now, telling: now - tellBurst, explaining: now - tellBurst}
+	return &Door{opened: now, patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, telling: now - tellBurst, explaining: now - tellBurst}
 }
 
 // Call judges one from a source that has proved its address.
 func (d *Door) Call(now mesh.Time, from mesh.Source) Verdict {
 	d.forget(now)
 	s := d.note(now, from)
-	if !d.letIn(now, s, d.patienceFor(now, s)) {
-		return d.refuse(now, s)
+	if s.direct && s.calls <= household && d.Crowded(now) && d.spurns(now, s) {
+		return Refuse
 	}
-	return Enter
+	asks := s.unasked
+	if d.letIn(now, s, d.patienceFor(now, s)) {
+		return Enter
+	}
+	s.unasked = asks // this refusal earns one, whether or not it was put off
+	return d.refuse(now, s)
 }
 
-// letIn does so if the source's turn has come, or if it would wait inside for less than some time.
+// spurns reports whether to refuse the socket of a source that has UDP. Its viewer tries one if its data channel is slow to open.
+// After a stall thousands do, and each would take the place of three. So the first is put off, and any that already has been is refused.
+func (d *Door) spurns(now mesh.Time, s *source) bool {
+	switch {
+	case s.putOff > 0:
+	case s.spurned || !d.hasTurn(now, s):
+		return false
+	default:
+		s.spurned = true
+		d.putOff(s)
+	}
+	d.pace.refusals++
+	d.counts.Refused++
+	return true
+}
+
+// putOff has a source that has used up its turn [Door.Ask] for one in the late lane.
+func (d *Door) putOff(s *source) {
+	s.putOff, s.unasked, s.returns, s.repeats = s.putOff+1, s.unasked+1, 0, mostRepeats
+}
+
+// letIn does so if the source would wait inside for less than some time, or if its turn has come and is not put off.
 func (d *Door) letIn(now mesh.Time, s *source, patience time.Duration) bool {
-	if !d.honours(now, s) && (now < d.book.late.next || d.busy-now >= patience) {
+	wasLate, inside := s.late > 0 || s.mayReturn(0), d.busy-now
+	switch turn := d.hasTurn(now, s); {
+	case !turn && inside >= patience:
+		return false
+	case turn && inside > mostInside, turn && !wasLate && (inside >= mostBehind || inside >= earliest && d.book.late.next > now+earliest):
+		d.putOff(s)
 		return false
 	}
-	d.busy = min(max(d.busy, now), now+mostBehind) + d.pace.each()
+	d.busy = max(d.busy, now) + d.pace.each()
 	d.counts.Entered++
 	return true
 }
 
-// honours uses up a source's turn, if that has come, and reports whether the turn stands. While the queue is running late, each is put off once.
-// With a turn goes one more call soon after, in case the visit is cut short.
-func (d *Door) honours(now mesh.Time, s *source) bool {
+// hasTurn uses up a source's turn, if that has come. With a turn goes one more call soon after, in case the visit is cut short.
+func (d *Door) hasTurn(now mesh.Time, s *source) bool {
 	if !d.book.keep(now, s) {
 		again := s.mayReturn(0)
 		s.returns = 0
 		return again
 	}
 	d.counts.Kept++
-	if s.late == 0 && d.book.late.next > now+earliest {
-		s.putOff++
-		return false
-	}
-	s.late = max(s.late-1, 0)
-	s.returns = 1
+	s.late, s.returns = max(s.late-1, 0), 1
 	return true
 }
 
 func (d *Door) patienceFor(now mesh.Time, s *source) time.Duration {
 	heavy := s.calls > household
 	switch {
-	case d.Crowded(now), heavy && d.book.heavy.next > now+d.patience:
+	case d.Crowded(now), now < d.book.late.next, heavy && d.book.heavy.next > now+d.patience:
 		return gap
 	case heavy:
 		return d.patience / 2
@@ -215,13 +244,18 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 	if s.putOff > 0 {
 		s.putOff--
 		s.late++
-		return d.book.late.give(max(now, d.book.late.next), d.pace.each(), from, s)
+		return d.book.putOff(now, d.busy-UsualPatience, from, s, d.pace.lateTurn())
 	}
 	return d.book.add(now, d.firstFree(now), from, s, d.spacing(now))
 }
 
 // spacing returns the time from one turn to the next, at the end of the queue.
-func (d *Door) spacing(now mesh.Time) time.Duration { return d.pace.booking(d.Wait(now)) }
+func (d *Door) spacing(now mesh.Time) time.Duration {
+	if now < d.book.late.next {
+		return min(d.pace.booking(d.Wait(now)), d.pace.lateTurn())
+	}
+	return d.pace.booking(d.Wait(now))
+}
 
 // firstFree returns the earliest that a turn can be, if none is booked.
 func (d *Door) firstFree(now mesh.Time) mesh.Time { return max(now, d.busy, d.book.late.next) }
@@ -274,17 +308,18 @@ func (d *Door) SetUpload(now mesh.Time, upload float64) {
 func (d *Door) Spent(bytes int) { d.pace.spent += float64(bytes) }
 
 // Began takes a visit as it begins, and how long it was kept waiting inside. If that is longer
-// than the door meant, its host is short of something, such as CPU, and the queue is made to run late.
+// than the door meant, its host is short of something, such as CPU, and fewer are let in.
 func (d *Door) Began(now mesh.Time, waited time.Duration, way Way) {
 	d.pace.advance(now)
 	d.pace.begin(now, waited, way)
 	if waited > max(d.busy-now, 0)+UsualPatience/2 {
-		d.busy = now + min(waited, mostBehind)
+		d.busy = max(d.busy, now+min(waited, mostBehind))
 	}
-	if waited > mostBehind && now-waited >= d.delayed { // those who came before the last delay cannot show what it did
-		d.delayed = now + waited
-		d.book.delay(now, waited-UsualPatience/2)
-	}
+}
+
+// Behind takes how many visits are really waiting inside, and for how long the upload is overdrawn. Refusals may have taken all of it.
+func (d *Door) Behind(now mesh.Time, visits int, overdrawn time.Duration) {
+	d.busy = max(d.busy, now+min(overdrawn+time.Duration(visits)*d.pace.each(), mostInside+earliest))
 }
 
 // Work returns how long the host's cores need for a visit, as far as the door knows.

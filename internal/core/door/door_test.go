@@ -51,6 +51,7 @@ type street struct {
 	late    time.Duration // the most by which a caller came in after its first turn
 	misled  int           // callers who were refused at their turn
 
+	frozen   [2]mesh.Time             // between which its host stalls
 	streamOf func(mesh.Source) uint64 // if the door has several
 	admitted func(caller)
 }

@@ -41,6 +41,7 @@ const (
 	// The estimates are renewed every reviewEvery, and remember about memory.
 	reviewEvery = 250 * time.Millisecond
 	memory      = 2 * time.Second
+	longMemory  = 10 * time.Second
 	// With under fullUse of the upload taken, visits are not waiting for that.
 	fullUse = 0.8
 	// A turn cannot be brought forward, but it can be put off. So a shortage of CPU, which may pass, slows those beyond farAhead by mostSlowed at most.
@@ -56,6 +57,7 @@ type pace struct {
 	used     float64 // bytes a second that the port sends
 	other    float64 // and of those, beyond the cost of the visits
 	refusing float64 // and of those, for refusals, which other leaves out
+	settled  float64 // seconds of upload for a visit, over longMemory
 	usual    cost    // of recent visits
 	begun    int     // how many those are, up to mixMemory
 
@@ -67,7 +69,7 @@ type pace struct {
 }
 
 func newPace(now mesh.Time, cfg Config) pace {
-	return pace{cpu: newCPU(now, cfg.Cores), offered: cfg.Upload, upload: cfg.Upload, usual: costs[Socket], reviewed: now}
+	return pace{cpu: newCPU(now, cfg.Cores), settled: socketBytes / cfg.Upload, offered: cfg.Upload, upload: cfg.Upload, usual: costs[Socket], reviewed: now}
 }
 
 // begin counts a visit, which has waited inside for some time.
@@ -91,7 +93,8 @@ func (p *pace) advance(now mesh.Time) {
 	p.refusing += weight * (p.lasting(p.refusals*refusalBytes/span.Seconds()) - p.refusing)
 	p.other += weight * ((p.spent-p.visits-p.refusals*refusalBytes)/span.Seconds() - p.other)
 	p.used += weight * (p.spent/span.Seconds() - p.used)
-	p.cpu.review(span, 1-weight, max(p.used, p.spent/span.Seconds()) < fullUse*p.offered)
+	p.settled += (1 - math.Exp(-float64(min(span, 2*reviewEvery))/float64(longMemory))) * (p.byUpload().Seconds() - p.settled)
+	p.cpu.review(span, max(p.used, p.spent/span.Seconds()) < fullUse*p.offered)
 	p.reviewed, p.spent, p.visits, p.refusals = now, 0, 0, 0
 }
 
@@ -112,6 +115,11 @@ func (p *pace) booking(ahead time.Duration) time.Duration {
 		return min(p.each(), mostSlowed*max(p.byUpload(), time.Duration(float64(p.usual.cpu)/p.cpu.most)))
 	}
 	return p.each()
+}
+
+// lateTurn is each for a queue that is running late. A stall's refusals and backlog take much of the upload just then, but will be over by its turns.
+func (p *pace) lateTurn() time.Duration {
+	return max(min(p.byUpload(), time.Duration(p.settled*float64(time.Second))), p.cpu.span(p.usual.cpu))
 }
 
 func (p *pace) byUpload() time.Duration {

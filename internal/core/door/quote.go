@@ -20,6 +20,8 @@ const (
 	mostHeld  = 2 * time.Second
 	// An old quote is good for a turn no more than mostStale before the queue's end.
 	mostStale = 5 * time.Second
+	// A queue that is inherited is taken to have grown no more than mostGrowth times as fast as it was served.
+	mostGrowth = 5
 )
 
 // quotes is what a door remembers of those that it has given. Forged knocks can make neither figure grow for long.
@@ -27,6 +29,8 @@ type quotes struct {
 	held    time.Duration // of the queue, by those who have yet to reserve
 	at      mesh.Time     // when that was so
 	invited mesh.Time     // until when the visits will take of those who were asked to walk in past a queue
+
+	firstGiven, firstTurn mesh.Time // of the first that was inherited
 }
 
 // Quote returns how long a source, which need not have proved its address, would have to wait. With no wait, it may [Door.Come] at once.
@@ -50,10 +54,8 @@ func (d *Door) Quote(now mesh.Time, from mesh.Source) time.Duration {
 func (d *Door) invites(now mesh.Time, s *source) bool {
 	patience := d.patienceFor(now, s)
 	switch {
-	case s.mayReturn(1):
+	case s.mayReturn(1), s.calls < household && len(s.turns) > 0 && s.turns[0] <= now: // it may have called in vain
 		return true
-	case now < d.book.late.next:
-		return false
 	case patience > gap:
 		return d.busy-now < patience/2
 	case max(d.busy, d.quotes.invited)-now >= gap:
@@ -67,6 +69,7 @@ func (d *Door) invites(now mesh.Time, s *source) bool {
 func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	d.forget(now)
 	s := d.note(now, from)
+	s.direct = true
 	each := d.spacing(now)
 	l, free, step := d.book.place(now, d.firstFree(now), s, each)
 	if !d.book.hasRoom(now, free, s, each) {
@@ -78,16 +81,47 @@ func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	l.next = free + step
 }
 
+// Inherit comes before [Door.Come], for a source whose turn is now, by a quote that was given at some time. If that was before
+// this door opened, its host has restarted. The turn stands, and so will those of all who were quoted later, whom newcomers must follow.
+func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
+	if given >= d.opened {
+		return
+	}
+	d.forget(now)
+	s := d.note(now, from)
+	if s.calls > household || len(s.turns) > 0 {
+		return
+	}
+	s.returns = 1
+	q := &d.quotes
+	if q.firstGiven == 0 {
+		q.firstGiven, q.firstTurn = given, turn
+	}
+	// The old queue grew at least as fast as time went by, and by as much more as these turns are further apart than their quotes.
+	growth := 1.0
+	if turn-q.firstTurn > mostHeld && given > q.firstGiven {
+		growth = min(max(float64(turn-q.firstTurn-mostHeld/2)/float64(given-q.firstGiven), 1), mostGrowth)
+	}
+	if turn-given > d.patience {
+		d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given)), LongestWait))
+	}
+}
+
 // Come is [Door.Call] for one that has been quoted this time. It reports whether the visit may begin.
+// If its turn has been put off, it may [Door.Ask] for the new one.
 func (d *Door) Come(now mesh.Time, from mesh.Source) bool {
 	d.forget(now)
 	s := d.note(now, from)
 	patience := mostBehind
+	s.direct = true
 	if s.calls > household { // one stamp serves any number of calls
 		patience = d.patienceFor(now, s)
+	} else if now < d.book.late.next {
+		patience = earliest
 	}
 	if !d.letIn(now, s, patience) {
 		d.counts.Refused++
+		s.repeats = mostRepeats // in a stampede, the turn that was booked may be later than the one that was quoted
 		return false
 	}
 	return true

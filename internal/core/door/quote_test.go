@@ -21,6 +21,8 @@ func (st *street) runDirect() {
 		c := heap.Pop(&st.agenda).(caller)
 		st.free = max(st.free, c.at)
 		switch {
+		case c.at >= st.frozen[0] && c.at < st.frozen[1]:
+			c.at, c.came = st.frozen[1]+(c.at-st.frozen[0])/100, st.frozen[1]
 		case c.inside:
 			st.Began(c.at, c.at-c.came, Direct)
 			st.Spent(directBytes - quoteBytes)
@@ -58,19 +60,17 @@ func (st *street) runDirect() {
 	}
 }
 
-// turnAway has one that is refused at its turn try a socket, and then ask for another turn, as a viewer does.
+// turnAway has one that is refused at its turn knock again, as a viewer does.
 func (st *street) turnAway(c *caller) {
 	st.misled++
 	c.refused++
-	if st.Call(c.at, c.source) == Enter {
-		c.inside, c.came, c.at = true, c.at, st.free
-		st.free += socketBytes * s / upload
-		st.Spent(socketBytes - directBytes)
-		return
+	st.Spent(quoteBytes)
+	st.free += quoteBytes * s / upload
+	wait, booked := st.Ask(c.at, c.source)
+	if !booked {
+		wait = st.Quote(c.at, c.source)
+		st.Reserve(c.at, c.source, c.at+wait)
 	}
-	st.Spent(refusalBytes)
-	st.free += refusalBytes * s / upload
-	wait, _ := st.Ask(c.at, c.source)
 	c.at += wait + roundTrip
 }
 
@@ -146,5 +146,56 @@ func TestAViewerThatStallsAtItsTurnDoesNotQueueAgain(t *testing.T) {
 		if d.Quote(back, viewer) == 0 || d.Quote(back, stranger) == 0 {
 			t.Errorf("after one that stalled %s, another passed the queue", name)
 		}
+	}
+}
+
+func TestAfterAStallNobodyWaitsLongInsideAndEachIsPutOffOnce(t *testing.T) {
+	const stalled, thawed = 10 * s, 14 * s
+	st, inside, late, refused := newStreet(Config{}), time.Duration(0), time.Duration(0), 0
+	st.frozen = [2]mesh.Time{stalled, thawed}
+	st.admitted = func(c caller) {
+		if inside = max(inside, c.at-c.came); c.told < thawed {
+			late, refused = max(late, c.at-c.told), max(refused, c.refused)
+		}
+	}
+	st.send(0, 30*s, 2*directCapacity, apart)
+	st.runDirect()
+	if least, _ := st.rates(int(thawed/s), 50); least < 0.75*directCapacity || inside > mostInside+s/2 || refused > 1 {
+		t.Errorf("it let in %.0f of %.0f a second, kept one inside for %v, and put one off %d times", least, directCapacity, inside, refused)
+	}
+	if late > 2*(thawed-stalled) {
+		t.Errorf("one came in %v after its turn", late)
+	}
+}
+
+func TestInACrowdTheFirstSocketOfAViewerWithUDPIsPutOff(t *testing.T) {
+	d := New(0, Config{Upload: upload, Patience: UsualPatience})
+	for i := range mesh.Source(5000) {
+		d.Reserve(0, i, d.Wait(0))
+	}
+	if d.Call(0, 1) != Refuse || d.Call(0, 1) != Refuse {
+		t.Fatal("it took the place of three")
+	}
+	wait, ok := d.Ask(0, 1)
+	if !ok || wait > s || !d.Come(wait, 1) || d.Call(wait+3*s, 1) != Enter {
+		t.Errorf("behind a firewall that passes only checks, it is not let in after %v", wait)
+	}
+}
+
+func TestANewDoorKeepsTheTurnsOfTheOldAndPutsNewcomersBehindThem(t *testing.T) {
+	const opened, growth = 100 * s, 2 // each was quoted a wait as long as the rush had lasted, which began at 40 s
+	d := New(opened, Config{Upload: upload, Patience: UsualPatience})
+	for now, from := opened, mesh.Source(0); now < opened+10*s; now, from = now+s/100, from+1 {
+		d.busy = now + mostBehind // so that nobody could walk in
+		if d.Inherit(now, from, 40*s+(now-40*s)/growth, now); !d.Come(now, from) {
+			t.Fatalf("a turn at %v is void", now)
+		}
+	}
+	if end := opened + 10*s + d.Wait(opened+10*s); end < 150*s || end > 160*s {
+		t.Errorf("the old queue ends at 160 s, and newcomers are told %v", end)
+	}
+	d.busy = opened + 10*s + mostBehind
+	if d.Inherit(opened+10*s, 9999, opened, opened+10*s); d.Come(opened+10*s, 9999) {
+		t.Error("a quote of its own, never reserved, is a turn")
 	}
 }

@@ -38,7 +38,7 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 	d.counts.Booked++
 	d.book.favoured.give(at, 0, from, s)
 	d.book.favoured.order()
-	d.book.light.next += each
+	d.book.leaveGap(each)
 	if d.book.late.next > now { // those who have been put off will not be again, so their turns must leave room too
 		d.book.late.next += each
 	}

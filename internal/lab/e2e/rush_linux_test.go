@@ -76,14 +76,14 @@ type progress struct {
 type crowds []*rig.Process
 
 // startCrowds returns as they begin.
-func startCrowds(t *testing.T, link, ticketKey string) (all crowds) {
+func startCrowds(t *testing.T, link, ticketKey string, length, every time.Duration) (all crowds) {
 	const mostEach, addressesEach = 1000, 100_000
 	program := stranger()
 	n, cue := (*offered+mostEach-1)/mostEach, time.Now().Add(8*time.Second).UnixMilli() // by when their understudies have a picture
 	for i := range n {
 		rate := (*offered + i) / n
 		all = append(all, start(t, nil, "setsid", program, "-insistent", "-understudy", fmt.Sprint("-rate=", rate), fmt.Sprint("-first=", i*addressesEach),
-			fmt.Sprint("-for=", *rush), "-stay=1h", fmt.Sprint("-at=", cue), "-ticket-key="+ticketKey, "crowd", link))
+			fmt.Sprint("-for=", length), fmt.Sprint("-totals-every=", every), "-stay=1h", fmt.Sprint("-at=", cue), "-ticket-key="+ticketKey, "crowd", link))
 	}
 	all.next(t)
 	return all
@@ -103,11 +103,8 @@ func (all crowds) next(t *testing.T) (sum progress) {
 	return sum
 }
 
-// Known issue frozen-rush (arrivals): When the whole virtual machine that ran `make rush` stalled for seconds at a time,
-// admissions fell to nothing, and viewers tried WebSockets too. It is not known how soon an origin recovers. See
-// journal/what-a-host-and-a-mesh-can-take.md#a-host-that-is-short-of-cpu.
-
-func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
+// prepareForARush returns an origin on its line, which has yet to start.
+func prepareForARush(t *testing.T) *siege {
 	makeRoomForACrowd(t)
 	ladder := slices.Clone(fullLadder)
 	for i := range ladder {
@@ -121,6 +118,11 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 		starve(t, s)
 	}
 	holdTo(t, s.public, *lineMbps)
+	return s
+}
+
+func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
+	s := prepareForARush(t)
 	count, countVisits := meter(t, s.public), toCrowd(t, s.public)
 	ticketKey := s.sellTickets(t)
 	s.start()
@@ -132,7 +134,7 @@ func TestARushIsLetInAtTheLinesFullRate(t *testing.T) {
 	if *sockets {
 		link, _, _ = strings.Cut(link, "&direct=")
 	}
-	crowds := startCrowds(t, link, ticketKey)
+	crowds := startCrowds(t, link, ticketKey, *rush, totalsEvery)
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { s.watchTheOrigin(t, ctx) })

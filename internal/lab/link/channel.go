@@ -132,6 +132,13 @@ func (t *trackerServer) quote(from mesh.Addr) time.Duration {
 // reserve books a turn, or if that is 0, quotes one first. A real viewer knows its turn without being told again.
 func (t *trackerServer) reserve(from mesh.Addr, turn mesh.Time) {
 	now := t.link.now
+	if turn == 0 && t.door != nil {
+		if wait, putOff := t.door.Ask(now, mesh.Source(from)); putOff {
+			t.sctp.overhead(now, Introductions, 1, quoteBytes)
+			t.tell(from, yourTurn, wait)
+			return
+		}
+	}
 	if turn == 0 {
 		turn = now + t.quote(from)
 	}

@@ -56,10 +56,18 @@ func (g *Gate) Favour(ip netip.Addr, quoted time.Duration, stream uint64) bool {
 	return g.door.Favour(node.Now(), fair.SourceOf(ip), quoted, stream)
 }
 
-// Come is [door.Door.Come].
-func (g *Gate) Come(ip netip.Addr) bool {
+// Inherit is [door.Door.Inherit], likewise.
+func (g *Gate) Inherit(ip netip.Addr, given, turn time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.door.Inherit(node.Now(), fair.SourceOf(ip), given, turn)
+}
+
+// Come is [door.Door.Come], for one that would have so many ahead of it.
+func (g *Gate) Come(ip netip.Addr, ahead int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.door.Behind(node.Now(), ahead, max(g.overdrawn(), 0))
 	return g.door.Come(node.Now(), fair.SourceOf(ip))
 }
 
@@ -83,8 +91,7 @@ func (g *Gate) Begin(came time.Duration, bytes int) {
 func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.pay(0)
-	wait := time.Duration(-g.tokens / g.limits.Upload * float64(time.Second))
+	wait := g.overdrawn()
 	if !g.lanes.reserved.busy() {
 		wait -= directLead
 	}
@@ -95,6 +102,12 @@ func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 		g.door.Began(now, now-came, door.Direct)
 	}
 	return wait
+}
+
+// overdrawn returns for how long the upload will be. It needs mu.
+func (g *Gate) overdrawn() time.Duration {
+	g.pay(0)
+	return time.Duration(-g.tokens / g.limits.Upload * float64(time.Second))
 }
 
 // Sent takes bytes that have left by UDP, of which some were paid for by [Gate.Begin]. A rush calls it for 40,000 packets a second, so it takes no lock.

@@ -67,6 +67,10 @@ func (g *Gate) reset(c *conn) {
 	c.Conn.Close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	// The kernel goes on taking calls through a stall. To pay for their handshakes now would leave the line idle for as long again.
+	if g.pay(0); node.Now() < g.thawed+leastStall {
+		c.paid, c.sent = u.sent, u.sent
+	}
 	c.forget(u)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pion/stun/v4"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/udp"
@@ -81,15 +82,22 @@ func TestAPassIsGoodOnlyForItsSourceAndItsTurn(t *testing.T) {
 	p := s.Issue(today, home, wait, false)
 	sooner := p
 	sooner[4]--
+	admits := func(now, back mesh.Time, from mesh.Source, p Pass) bool {
+		_, ok := s.Admits(now, back, from, p)
+		return ok
+	}
+	if late := today + wait + LongestLife; !admits(late, late-Life/2, home, p) || admits(late, late-Life, home, p) {
+		t.Error("a host that was away at its turn is to honour it just after its return")
+	}
 	for after := time.Duration(0); after < 2*wait; after += tick {
 		now := today + after
-		if got, want := s.Admits(now, home, p), after >= wait-early && after < wait+Life; got != want {
+		if got, want := admits(now, today, home, p), after >= wait-early && after < wait+Life; got != want {
 			t.Fatalf("after %v, it admits: %v", after, got)
 		}
 		if at, ok := s.Turn(now, home, p); ok != (after < Life) || ok && at != today+wait {
 			t.Fatalf("after %v, it reserves %v: %v", after, at-today, ok)
 		}
-		if s.Admits(now, home+1, p) || s.Admits(now, home, sooner) {
+		if admits(now, today, home+1, p) || admits(now, today, home, sooner) {
 			t.Fatalf("after %v, a forgery is admitted", after)
 		}
 	}

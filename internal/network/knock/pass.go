@@ -24,6 +24,8 @@ const (
 	// A quote may be reserved for Life after it was given. A pass admits from early before its turn, until Life after.
 	Life  = 6 * time.Second
 	early = time.Second
+	// LongestLife is for how long after its turn a pass can be known at all.
+	LongestLife = 30 * time.Second
 )
 
 var be = binary.BigEndian
@@ -52,6 +54,13 @@ func NewStamper() *Stamper {
 	return s
 }
 
+// LastingStamper returns one that is the same whenever it is made from a secret, so that turns outlast a restart.
+func LastingStamper(secret []byte) *Stamper {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write([]byte("layermesh stamp"))
+	return &Stamper{[sha256.Size]byte(mac.Sum(nil))}
+}
+
 // Issue returns a source's pass.
 func (s *Stamper) Issue(now mesh.Time, to mesh.Source, wait time.Duration, booked bool) (p Pass) {
 	head := marker | uint32(now/tick)%(1<<tickBits)<<stampBits
@@ -72,10 +81,10 @@ func (s *Stamper) Turn(now mesh.Time, from mesh.Source, p Pass) (at mesh.Time, o
 	return given + p.Wait(), ok && now-given < Life
 }
 
-// Admits reports whether a pass was given to that source, and its turn is now.
-func (s *Stamper) Admits(now mesh.Time, from mesh.Source, p Pass) bool {
-	given, ok := s.given(now-p.Wait()+early, from, p)
-	return ok && now-given-p.Wait() < Life
+// Admits returns when a pass was given, if that was to this source, and its turn is now. A host that was away, and has been back since some time, allows for that.
+func (s *Stamper) Admits(now, back mesh.Time, from mesh.Source, p Pass) (given mesh.Time, ok bool) {
+	given, ok = s.given(now-p.Wait()+early, from, p)
+	return given, ok && now-max(given+p.Wait(), back) < Life
 }
 
 // given returns when a pass was, if it is genuine and that was shortly before some time.

@@ -106,7 +106,7 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 	}
 	defer ev.Closed()
 	fingerprint, _ := streamlink.OpenDirect(d)
-	r.hedge(knockHedge + 2*t.trip)
+	r.plan(knockHedge+2*t.trip, func() { c.knockAgain(r, d, v, t) })
 	go v.listen(func() { r.hedge(openHedge) })
 	check := checkFor(card{pass: t.Pass, desk: deskOf(fingerprint)})
 	v.ring(check, checkTries)
@@ -121,6 +121,24 @@ func (c *Caller) visit(r *race, d servers.Direct, t appointment) {
 		v.recheck(check, ended)
 	}
 	<-ended
+}
+
+// knockAgain finds out why a check has had no answer. If the door has put the visit off, a socket would only be refused too.
+func (c *Caller) knockAgain(r *race, d servers.Direct, v *call, shown appointment) {
+	shown.unheard = true
+	c.keep(d, shown)
+	t, ok := c.ask(d)
+	if ok || v.answered.Load() {
+		c.recall(d)
+	}
+	switch {
+	case v.answered.Load():
+	case ok && (t.Booked() || t.Wait() > turnEarly):
+		c.keep(d, t)
+		r.refuse()
+	default:
+		r.trySocket()
+	}
 }
 
 // open begins SCTP. The tracker's Challenge is known already, so the channel opens a round trip early, which makes up for the knock.

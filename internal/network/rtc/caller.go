@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A socket is tried as well if a knock has had no answer in knockHedge, or a check in that and two of the knock's round trips.
+	// A socket is tried as well if a knock has had no answer in knockHedge. A check has that and two of the knock's round trips, and the door is then asked again.
 	// The channel then has openHedge to open, which allows for a wait inside the door.
 	knockHedge = 300 * time.Millisecond
 	openHedge  = 2500 * time.Millisecond
@@ -54,9 +54,16 @@ type appointment struct {
 	told     mesh.Time
 	trip     time.Duration
 	reserved bool
+	unheard  bool // it was shown in its time, to a tracker that said nothing
 }
 
 func (t appointment) at() mesh.Time { return t.told + t.Wait() }
+
+// isDue reports whether its pass is to be shown now. A tracker that was restarting then will honour it later.
+func (t appointment) isDue() bool {
+	late := node.Now() - t.at()
+	return t.reserved && late >= -turnEarly && (late < turnLate || t.unheard && late < knock.LongestLife)
+}
 
 // ask knocks at a tracker's ports. Those of IPv4 come first, since its packets are shorter.
 func (c *Caller) ask(d servers.Direct) (appointment, bool) {
@@ -69,7 +76,7 @@ func (c *Caller) ask(d servers.Direct) (appointment, bool) {
 		c.noUDP.Store(false)
 	}
 	now := node.Now()
-	return appointment{reply, now, now - began, reply.Booked()}, ok
+	return appointment{Reply: reply, told: now, trip: now - began, reserved: reply.Booked()}, ok
 }
 
 func (c *Caller) keep(d servers.Direct, t appointment) {
@@ -94,6 +101,10 @@ func (c *Caller) recall(d servers.Direct) (t appointment, ok bool) {
 func (c *Caller) Reserve(d servers.Direct, told func(time.Duration)) {
 	go func() {
 		t, ok := c.recall(d)
+		if ok && t.unheard && t.isDue() { // it is shown again, at the next call
+			c.keep(d, t)
+			return
+		}
 		if !ok || node.Now() > t.told+quoteFresh {
 			t, ok = c.ask(d)
 		}
@@ -124,8 +135,7 @@ func (c *Caller) sooner(d servers.Direct, t appointment) appointment {
 func (c *Caller) Call(url string, d servers.Direct, ev transport.Events) transport.Pipe {
 	r := &race{ev: ev, socket: func(ev transport.Events) transport.Pipe { return c.Fallback(url, ev) }}
 	t, held := c.recall(d)
-	now := node.Now()
-	held = held && t.reserved && now >= t.at()-turnEarly && now < t.at()+turnLate
+	held = held && t.isDue()
 	if c.noUDP.Load() && !held {
 		r.hedge(0)
 	} else {

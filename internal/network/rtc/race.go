@@ -29,13 +29,16 @@ type runner struct {
 }
 
 // hedge has the socket tried after some time, in place of any other.
-func (r *race) hedge(after time.Duration) {
+func (r *race) hedge(after time.Duration) { r.plan(after, r.trySocket) }
+
+// plan is hedge, for anything that is to be done then.
+func (r *race) plan(after time.Duration, do func()) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.timer != nil {
 		r.timer.Stop()
 	}
-	r.timer = time.AfterFunc(after, r.trySocket)
+	r.timer = time.AfterFunc(after, do)
 }
 
 func (r *race) trySocket() {

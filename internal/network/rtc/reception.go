@@ -4,6 +4,7 @@ package rtc
 // docs/developers/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"hash/maphash"
@@ -33,6 +34,9 @@ const (
 	mostInboxes  = 6
 	mostBacklog  = 64
 	backlogPause = 2 * time.Millisecond
+	// Many packets that are found waiting, when none has been read for leastStall, are old. To read them all takes under staleRead.
+	leastStall = 750 * time.Millisecond
+	staleRead  = 250 * time.Millisecond
 	// Beyond what a visit usually takes, all visitors together may be sent talkShare of the upload, saved up for talkBurst.
 	talkShare = 0.5
 	talkBurst = time.Second
@@ -43,7 +47,8 @@ type Door interface {
 	Knock(ip netip.Addr) (wait time.Duration, booked, ok bool)
 	Reserve(ip netip.Addr, quoted mesh.Time)
 	Favour(ip netip.Addr, quoted mesh.Time, stream uint64) bool
-	Come(ip netip.Addr) bool
+	Inherit(ip netip.Addr, given, turn mesh.Time)
+	Come(ip netip.Addr, ahead int) bool
 	Answering(waited time.Duration)
 	Begin(came mesh.Time, bytes int)
 	Sent(bytes, paid int)
@@ -54,7 +59,7 @@ type Door interface {
 type Reception struct {
 	socket  *udp.Socket
 	door    Door
-	stamper *knock.Stamper
+	opened  mesh.Time
 	waiting chan *guest // for upload and CPU
 	closed  chan struct{}
 	inboxes []*inbox
@@ -65,8 +70,14 @@ type Reception struct {
 	knocks, calls census
 	seen          recent
 	behind        mesh.Time // since when the port has had packets waiting, or 0
+	read          mesh.Time // when it last was
+	thawed        mesh.Time // and when after a stall, if those have been waiting ever since, or 0
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// Passes are stamped by the desk with the least name, which is the same after a restart. Those of the one before it are still good.
+	stamper, former *knock.Stamper
+	stamping        *deskName
+
 	desks   map[deskName]*desk
 	guests  map[netip.AddrPort]*guest
 	pending fair.Table[*guest]
@@ -83,7 +94,7 @@ type desk struct {
 func newReception(socket *udp.Socket, door Door) *Reception {
 	seed := maphash.MakeSeed()
 	r := &Reception{
-		socket: socket, door: door, stamper: knock.NewStamper(), waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
+		socket: socket, door: door, opened: node.Now(), stamper: knock.NewStamper(), waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
 		knocks: census{seed: seed}, calls: census{seed: seed}, seen: recent{seed: seed},
 		desks: map[deskName]*desk{}, guests: map[netip.AddrPort]*guest{},
 	}
@@ -133,9 +144,20 @@ func (r *Reception) Host(tag uint64, secret []byte, board *transport.SignalServe
 			own++
 		}
 	}
-	if own < mostDesks {
-		r.desks[deskOf(sha256.Sum256(certificate.Certificate[0]))] = d
+	if own >= mostDesks {
+		return
 	}
+	name := deskOf(sha256.Sum256(certificate.Certificate[0]))
+	if r.desks[name] = d; r.stamping == nil || bytes.Compare(name[:], r.stamping[:]) < 0 {
+		r.stamper, r.former, r.stamping = knock.LastingStamper(secret), r.stamper, &name
+	}
+}
+
+// stampers returns the one that gives passes, and the one that did before, or nil.
+func (r *Reception) stampers() [2]*knock.Stamper {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return [...]*knock.Stamper{r.stamper, r.former}
 }
 
 // Dismiss undoes Host. Closing the tracker ends the visits that it has.
@@ -151,10 +173,17 @@ func (r *Reception) Dismiss(board *transport.SignalServer) {
 
 // hasRead follows each batch of packets.
 func (r *Reception) hasRead() {
-	if r.behind = r.came(); !r.socket.Backlogged() {
-		r.behind = 0
+	now := node.Now()
+	if now-r.read > leastStall {
+		r.thawed = now
+	}
+	if r.behind, r.read = r.came(), now; !r.socket.Backlogged() {
+		r.behind, r.thawed = 0, 0
 	}
 }
+
+// isStale reports whether the packet in hand has lain at the port through a stall. Its sender will repeat it, unless it has given up.
+func (r *Reception) isStale() bool { return r.thawed != 0 && node.Now()-r.thawed < staleRead }
 
 // came returns the earliest that the packet in hand may have reached the port.
 func (r *Reception) came() mesh.Time { return cmp.Or(r.behind, node.Now()) }
@@ -173,12 +202,14 @@ func (r *Reception) take(packet []byte, from udp.Path) bool {
 		return false
 	}
 	if knock.Is(request) {
-		r.knock(request, from)
+		if !r.isStale() {
+			r.knock(request, from)
+		}
 		return true
 	}
 	username, _ := request.Get(stun.AttrUsername)
 	c, ok := parseCard(username)
-	if ok {
+	if ok && !r.isStale() {
 		r.check(request, c, username, from)
 	}
 	return ok
@@ -209,7 +240,7 @@ func (r *Reception) answer(request *stun.Message, from udp.Path) {
 	now, ip := node.Now(), from.Far.Addr()
 	wait, booked, ok := r.door.Knock(ip)
 	if _, open := r.deskFor(deskName{}); ok && (open || booked) {
-		r.write(knock.Answer(request, ip, r.stamper.Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
+		r.write(knock.Answer(request, ip, r.stampers()[0].Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
 	}
 }
 
@@ -227,14 +258,14 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 		return
 	}
 	name := string(username)
-	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) { r.serve(request, c, name, from, turn) })
+	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) { r.serve(request, c, name, from, turn, now) })
 	if taken {
 		r.seen.add(source, username)
 	}
 }
 
-// serve takes a genuine card to the door. The turn is one that it reserves, or else when it came.
-func (r *Reception) serve(request *stun.Message, c card, username string, from udp.Path, turn mesh.Time) {
+// serve takes a genuine card to the door.
+func (r *Reception) serve(request *stun.Message, c card, username string, from udp.Path, turn, came mesh.Time) {
 	ip := from.Far.Addr()
 	d, _ := r.deskFor(c.desk)
 	switch {
@@ -242,8 +273,13 @@ func (r *Reception) serve(request *stun.Message, c card, username string, from u
 		r.acknowledge(request, from)
 	case c.reserves:
 		r.door.Reserve(ip, turn)
-	case d != nil && r.door.Come(ip):
-		r.admit(newGuest(r, d, from, username, turn), request)
+	case d != nil:
+		if given := turn - c.pass.Wait(); given < r.opened && c.pass.Wait() > 0 {
+			r.door.Inherit(ip, given, turn)
+		}
+		if r.door.Come(ip, len(r.waiting)) {
+			r.admit(newGuest(r, d, from, username, came), request)
+		}
 	}
 }
 
@@ -266,12 +302,19 @@ func (r *Reception) acknowledge(request *stun.Message, from udp.Path) {
 	}
 }
 
-// verify reports whether a card's pass is good for what it asks. For a reservation, it returns the turn.
+// verify reports whether a card's pass is good for what it asks. It returns the turn.
 func (r *Reception) verify(now mesh.Time, from mesh.Source, c card) (turn mesh.Time, ok bool) {
-	if c.reserves {
-		return r.stamper.Turn(now, from, c.pass)
+	for _, s := range r.stampers() {
+		switch {
+		case s == nil || ok:
+		case c.reserves:
+			turn, ok = s.Turn(now, from, c.pass)
+		default:
+			turn, ok = s.Admits(now, r.opened, from, c.pass)
+			turn += c.pass.Wait()
+		}
 	}
-	return now, r.stamper.Admits(now, from, c.pass)
+	return turn, ok
 }
 
 // admit answers a guest's first check, and has it wait for its handshake.
@@ -301,6 +344,11 @@ func (r *Reception) usher() {
 	for {
 		select {
 		case g := <-r.waiting:
+			if node.Now()-g.came > visitHandshake { // its visitor has given up
+				r.settle(g)
+				g.leave()
+				continue
+			}
 			if g.inbox.pending.Load() > mostBacklog {
 				time.Sleep(backlogPause)
 			}

@@ -314,6 +314,45 @@ func TestACrowdComesInByUDPWhenItWasTold(t *testing.T) {
 	})
 }
 
+func TestATurnOutlastsARestart(t *testing.T) {
+	for name, down := range map[string]time.Duration{"before it": 0, "that it falls in": 20 * time.Second} {
+		memnet.Run(t, name, func(t *testing.T) {
+			l, c, told := newLobby(t, "127.0.0.1:0", 50_000), callerAt(0), make(chan time.Duration)
+			fill := func(n int) {
+				for i := range n {
+					ip := netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})
+					wait, _ := l.gate.Queue()
+					l.gate.Reserve(ip, node.Now()+wait)
+					l.gate.Come(ip, 100) // so that nobody walks in
+				}
+			}
+			fill(80)
+			c.Reserve(l.direct(), func(wait time.Duration) { told <- wait })
+			wait, in := <-told, make(chan bool, 10)
+			old := l.direct()
+			l.reception.Close()
+			l.gate.Close()
+			time.AfterFunc(wait, func() {
+				for range 15 {
+					pipe := c.Call("", old, transport.Events{Opened: func() { in <- true }, Message: func(transport.Lane, []byte) {}, Closed: func() {}})
+					time.Sleep(2 * time.Second)
+					if pipe.Close(); len(in) > 0 {
+						return
+					}
+					c.Reserve(old, func(wait time.Duration) { t.Errorf("it is told to wait for another %v", wait) })
+					time.Sleep(time.Second / 10)
+				}
+			})
+			time.Sleep(time.Second + down)
+			l = newLobby(t, l.port.String(), 50_000)
+			fill(1000)
+			if time.Sleep(wait + 30*time.Second); len(in) == 0 || wait < 5*time.Second || wait > 15*time.Second {
+				t.Errorf("its turn was in %v, and it came in %d times", wait, len(in))
+			}
+		})
+	}
+}
+
 // exchange sends packets from an address, and returns the bytes that went and came, with their headers.
 func exchange(from string, to netip.AddrPort, packets ...[]byte) (sent, drawn int) {
 	conn := certain(host.ListenUDP(from))
@@ -389,7 +428,7 @@ func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
 		}
 		wait := func(caller *Caller) time.Duration {
 			for i := range 50 { // or it would walk in for one of the crowd who has not come
-				l.gate.Come(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}))
+				l.gate.Come(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), 0)
 			}
 			told := make(chan time.Duration)
 			caller.Reserve(l.direct(), func(wait time.Duration) { told <- wait })

@@ -26,8 +26,8 @@ func (o *origin) addNativeViewers(n int, flags ...string) {
 	}
 }
 
-// Known issue lone-arrival (arrivals): For a page that is hosted elsewhere, a lone arrival's first picture comes about 0.3 s
-// later than in release 0.4, at a round trip of 70 ms. `make bench-browser` shows it.
+// Known issue lone-arrival (arrivals): A player that is embedded in another site's page calls its tracker only once its script has come. Its first
+// picture is then up to 0.3 s later than in release 0.4, at a round trip of 70 ms. To see it, take `layermesh-visit.js` out of `static/index.html`, and run `make bench-browser`.
 
 // BenchmarkJoin opens the link with an empty cache, in a mesh that is running
 // on an origin of 60 Mbps. The origin's bytes are all that leave its TCP port,

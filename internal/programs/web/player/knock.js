@@ -11,7 +11,7 @@ const HEAD_START = 150;
 
 /**
  * @typedef {{ ip: string, port: number }} Port
- * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number, owner?: object }} Turn
+ * @typedef {{ door: Port, pass: string, reserved: boolean, told: number, at: number, trip: number, owner?: object, unheard?: boolean }} Turn
  */
 
 export const time = () => 1000 * now();

@@ -5,10 +5,11 @@ import { ask, knock, KNOCKING, readDirect, time } from "./knock.js";
 import { CLOSED, Connection, CONTROL, hasHint, OPENED, Socket } from "./pipes.js";
 import { clearTimeout, setTimeout } from "./timers.js";
 
-// Times are in ms. A socket is tried as well if a knock has had no answer in HEDGE, or a check in that and two of the knock's round trips. The channel then has OPENING.
+// Times are in ms. A socket is tried as well if a knock has had no answer in HEDGE. A check has that and two of the knock's round trips,
+// and the door is then asked again. The channel then has OPENING.
 const HEDGE = 300, OPENING = 2500;
 // A quote is reserved only within FRESH, by checks that go on for BOOKING. A pass is shown from EARLY before its turn until LATE after.
-const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000;
+const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000, LONGEST_LIFE = 30_000;
 // No shorter wait than LEAST_GAIN is brought forward: see core/door/streams.go.
 const LEAST_GAIN = 3000;
 
@@ -55,6 +56,10 @@ async function enquire(direct) {
 /** @type {(Turn & { direct: string })[]} Those that the page's players have been told. Two may be in one queue. */
 export const turns = globalThis.layermeshVisit?.turns ?? [];
 
+// A tracker that said nothing at a turn may have been restarting, and will honour it later.
+/** @param {Turn} turn */
+const lapses = ({ at, unheard }) => at + (unheard ? LONGEST_LIFE : LATE);
+
 /**
  * recall removes one that will do.
  * @param {string} direct
@@ -62,7 +67,7 @@ export const turns = globalThis.layermeshVisit?.turns ?? [];
  */
 function recall(direct, suits) {
   const found = turns.find((turn) => turn.direct === direct && suits(turn));
-  turns.splice(0, Infinity, ...turns.filter((turn) => turn !== found && time() < (turn.reserved ? turn.at + LATE : turn.told + FRESH)));
+  turns.splice(0, Infinity, ...turns.filter((turn) => turn !== found && time() < (turn.reserved ? lapses(turn) : turn.told + FRESH)));
   return found;
 }
 
@@ -96,8 +101,9 @@ export async function reserve(url, direct, owner) {
     const turn = await knock({ ip: hostname.replace(/[[\]]/g, ""), port: Number(port) || (protocol === "wss:" ? 443 : 80) });
     return turn?.reserved ? turn.at - turn.told : -1;
   }
+  if (turns.some((turn) => turn.direct === direct && turn.owner === owner && turn.reserved && turn.unheard && time() < lapses(turn))) return -1; // it is shown again
   /** @type {Turn | undefined} */
-  let turn = recall(direct, ({ reserved, told }) => !reserved && time() < told + FRESH) ?? (await enquire(direct));
+  let turn = recall(direct, (turn) => (!turn.reserved || turn.owner === owner) && time() < turn.told + FRESH) ?? (await enquire(direct));
   if (!turn) return -1;
   if (!turn.reserved && turn.at > turn.told && await book(direct, turn)) {
     const again = await enquire(direct);
@@ -120,6 +126,7 @@ export class Visit {
   /** @type {Channel | Socket | undefined} */
   #winner;
   #timer = 0;
+  #answered = false; // a check
 
   /**
    * @param {string} url
@@ -144,7 +151,7 @@ export class Visit {
    * @param {object} [owner]
    */
   async #call(direct, owner) {
-    const held = recall(direct, (turn) => turn.owner === owner && turn.reserved && time() >= turn.at - EARLY && time() < turn.at + LATE);
+    const held = recall(direct, (turn) => turn.owner === owner && turn.reserved && time() >= turn.at - EARLY && time() < lapses(turn));
     const asking = held ?? enquire(direct), channel = this.#enter((listener) => new Channel([], "", listener));
     // A busy page may take long to make its first connection, and the knock has not left until then.
     if (noUDP && !held) this.#trySocket();
@@ -152,8 +159,8 @@ export class Visit {
     const turn = await asking, waits = turn && turn.at > time() + EARLY;
     if (turn && !waits && this.listener && !this.#winner && channel.listener) {
       this.#channel = channel;
-      this.#hedge(HEDGE + 2 * turn.trip);
-      channel.show("call", direct, turn, (state) => state === "connected" && this.#hedge(OPENING));
+      this.#hedge(HEDGE + 2 * turn.trip, () => this.#knockAgain({ ...turn, direct, owner, unheard: true }));
+      channel.show("call", direct, turn, (state) => state === "connected" && ((this.#answered = true), this.#hedge(OPENING)));
       return;
     }
     channel.drop();
@@ -163,10 +170,27 @@ export class Visit {
     else this.#trySocket();
   }
 
-  /** @param {number} ms after which the socket is tried */
-  #hedge(ms) {
+  /**
+   * knockAgain finds out why a check has had no answer. If the door has put the visit off, a socket would only be refused too.
+   * @param {(typeof turns)[number]} shown
+   */
+  async #knockAgain(shown) {
+    if (!this.listener || this.#winner) return;
+    const { direct, owner } = shown, turn = await ask(direct);
+    if (this.#answered || this.#winner) return;
+    if (!turn) turns.push(shown);
+    if (!turn?.reserved && !(turn && turn.at > turn.told + EARLY)) return this.#trySocket();
+    turns.push({ ...turn, direct, owner });
+    this.close();
+  }
+
+  /**
+   * @param {number} ms after which the socket is tried
+   * @param {() => unknown} next or this is done
+   */
+  #hedge(ms, next = () => this.#trySocket()) {
     clearTimeout(this.#timer);
-    this.#timer = setTimeout(() => this.#trySocket(), ms);
+    this.#timer = setTimeout(next, ms);
   }
 
   #trySocket() {
@@ -194,11 +218,11 @@ export class Visit {
     this.listener?.(OPENED);
   }
 
-  // A knock that is still unanswered is not waited for.
+  // A knock or a check that is still unanswered is not waited for.
   /** @param {Channel | Socket} pipe */
   #lose(pipe) {
     if (pipe === this.#channel) this.#trySocket();
-    const hopeless = this.#socket && !this.#socket.listener && !this.#channel?.listener;
+    const hopeless = this.#socket && !this.#socket.listener && !(this.#answered && this.#channel?.listener);
     if (this.#winner ? pipe === this.#winner : hopeless) this.close();
   }
 
