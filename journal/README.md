@@ -36,6 +36,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [small-messages](small-messages.md) | At a long delay, blocks are asked for in pairs, and upper layers wait longer and are asked for only once. |
 | [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
+| [walled-in](walled-in.md) | A viewer behind a strict NAT says so, is told of those whom it can reach, and starts with more in hand. |
 | [near-first](near-first.md) | A site fetches as one viewer, and a viewer keeps two parents outside its provider. |
 | [request-priority](request-priority.md) | Rare blocks go first while young, and common ones when old. The base no longer waits: see [base-4](bugs/base-4.md). |
 | [quality-selection](quality-selection.md) | Neighbours agree on a rate from the measured supply, in a way that lies cannot pile up in. |

@@ -82,6 +82,26 @@ func (m *Invite) Decode(f mesh.Frame) error {
 	return r.end()
 }
 
+// AskContacts asks a neighbour to name some of its own.
+type AskContacts struct {
+	Walled bool // most of the sender's dials go unanswered, as they do behind a strict NAT
+}
+
+// Append implements the encoding. The flags are left out if none is set.
+func (m *AskContacts) Append(b []byte) []byte {
+	if b = append(b, byte(KindAskContacts)); m.Walled {
+		b = append(b, 1)
+	}
+	return b
+}
+
+// Decode implements the decoding.
+func (m *AskContacts) Decode(f mesh.Frame) error {
+	r := read(f, KindAskContacts)
+	m.Walled = r.more() && r.u8()&1 != 0
+	return r.end()
+}
+
 // Contacts names some of the sender's neighbours, drawn at random. Since nodes
 // keep children in proportion to their upload, Parents is a sample of the
 // mesh's upload, and Children a sample of its audience.

@@ -33,6 +33,10 @@ const (
 	dialDebt = 4
 	// unansweredCost is the part of a handshake that is spent even if nobody answers.
 	unansweredCost = 0.2
+	// A viewer is walled in if, of fewestJudged or more strangers that have had time to answer, under walledOdds did. Others reach
+	// nine in ten. The counts are halved at mostJudged, since a viewer can move to another network.
+	fewestJudged, mostJudged = 3, 32
+	walledOdds               = 0.45
 	// parentBytes is all that a new parent costs: the handshake, its signals, and the first messages with their acknowledgements.
 	parentBytes = serving.HandshakeBytes + 800
 )
@@ -50,6 +54,7 @@ type dial struct {
 	contact
 	role role
 	at   mesh.Time
+	cold bool // there was no connection to its node, which is a viewer
 }
 
 // dialer opens and closes connections, as fast as the uplink can afford the handshakes.
@@ -60,6 +65,8 @@ type dialer struct {
 	takes        time.Duration // dialTrips of this viewer's round trips
 	credit       float64       // handshakes
 	reciprocated []mesh.Addr   // neighbours that have been asked to
+	cold, met    int           // the cold dials begun, and those that succeeded
+	firstMet     mesh.Time
 }
 
 func (d *dialer) index(addr mesh.Addr) int {
@@ -94,7 +101,10 @@ func (d *dialer) dial(now mesh.Time, c contact, r role) bool {
 		}
 		d.abandon(d.dials[0].addr)
 	}
-	d.dials = append(d.dials, dial{c, r, now})
+	cold := c.addr != mesh.Origin && !d.related(c.addr)
+	if d.dials = append(d.dials, dial{c, r, now, cold}); cold {
+		d.cold++
+	}
 	d.credit -= unansweredCost
 	d.Uplink.Dial(c.addr, c.via)
 	return true
@@ -130,6 +140,30 @@ func (d *dialer) reciprocate(now mesh.Time, addr mesh.Addr, r role) bool {
 
 // connected pays for the rest of a handshake.
 func (d *dialer) connected() { d.credit -= 1 - unansweredCost }
+
+// reached notes that a dial has succeeded.
+func (d *dialer) reached(now mesh.Time, by dial) {
+	if !by.cold {
+		return
+	}
+	if d.dials[d.index(by.addr)].cold = false; d.firstMet == 0 {
+		d.firstMet = now
+	}
+	if d.met++; d.cold-len(d.dials) > mostJudged {
+		d.cold, d.met = (d.cold+len(d.dials))/2, d.met/2
+	}
+}
+
+// walled reports whether the viewer can reach only a few of the others, as when it is behind a strict NAT.
+func (d *dialer) walled(now mesh.Time) bool {
+	judged := d.cold
+	for _, dial := range d.dials {
+		if dial.cold && now-dial.at < max(dialDoubt, d.takes) {
+			judged--
+		}
+	}
+	return judged >= fewestJudged && float64(d.met) < walledOdds*float64(judged)
+}
 
 // end forgets a dial, if there is one, and leaves its connection as it is.
 func (d *dialer) end(addr mesh.Addr) {

@@ -17,11 +17,16 @@ const (
 	namedChildren = 4
 )
 
+// openWitnesses is how many children must say that they are walled in, for a viewer to take itself for open to all.
+const openWitnesses = 2
+
 // exchange is peer exchange: neighbours name their own neighbours.
 type exchange struct {
 	*Config
 	book     *addressBook
+	dialer   *dialer
 	provider *provider
+	walled   []mesh.Addr      // children that have said they are
 	answers  [parents.Max]int // Contacts that each parent has sent, less those asked for
 }
 
@@ -53,7 +58,27 @@ func (e *exchange) askParent(now mesh.Time, i int) {
 }
 
 func (e *exchange) ask(now mesh.Time, addr mesh.Addr) {
-	e.Uplink.Send(now, addr, wire.KindAskContacts.Append(e.Uplink.Buffer()))
+	m := wire.AskContacts{Walled: e.dialer.walled(now)}
+	e.Uplink.Send(now, addr, m.Append(e.Uplink.Buffer()))
+}
+
+// asked answers a neighbour's question.
+func (e *exchange) asked(now mesh.Time, from mesh.Addr, f mesh.Frame) error {
+	var m wire.AskContacts
+	if err := m.Decode(f); err != nil || !e.related(from) {
+		return err
+	}
+	if m.Walled && e.Server.Child(from) != nil && !slices.Contains(e.walled, from) {
+		e.walled = append(e.walled, from)
+	}
+	e.answer(now, from)
+	return nil
+}
+
+// open reports whether the viewer has children that can reach few others.
+func (e *exchange) open() bool {
+	e.walled = slices.DeleteFunc(e.walled, func(a mesh.Addr) bool { return e.Server.Child(a) == nil })
+	return len(e.walled) >= openWitnesses
 }
 
 // answer names a few neighbours that are known to be alive, and of the parents, to serve.
@@ -66,6 +91,9 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 		}
 	}
 	e.Rand.Shuffle(len(suppliers), func(i, j int) { suppliers[i], suppliers[j] = suppliers[j], suppliers[i] })
+	if slices.Contains(e.walled, to) {
+		e.openFirst(suppliers)
+	}
 
 	children, givesNothing := e.Server.Children(), e.givesNothing(to)
 	for range min(len(children), namedChildren) {
@@ -80,6 +108,17 @@ func (e *exchange) answer(now mesh.Time, to mesh.Addr) {
 	m := e.provider.sort(to, suppliers, audience)
 	m.Parents = m.Parents[:min(len(m.Parents), namedParents)]
 	e.Uplink.Send(now, to, m.Append(e.Uplink.Buffer()))
+}
+
+// openFirst moves to the front those parents that a child which is walled in can reach.
+func (e *exchange) openFirst(named []mesh.Addr) {
+	front := 0
+	for i, addr := range named {
+		if e.Parents.Find(addr).Report().Open {
+			named[front], named[i] = addr, named[front]
+			front++
+		}
+	}
 }
 
 // givesNothing reports whether a neighbour would serve none that it was told of. A mate that asks is a follower.

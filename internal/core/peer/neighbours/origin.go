@@ -65,7 +65,7 @@ func (o *originLink) check() {
 
 // recalled returns the dial that a connection stands for, if a lost origin has made that as it restarted.
 func (o *originLink) recalled() (_ dial, wanted bool) {
-	return dial{contact{mesh.Origin, o.via}, asChild, o.lastSeen}, o.via != 0
+	return dial{contact: contact{mesh.Origin, o.via}, role: asChild, at: o.lastSeen}, o.via != 0
 }
 
 // awaited reports whether it was lost a moment ago.
