@@ -32,6 +32,8 @@ const (
 	offerEvery = time.Second
 	// A difference is reported for differsFor. The origin remembers it for much longer.
 	differsFor = 10 * time.Second
+	// A fault of the CDN's set-up is reported for faultFor, since only some of its servers may have that.
+	faultFor = time.Minute
 
 	partsNote = "the stream's low-latency parts are not shared: only a player that asks for whole segments saves anything"
 )
@@ -57,12 +59,31 @@ type carrier struct {
 	public        string            // as in [ingest.Offer]
 
 	proved   atomic.Bool // every track has had a trial, and the origin withholds nothing
-	differed atomic.Pointer[difference]
+	differed lately
+	fault    lately // that does not end a track's sharing, but spoils it
 }
 
-type difference struct {
-	why string
+// lately is the latest error of some kind. It is safe for concurrent use.
+type lately struct {
+	mu  sync.Mutex
+	why error
 	at  time.Time
+}
+
+func (l *lately) note(why error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.why, l.at = why, time.Now()
+}
+
+// within returns its text, or "" if it is older than that.
+func (l *lately) within(age time.Duration) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.at) >= age {
+		return ""
+	}
+	return text(l.why)
 }
 
 // Run goes on until the context ends, or the stream or the origin refuses for good.
@@ -113,14 +134,7 @@ func (c *carrier) renew() {
 	}
 }
 
-func (c *carrier) differ(why error) { c.differed.Store(&difference{why.Error(), time.Now()}) }
-
-func (c *carrier) differs() string {
-	if d := c.differed.Load(); d != nil && time.Since(d.at) < differsFor {
-		return d.why
-	}
-	return ""
-}
+func (c *carrier) differs() string { return c.differed.within(differsFor) }
 
 func (c *carrier) maySign() bool { return c.proved.Load() && c.differs() == "" }
 
@@ -229,8 +243,18 @@ func (c *carrier) draft() (o ingest.Offer, tried bool) {
 	if o.Differs = c.differs(); !tried && !c.proved.Load() || o.Differs != "" {
 		o.Tracks = nil
 	}
-	o.Note = fmt.Sprintf("%.400s", strings.Join(notes, "; "))
+	o.Note = c.noteOf(notes, len(o.Tracks) > 0)
 	return o, tried
+}
+
+// noteOf adds any fault to the tracks' own notes, which have the cause if none is shared.
+func (c *carrier) noteOf(notes []string, shared bool) string {
+	if fault := c.fault.within(faultFor); shared {
+		if c.say("less is saved than could be", fault, "the CDN's fault has gone"); fault != "" {
+			notes = append([]string{fault}, notes...)
+		}
+	}
+	return fmt.Sprintf("%.400s", strings.Join(notes, "; "))
 }
 
 // offer tells the origin of the tracks, and feeds the swarms that it names. It returns only a refusal that is for good.

@@ -27,22 +27,31 @@ var (
 	errPersonal = errors.New("a second viewer is not given this file")
 	errUntagged = errors.New("its server gives no strong ETag, without which a viewer cannot tell that a shared file is its own; turn those on, and any compression of video off")
 	errRetagged = errors.New("its server gives two ETags for the same bytes, so viewers would take them for a watermark; have every server make the same")
+	errHidden   = errors.New("pages of another site cannot read the ETag, and share nothing; have the CDN send Access-Control-Expose-Headers: ETag")
 )
 
 // version is a file as one viewer was given it.
 type version struct {
 	data []byte
-	etag string
+	playlist.Tag
 }
 
 // vouches says why two equal copies cannot be shared, or returns nil.
 func (v version) vouches(other version) error {
-	if v.etag == "" || strings.HasPrefix(v.etag, "W/") { // a weak one may stay the same while the bytes do not (RFC 9110, 8.8.1)
+	if v.ETag == "" || strings.HasPrefix(v.ETag, "W/") { // a weak one may stay the same while the bytes do not (RFC 9110, 8.8.1)
 		return errUntagged
-	} else if v.etag != other.etag {
+	} else if v.ETag != other.ETag {
 		return errRetagged
 	}
 	return nil
+}
+
+// asSecond says whose an error is, if there is one, since each viewer has a token of its own.
+func asSecond(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("it cannot be read as a second viewer: %w", err)
 }
 
 // counterpart returns the second viewer's address for a file. Its cache may be behind, so it waits until a time for that.
@@ -56,7 +65,7 @@ func (t *track) counterpart(ctx context.Context, f playlist.File, parts int, unt
 			return files.All[i], nil
 		} else if time.Now().After(until) || !sleep(ctx, pollEvery) {
 			t.second.stale = true // its session may have lapsed
-			return f, cmp.Or(err, errPersonal)
+			return f, cmp.Or(asSecond(err), errPersonal)
 		}
 	}
 }
@@ -72,10 +81,10 @@ func (t *track) fetch(ctx context.Context, f playlist.File, parts int, patience 
 		var own, other version
 		var failure error
 		var second sync.WaitGroup
-		second.Go(func() { other.data, other.etag, failure = t.second.Fetch(ctx, theirs) })
-		own.data, own.etag, err = t.first.Fetch(ctx, f)
+		second.Go(func() { other.data, other.Tag, failure = t.second.Fetch(ctx, theirs) })
+		own.data, own.Tag, err = t.first.Fetch(ctx, f)
 		second.Wait()
-		switch err = cmp.Or(err, failure); {
+		switch err = cmp.Or(err, asSecond(failure)); {
 		case err != nil && (time.Now().After(until) || !sleep(ctx, pollEvery)):
 			return version{}, err
 		case err != nil:

@@ -88,7 +88,9 @@ func (t *track) run(ctx context.Context) {
 // note keeps why nothing is being signed, or nil, and logs a change.
 func (t *track) note(err error) {
 	if errors.Is(err, errDiffers) {
-		t.stream.differ(err)
+		t.stream.differed.note(err)
+	} else if errors.Is(err, errUntagged) || errors.Is(err, errRetagged) || isDenied(err) && isDenied(t.problem) { // one refusal may only end a session
+		t.stream.fault.note(fmt.Errorf("an encoder is leaving files to the CDN: %w", err))
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -96,16 +98,21 @@ func (t *track) note(err error) {
 	case errors.Is(err, errDiffers):
 	case err != nil && (was == nil || was.Error() != err.Error()):
 		t.log.Warn("this rendition is left to the CDN for now", "why", explain(err))
-	case err == nil && was != nil:
+	case err == nil && was != nil && !errors.Is(was, errDiffers):
 		t.log.Info("this rendition can be followed again")
 	}
 	t.problem, t.tried = err, true
 	t.stream.renew()
 }
 
+func isDenied(err error) bool {
+	status, _ := errors.AsType[playlist.StatusError](err)
+	return status == 401 || status == 403 || status == 410
+}
+
 // explain adds what to do about a refusal.
 func explain(err error) error {
-	if status, is := errors.AsType[playlist.StatusError](err); is && (status == 401 || status == 403 || status == 410) {
+	if isDenied(err) {
 		return fmt.Errorf("%w; give an address whose token lasts for the whole broadcast, and may be used twice at once", err)
 	}
 	return err
@@ -195,6 +202,8 @@ func (t *track) lock(ctx context.Context, f playlist.File, pattern tracks.Patter
 	v, err := t.fetch(ctx, f, pattern.Parts(), patience)
 	if err != nil {
 		return nil, "", err
+	} else if v.Hidden { // pages of the CDN's own site can still share it
+		t.stream.fault.note(errHidden)
 	}
 	at, err := tailAt(v.data, f.Chained, func() ([]byte, error) {
 		header, _, err := t.first.Fetch(ctx, f.Header())
@@ -204,7 +213,7 @@ func (t *track) lock(ctx context.Context, f playlist.File, pattern tracks.Patter
 		return nil, "", err
 	}
 	name, _ := pattern.Name(f.Path, f.Offset)
-	locked, extras = tracks.File{Name: name, ETag: v.etag, Size: len(v.data)}.Lock(v.data, at)
+	locked, extras = tracks.File{Name: name, ETag: v.ETag, Size: len(v.data)}.Lock(v.data, at)
 	if len(locked) > stream.MaxSegmentBytes || len(extras) > stream.MaxExtrasLen || strings.Contains(name, "\x00") {
 		err = fmt.Errorf("a file has about %d MiB or more, or a name that is too long or odd; make the segments shorter", stream.MaxSegmentBytes>>20)
 	}

@@ -3,7 +3,6 @@ package asis
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -111,7 +110,7 @@ func (t *track) learn(ctx context.Context, files []playlist.File) (tracks.Patter
 	}
 	theirs, err := t.second.files(ctx)
 	if err != nil {
-		return tracks.Pattern{}, nil, fmt.Errorf("it cannot be read as a second viewer: %w", err)
+		return tracks.Pattern{}, nil, asSecond(err)
 	}
 	files = slices.DeleteFunc(slices.Clone(files), func(f playlist.File) bool {
 		return !slices.ContainsFunc(theirs.All, func(other playlist.File) bool { return t.key(other) == t.key(f) })

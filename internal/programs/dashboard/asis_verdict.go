@@ -32,8 +32,8 @@ func judgeAsIs(f facts) (found []Finding) {
 		if slices.ContainsFunc(a.Tracks, func(t Track) bool { return t.signed > 0 }) {
 			level = Warn
 		}
-		return []Finding{finding(FeedMissing, level, "No feed", "No files are arriving, so viewers have everything from the CDN.").
-			so("Start `layermesh encode URL --as-is`, or see its log.")}
+		return append([]Finding{finding(FeedMissing, level, "No feed", "No files are arriving, so viewers have everything from the CDN.").
+			so("Start `layermesh encode URL --as-is`, or see its log.")}, partly(a.Note)...)
 	}
 	var need float64
 	for _, t := range a.Tracks {
@@ -44,9 +44,7 @@ func judgeAsIs(f facts) (found []Finding) {
 		found = append(found, finding(UploadShort, Warn, "Upload short", "This channel is sure of %.3g Mbps, and one copy of each rendition takes %.3g.", f.UploadPart/mesh.Mbps, need/mesh.Mbps).
 			so("Raise upload_mbps, or the channel's upload_share. Until then, less may be saved."))
 	}
-	if a.Note != "" {
-		found = append(found, unshared("Partly shared", a.Note))
-	}
+	found = append(found, partly(a.Note)...)
 	if a.Forgotten {
 		found = append(found, finding(RolloutOff, Warn, "Turned off", "The disk was lost or restored, so the rollout is not known, and viewers have everything from the CDN.").
 			so("Set it again, here or with `layermesh rollout`."))
@@ -56,6 +54,13 @@ func judgeAsIs(f facts) (found []Finding) {
 		found = append(found, finding(NoAudience, Idle, "On air, no viewers", "No viewer has joined.").so("Attach the loader to your player, with this link."))
 	}
 	return found
+}
+
+func partly(note string) []Finding {
+	if note == "" {
+		return nil
+	}
+	return []Finding{unshared("Partly shared", note)}
 }
 
 func unshared(title, note string) Finding {

@@ -66,7 +66,7 @@ func findOrigin(ctx context.Context, cfg settings.Config) (o localOrigin, runnin
 	case dashboard.OffAir:
 		o.finding = ok("it is between matches")
 	case dashboard.NoFeed:
-		o.finding = warn("it is running, but has no feed").so("Start the encoder, and whatever sends to it.")
+		o.finding = warn("it is running, but has no feed").so("Start the encoder, and whatever sends to it. If those are running, see its log.")
 	default:
 		o.finding = fail("it is %s", status).so("%s", cmp.Or(o.Problem, "Its log says why: journalctl -u layermesh-origin"))
 	}

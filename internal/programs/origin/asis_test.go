@@ -179,6 +179,42 @@ func TestWhatCannotBeSharedIsNamed(t *testing.T) {
 	}
 }
 
+func TestAFaultOfTheCDNIsNamedWhileItLasts(t *testing.T) {
+	cors := func(exposed, cookies string) http.Header {
+		return http.Header{"Access-Control-Allow-Origin": {"https://site.example"}, "Access-Control-Expose-Headers": {exposed}, "Access-Control-Allow-Credentials": {cookies}}
+	}
+	for name, c := range map[string]struct {
+		spoil func(*packaging)
+		words string
+	}{
+		"a hidden ETag":       {func(p *packaging) { p.cors = cors("Date", "") }, "Expose-Headers: ETag"},
+		"a star with cookies": {func(p *packaging) { p.cors = cors("*", "true") }, "Expose-Headers: ETag"},
+		"a weak ETag":         {func(p *packaging) { p.etag = tagged(`W/"weak"`) }, "no strong ETag"},
+		"a lapsed token":      {func(p *packaging) { p.refused = "1" }, "as a second viewer: its server answered 403"},
+		"a second server for some files": {func(p *packaging) {
+			p.etag = func(body []byte, session int) string { return fmt.Sprintf(`"%d"`, session*int(body[100]%2)) }
+		}, "two ETags"},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			r, p := carrying(t, packaging{heights: []int{360}, cors: cors("Date, etag", "true")})
+			if l := awaitList(t, r.Link(), hasTracks(1)); l.Note != "" {
+				t.Fatalf("with no fault, the note is %q", l.Note)
+			}
+			var sound packaging
+			p.change(func(p *packaging) { sound = *p; c.spoil(p) })
+			for range 3 {
+				if time.Sleep(40 * time.Second); !strings.Contains(listOf(r.Link()).Note, c.words) || !slices.Contains(r.causes(), dashboard.PartlyUnshared) {
+					t.Fatalf("the note is %q, and the dashboard has %v", listOf(r.Link()).Note, r.causes())
+				}
+			}
+			p.change(func(p *packaging) { *p = sound; p.cors = cors("*", "") })
+			if time.Sleep(70 * time.Second); listOf(r.Link()).Note != "" {
+				t.Errorf("once it is mended, the note is %q", listOf(r.Link()).Note)
+			}
+		})
+	}
+}
+
 func TestAFileThatIsMostlyPaddingIsLeftToTheCDN(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		r, p := carrying(t, packaging{padded: func(n int) int { return map[int]int{14: 30, 15: 70, 16: 150}[n] }})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"net/http/cookiejar"
@@ -59,6 +60,8 @@ type packaging struct {
 	ranged   bool   // each rendition is one file
 	dash     string // "timeline" or "template"
 	token    string // with which every request's must begin
+	refused  string // a token that has lapsed
+	cors     http.Header
 	noRanges bool
 	slow     time.Duration // for which each file is held up
 	backup   bool          // another packager makes each rendition too
@@ -124,6 +127,8 @@ func (p *packager) bytes(height, n, session int) []byte {
 func (p *packager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.mu.Lock()
 	body, plain, slow := p.answer(w, r), p.noRanges, p.slow
+	lapsed := p.refused != "" && r.FormValue("t") == p.refused
+	maps.Copy(w.Header(), p.cors)
 	p.mu.Unlock()
 	if len(body) == fileLen {
 		time.Sleep(slow)
@@ -131,7 +136,7 @@ func (p *packager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if plain {
 		r.Header.Del("Range")
 	}
-	if !strings.HasPrefix(r.FormValue("t"), p.token) {
+	if lapsed || !strings.HasPrefix(r.FormValue("t"), p.token) {
 		http.Error(w, "no", http.StatusForbidden)
 	} else if body == nil {
 		http.NotFound(w, r)

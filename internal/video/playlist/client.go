@@ -168,11 +168,11 @@ type provenance struct {
 	address *url.URL
 	written time.Time
 	now     time.Time // by that server's clock
-	etag    string
+	tag     Tag
 }
 
 func provenanceOf(answer *http.Response) provenance {
-	from := provenance{address: answer.Request.URL, etag: answer.Header.Get("ETag")}
+	from := provenance{address: answer.Request.URL, tag: tagOf(answer.Header)}
 	from.written, _ = http.ParseTime(answer.Header.Get("Last-Modified"))
 	if answer.Header.Get("Age") == "" { // a cache may keep its date too
 		from.now, _ = http.ParseTime(answer.Header.Get("Date"))

@@ -183,13 +183,26 @@ func fileOf(e entry, cue Cue) File {
 // Header returns the one that a file of MP4 needs.
 func (f File) Header() File { return File{piece: f.header} }
 
-// Fetch returns a file of this session's, as its server has it, and any ETag.
-func (s *Session) Fetch(ctx context.Context, f File) (data []byte, etag string, err error) {
+// Tag is a file's ETag, if it has one.
+type Tag struct {
+	ETag string
+	// Hidden says that CORS lets other sites' pages have the file, but not this. A server that speaks of CORS only to them is not found out.
+	Hidden bool
+}
+
+func tagOf(h http.Header) Tag {
+	exposed := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(h.Values("Access-Control-Expose-Headers"), " "), ",", " ")))
+	all := slices.Contains(exposed, "*") && h.Get("Access-Control-Allow-Credentials") != "true" // with cookies, a star is only a name
+	return Tag{h.Get("ETag"), h.Get("Access-Control-Allow-Origin") != "" && !all && !slices.Contains(exposed, "etag")}
+}
+
+// Fetch returns a file of this session's, as its server has it.
+func (s *Session) Fetch(ctx context.Context, f File) ([]byte, Tag, error) {
 	data, from, err := s.client.fetch(ctx, f.piece, terms{silence: silentFor})
 	if err == nil && IsPage(data) {
 		err = ErrPage
 	}
-	return data, from.etag, err
+	return data, from.tag, err
 }
 
 // Probe reports whether a file's server will send only a part of it, and the ETag that it then gives.
