@@ -50,7 +50,11 @@ func (o *origin) awaitVideo(delaySeconds int) {
 const notingRequests = `{
 	const real = fetch;
 	window.asked = [];
-	window.fetch = (url, how) => real(url, how).then((reply) => (reply.ok && asked.push(String(url).split("?")[0]), reply));
+	window.fetch = (url, how) => real(url, how).then((reply) => {
+		const [, from = 0, to = Infinity] = (reply.status == 206 && /(\d+)-(\d+)/.exec(new Headers(how.headers).get("Range"))) || [];
+		if (reply.ok) asked.push({ url: String(url).split("?")[0], from: +from, to: +to });
+		return reply;
+	});
 }`
 
 func TestThePeerCarriesOnFromThePreludeWithNothingRepeatedOrLost(t *testing.T) {
@@ -74,7 +78,9 @@ func TestThePeerCarriesOnFromThePreludeWithNothingRepeatedOrLost(t *testing.T) {
 			b.wantOnTime(o)
 			b.wantTold([]explain.Message{}...)
 			b.insist(`handed.every((s, i) => s.Seq == handed[0].Seq + i && s.Layers)`)
-			if twice := eval[[]string](b, `asked.filter((url, i) => /manifest|layer$/.test(url) && asked.indexOf(url) < i)`); len(twice) > 0 {
+			// The blocks of a layer that the mesh has not brought may be asked for in several ranges.
+			if twice := eval[[]string](b, `asked.filter((a, i) => /manifest|layer$/.test(a.url) &&
+				asked.slice(0, i).some((b) => b.url == a.url && b.from <= a.to && a.from <= b.to)).map((a) => a.url)`); len(twice) > 0 {
 				t.Error("these were fetched twice:", twice)
 			}
 		})
