@@ -29,9 +29,29 @@ All were on eight cores of a shared machine, whose load was 60 to 230.
 | the same | `commentary` | **Failed by the check's fault**, which looked for a segment at the very end of its file. It now looks for the commentary too, and passed. |
 | later | `loader` | Passed |
 | later | `rush`, twice | **Failed** both times. |
+| 0af2062f | `make test-office` | The office drew 1.2 copies as its lead was killed. **The second test failed** in its set-up, which has been changed since. |
+| the same | `make test-future` | The upgrade passed. **The page's test failed**: it fetched one base twice, as it does under load with today's servers too. |
+| ba6535bd | `make test-cdn` | Three passed. **The cap's test failed**, at 6.09 Mbps under a cap of 5.5. That is open as `small-cap`. |
+| 48c69349 | `loader`, `rush` | `loader` passed. **`rush` failed**, though the door had been changed for it. |
 
 **`bad-lines`** is the product's, and is open as `slow-leader`. In the first failure, a leader that lost a tenth of its packets kept the lead for 8 s, and took 1.5 s to answer.
 In the second, the next leader came 2.7 s after the last one's connection was thinned. No viewer missed a segment that it was owed, and the audit's timer was never late.
 
 **`rush`** showed that a restart voided every turn, and that a viewer learned so only when its turn came. One was told 57 s, and had a picture at 112 s, while a later one walked in.
 Admissions fell from 307 a second to about 225 for the next 50 s.
+After 17c6e726 they stayed at 278 to 348, where the plan wants 288 in every 5 s. But five of five newcomers whose turns came after the restart were put back, by 4 to 30 s. That is open as `turns-restart`.
+
+## Each new check can fail
+
+`go test ./internal/lab/audit` has eleven doctored records, of the loader, the languages and the door. Builds were also broken on purpose, and each plan caught its own.
+
+| the build | caught by |
+| --- | --- |
+| changes a bit of each file, ignores the rollout, or holds a file for 7 s | `loader` |
+| checks no block's hash | `cdn` |
+| checks only a commentary's length | `commentary` |
+| reads no list of sites | `office` |
+| exits when one channel's disk is full | `channels` |
+
+A loader that waited 6 s longer for the mesh stalled no player. In the broken build's `cdn`, before any fault, viewers made 132 to 135 requests for 45 segments, where 112 are allowed.
+The breaks do not explain that, so it is in `cdn-requests`. The plan counts the first 45 s, and the promise is for the first 100.
