@@ -30,7 +30,7 @@ All were on eight cores of a shared machine, whose load was 60 to 230.
 | later | `loader` | Passed |
 | later | `rush`, twice | **Failed** both times. |
 | 0af2062f | `make test-office` | The office drew 1.2 copies as its lead was killed. **The second test failed** in its set-up, which has been changed since. |
-| the same | `make test-future` | The upgrade passed. **The page's test failed**: it fetched one base twice, as it does under load with today's servers too. |
+| the same | `make test-future` | The upgrade passed. **The page's test failed**, on two requests for one base. Another model found that those can be separate ranges, and c636cd83 now fails on any byte fetched twice. This check read that change, and found it as strict. |
 | ba6535bd | `make test-cdn` | Three passed. **The cap's test failed**, at 6.09 Mbps under a cap of 5.5. That is open as `small-cap`. |
 | 48c69349 | `loader`, `rush` | `loader` passed. **`rush` failed**, though the door had been changed for it. |
 
