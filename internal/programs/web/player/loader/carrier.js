@@ -4,14 +4,15 @@ import { now } from "../timers.js";
 import { Line } from "./line.js";
 import { Swarm } from "./swarm.js";
 
-// Times are in ms. RESERVE of the player's buffer is never spent on waiting. It doubles with each stall that comes within BLAME of a wait.
-const RESERVE = 1000, BLAME = 2000;
+// Times are in ms. RESERVE of the player's buffer is never spent on waiting, so that it outlasts a CDN that stands still for 2.5 s.
+// It doubles with each stall that comes within BLAME of a wait.
+const RESERVE = 3000, BLAME = 2000;
 // A wait takes at most this share of the player's own timeout.
 const OF_PATIENCE = 0.6;
 // A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
 const SETTLED = 2;
 // The mesh brings later files while the player waits for a range of this one. So joining needs a line of ROOM times the rendition's rate.
-// It leaves if a request takes SLOW of a segment, with the line under LEAST_ROOM times that.
+// It leaves if the line is under LEAST_ROOM times that: as the mesh finds it, or as a request does that takes SLOW of a segment.
 const ROOM = 2, SLOW = 0.5, LEAST_ROOM = 1.5;
 // The peer is downloaded only by a line of so many bytes a ms, on which it takes about 3 s. A slower one would starve the player meanwhile.
 const LEAST_LINE = 400;
@@ -60,6 +61,8 @@ export class Carrier {
   #rest = FIRST_REST; #restUntil = 0;
   #unsampled = 0; #refusals = 0; #strays = STRAYS;
   #proven = "";
+  /** @type {Swarm | undefined} One that was left for a narrow line, until a file has had that line to itself. */
+  #suspect;
   #tagged = true; // the latest file had an ETag, without which none can be unlocked
   /** @type {Map<string, LoaderState>} Folders that the mesh is of no use for, and why. */
   #barred = new Map();
@@ -98,6 +101,7 @@ export class Carrier {
     this.#strays = folder === this.#proven ? 0 : this.#strays + 1;
     this.#follow(found);
     const { swarm } = this;
+    if (!swarm && this.#suspect) return this.#carry(this.#suspect, found, errand, false);
     if (swarm) return this.#carry(swarm, found, errand, swarm.link === found.link && (folder === this.#proven || this.#strays >= STRAYS));
   }
 
@@ -169,7 +173,10 @@ export class Carrier {
     if (wait.timeout && !wait.file) throw wait.timeout;
     const gots = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
     if (hopeful && swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url));
-    if (!wait.file || !gots.length) gots.push(await swarm.get(errand, undefined, errand.signal));
+    if (!wait.file || !gots.length) {
+      this.#suspect = undefined;
+      gots.push(await swarm.get(errand, undefined, errand.signal));
+    }
 
     const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
     // CORS often hides a CDN's answer that a range begins beyond the end of its file.
@@ -177,17 +184,18 @@ export class Carrier {
     else if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
     if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
     this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
-    const signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate));
-    if (swarm === this.swarm && signs.some((sign) => sign !== "sound")) this.#stayOut("narrow");
-    if (signs.includes("fallen")) return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: true };
-    // The player is still told of a long wait, which may yet be a full line.
-    return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+    const was = this.#line.rate, signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate, bytes.length));
+    if (swarm === this.swarm && signs.some((sign) => sign !== "sound")) this.#giveWay();
+    if (signs.includes("fallen")) return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: Math.max(was / this.#line.rate, 1) };
+    // With no mesh, it would have had the file before the CDN was late.
+    return { ...longest, bytes, wait: signs.includes("late") ? this.#line.wait : longest.wait, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
   }
 
   /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */
   #wait(swarm, name, errand) {
     const { video, start = 0, patience = Infinity } = errand, latest = time() + OF_PATIENCE * patience;
     const left = () => {
+      queueMicrotask(() => this.#mindLine());
       const inHand = video ? secondsInHand(video) : 0;
       if (!video || 1000 * inHand <= this.#reserve) return 1000 * inHand - this.#reserve;
       // Shaka asks for a file while the one before is still on its way.
@@ -218,7 +226,19 @@ export class Carrier {
     [this.#restUntil, this.#rest] = [time() + this.#rest * (1 + Math.random()), Math.min(2 * this.#rest, LONGEST_REST)];
   }
 
+  // The mesh finds a line full seconds before a request would, and its traffic would starve that request.
+  #mindLine() {
+    const download = this.swarm?.stats().download;
+    if (download && download < LEAST_ROOM * this.#run.rate) this.#giveWay();
+  }
+
+  #giveWay() {
+    this.#suspect = this.swarm;
+    this.#stayOut("narrow");
+  }
+
   everySecond() {
+    this.#mindLine();
     const { swarm } = this, { rate, segment } = this.#run, upload = this.#upload();
     if (!swarm) return;
     const { parents, leastUpload, refused } = swarm.stats();
