@@ -1,7 +1,7 @@
 # A loader that never makes playback worse
 
 **Decided.** The loader stands between a player and its own network code. It holds a request while the mesh works, makes ranges by the player's own means, and tells the player the time that the CDN would have taken.
-It stays off any line that has no room for it. [docs/developers/loader.md](../docs/developers/loader.md) is the guide, and [the runs](runs/loader.md) have every figure.
+It stays off any line, and out of any buffer, that has no room for it. [docs/developers/loader.md](../docs/developers/loader.md) is the guide, and [the runs](runs/loader.md) have every figure.
 
 ## Where it attaches
 
@@ -40,7 +40,33 @@ The first version passed every test on loopback. Then each player was put behind
 | hls.js then averaged for three more files, with no buffer left to do so in. | Its estimate is set. |
 
 The price is that a viewer whose line decides its rendition seldom takes part. Such viewers take the fewest bytes from the CDN, and have the least to give.
-One risk remains by design: a player that is waiting for the mesh has less in hand when its line fails.
+
+## A line that falls
+
+Those runs were 8 s behind live. At 6 s, with a fall from 20 to 0.8 Mbps, all three players stalled, and video.js's twin did not. We had blamed the shorter buffer. A trace of each request showed two other causes.
+
+| cause | rule |
+| --- | --- |
+| The mesh had found the line full after 1.0 to 1.5 s, but the loader waited for a slow request to end, after 4.6 to 8.5 s. The mesh starved that very request. | It leaves as soon as the peer's own estimate of the download is under 1.5 times the rate. The next file has the line to itself, and measures it. |
+| Shaka weighs each file by its time, and had not seen those seconds. It stayed on the high rendition for as long as its twin, with less in hand. | It is told of one file that took long enough to bring its average down. That needs two signs, since one slow request may be a pause of the page's. |
+
+## A CDN that stands still
+
+The one request for each file came at the end of the wait, when the player had least in hand. Its twin had had the file for seconds. The long answer was then passed on, and taken for a slow line.
+
+| option | result |
+| --- | --- |
+| A reserve of 3 s in place of 1 | No stall in nine freezes of 2.5 s. But a player three files of 2 s behind has little more than that in hand. In the race's quietest pair of runs, with 16 viewers, the CDN's share rose from 5% to 21% with ample upload, and from 25% to 55% with mixed. It is in 92513ecf9. |
+| **Ask the CDN first, for the tail and all beyond the aim** | Chosen. That request is made when the twin's is. Simulated, it saves up to 0.004 more, for 0.01 more requests a file with ample upload, and 0.06 to 0.29 with short. |
+| The same, once the aim has settled | As many requests. The second is for blocks that the mesh was asked for, and did not bring. |
+
+A late first byte is no longer told to the player, and is no reason to leave the mesh. What remains is a second request that meets a frozen CDN. Only a longer delay or a smaller saving can remove that, since any wait is paid from the buffer.
+
+## A busy computer
+
+Each tab of `TheLoaderPlaysOnWith` was given a twin with no loader, and five copies ran on four cores. In all four runs that got so far, video.js stalled within 12 s of its first picture, and its twin did not.
+The loader had begun at 2 s in hand, while the player was still filling its buffer, and starting the peer took the page 3.5 to 4.5 s. So it now waits until the player has caught up, and leaves if that falls under its reserve. One run in five then stalled so early, when the peer took 5.2 s.
+Later in those runs the machine could not keep up at all: the twins stalled 20 times, and the loader's tabs 51. The loader costs CPU, and a player that has none to spare cannot win back what it has lost.
 
 ## video.js and adverts
 

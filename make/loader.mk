@@ -13,6 +13,6 @@ example-loader: build video-tools npm-tools ## Share a stream in hls.js, Shaka a
 	node examples/loader/run.mjs bin/layermesh
 
 .PHONY: bench-loader
-bench-loader: build video-tools browser-tools player-tools ## Measure the three players' start and choice of quality, with and without the loader (Linux; 7 minutes)
+bench-loader: build video-tools browser-tools player-tools ## Measure the three players' start, stalls and choice of quality, with and without the loader (Linux; 10 minutes)
 	go test -tags browser -run '^$$' -bench LoaderStart -benchtime 11x ./internal/programs/web/e2e
-	go test -tags browser -run '^$$' -bench LoaderQuality -benchtime 1x ./internal/programs/web/e2e
+	go test -tags browser -run '^$$' -bench 'LoaderQuality|LoaderMishap' -benchtime 1x ./internal/programs/web/e2e

@@ -110,11 +110,11 @@ func (l *locks) answer(id int, outcome files.Outcome, etag string, body []byte, 
 	if p == nil {
 		return
 	}
-	if outcome == files.Failed || outcome == files.Entire && (p.From > 0 || !p.Last()) {
+	from, to, _ := tracks.Records(p.From, p.To, p.Size)
+	if outcome == files.Failed || outcome == files.Entire && (from > 0 || !p.Last()) {
 		tell(p.Range, outcome, body) // the peer checks none of it
 		return
 	}
-	from, to, _ := tracks.Records(p.From, p.To, p.Size)
 	tailAt := tracks.PlainOffset(p.Size - p.Tail)
 	if len(body) != to-from || p.Last() && (tailAt < from || tailAt > to) {
 		tell(p.Range, files.Partial, nil) // which is not as signed

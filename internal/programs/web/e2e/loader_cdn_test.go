@@ -69,12 +69,15 @@ type ownStream struct {
 	t         testing.TB
 	packaging packaging
 	dir, url  string
+	nginx     *exec.Cmd
 	began     time.Time
+	behind    atomic.Int64 // the seconds by which viewers are told to stay so
 	breakAt   atomic.Int64 // the number of the first advert, or 0
 }
 
 func startOwnStream(t testing.TB, p packaging) *ownStream {
 	s := &ownStream{t: t, packaging: p, dir: t.TempDir()}
+	s.behind.Store(holdBack)
 	s.film("live", "testsrc2", programmeSegments)
 	s.film("ads", "smptebars", advertSegments)
 	os.WriteFile(filepath.Join(s.dir, "key"), must(hex.DecodeString(contentKey)), 0o600)
@@ -84,7 +87,8 @@ func startOwnStream(t testing.TB, p packaging) *ownStream {
 	t.Cleanup(packager.Close)
 	address := publicAddress()
 	os.WriteFile(filepath.Join(s.dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, fmt.Sprintf(ownCDN, address, packager.URL)), 0o600)
-	start(t, exec.Command("nginx", "-e", "stderr", "-p", s.dir, "-c", "nginx.conf"))
+	s.nginx = exec.Command("nginx", "-e", "stderr", "-p", s.dir, "-c", "nginx.conf")
+	start(t, s.nginx)
 	eventually(t, "nginx", func() bool {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
@@ -186,7 +190,7 @@ func (s *ownStream) playlist(track, query string) (b []byte) {
 	if prompt {
 		line("#EXT-X-SERVER-CONTROL:PART-HOLD-BACK=%d\n#EXT-X-PART-INF:PART-TARGET=1", holdBack/2)
 	} else {
-		line("#EXT-X-SERVER-CONTROL:HOLD-BACK=%d", holdBack)
+		line("#EXT-X-SERVER-CONTROL:HOLD-BACK=%d", s.behind.Load())
 	}
 	// Each player has its own word for ClearKey in HLS, and video.js goes by the header alone.
 	const clearKey = `#EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI="data:text/plain;base64,%s",KEYID=0x%s,KEYFORMAT=%q`

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,11 +58,11 @@ func TestTheLoaderTellsThePlayerWhatTheCDNWouldHaveTaken(t *testing.T) {
 }
 
 // startForHomes starts a stream whose viewers can meet from homes, and one that shares its high rendition.
-func startForHomes(b *testing.B) *asIs {
+func startForHomes(b *testing.B, settings ...string) *asIs {
 	address := publicAddress()
 	stun := must(turn.NewServer(turn.ServerConfig{PacketConnConfigs: []turn.PacketConnConfig{{PacketConn: must(net.ListenPacket("udp", address))}}}))
 	b.Cleanup(func() { stun.Close() })
-	a := startAsIs(b, mpegts, "master.m3u8", "ICE=stun:"+address)
+	a := startAsIs(b, mpegts, "master.m3u8", append(settings, "ICE=stun:"+address)...)
 	a.view("hls.js", "", nil).carried(high, 1)
 	return a
 }
@@ -78,12 +79,66 @@ func (a *asIs) viewFrom(h home, player string, plain bool) ownTab {
 
 func middle(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
-// Known issue falling-line (loader): Shaka can stall when the viewer's line falls below the rendition's rate, where it would
-// not have without the loader. Run `go test -tags browser -run '^$' -bench LoaderQuality/20-then ./internal/programs/web/e2e`.
+// startTwins opens each player in two homes, first without the loader and then with it.
+func (a *asIs) startTwins(b *testing.B, mbps float64) (tabs []ownTab, setLines func(mbps float64)) {
+	var homes []home
+	for range 2 * len(ownPlayers) {
+		homes = append(homes, a.newHome(b, mbps))
+	}
+	for i, h := range homes {
+		tabs = append(tabs, a.viewFrom(h, ownPlayers[i/2], i%2 == 0))
+	}
+	return tabs, func(mbps float64) {
+		for _, h := range homes {
+			runScript(b, "tc qdisc replace dev %s root tbf rate %gmbit burst 15k latency 200ms", h.device, mbps)
+		}
+	}
+}
 
-// Known issue frozen-cdn (loader): If the CDN stands still for 2.5 s, the loader's shorter buffer can run out, and Shaka and
-// video.js may choose a lower rendition for half a minute. To see it, give three viewers an origin of 4 Mbps and no sharing,
-// and stop nginx with SIGSTOP.
+// Known issue late-range (loader): Where upload is short, the mesh fails to bring part of some files, and that is bought with
+// as little as 1 s in hand. If the CDN stands still just then, a player that is close to live stalls where it would not have.
+
+// BenchmarkLoaderMishap has something go wrong for players that are close to live. With the loader, each must stall no more than its twin.
+func BenchmarkLoaderMishap(b *testing.B) {
+	for _, mishap := range []string{"line-falls", "cdn-stands-still"} {
+		b.Run(mishap, func(b *testing.B) {
+			falls := mishap == "line-falls"
+			a := startForHomes(b, map[bool]string{true: "UPLOAD_MBPS=60", false: "UPLOAD_MBPS=1"}[falls])
+			a.behind.Store(map[bool]int64{true: 6, false: 5}[falls])
+			tabs, setLines := a.startTwins(b, 20)
+			for i := 1; i < len(tabs); i += 2 {
+				tabs[i].carried(high, 2)
+				tabs[i].run(`mesh.sharing = "off"`)
+			}
+			time.Sleep(10 * time.Second)
+			each(tabs, func(b ownTab) {
+				b.run(`window.least = Infinity; window.lowest = Infinity; setInterval(() => ([least, lowest] = [Math.min(least, report().InHand), Math.min(lowest, picture.videoHeight)]), 100)`)
+			})
+			if falls {
+				setLines(0.8)
+				time.Sleep(20 * time.Second)
+			}
+			for i := 0; !falls && i < 4; i++ {
+				a.nginx.Process.Signal(syscall.SIGSTOP)
+				time.Sleep(2500 * time.Millisecond)
+				a.nginx.Process.Signal(syscall.SIGCONT)
+				time.Sleep(12750 * time.Millisecond) // so that each comes at another point in a file
+			}
+			for i := 0; i < len(tabs); i += 2 {
+				plain, ours := tabs[i].look(), tabs[i+1].look()
+				read := func(name string) (plain, ours float64) {
+					return eval[float64](tabs[i].tab, name), eval[float64](tabs[i+1].tab, name)
+				}
+				leastPlain, least := read("least")
+				lowestPlain, lowest := read("lowest")
+				fmt.Printf("| %s | %s | %d, %d | %.1f, %.1f | %.0f, %.0f |\n", mishap, ownPlayers[i/2], len(plain.Stalls), len(ours.Stalls), leastPlain, least, lowestPlain, lowest)
+				if len(ours.Stalls) > len(plain.Stalls) || !falls && lowest < lowestPlain {
+					b.Errorf("%s is worse with the loader: it stalled %q", ownPlayers[i/2], ours.Stalls)
+				}
+			}
+		})
+	}
+}
 
 // BenchmarkLoaderQuality gives each player a line with the loader, and a like one without. Half way through, the lines change.
 // With the loader it must choose as well, and stall no more.
@@ -92,18 +147,9 @@ func BenchmarkLoaderQuality(b *testing.B) {
 	for _, mbps := range [][2]float64{{20, 0.8}, {0.8, 5}, {5, 1.8}} {
 		b.Run(fmt.Sprint(mbps[0], "-then-", mbps[1]), func(b *testing.B) {
 			a := startForHomes(b)
-			var homes []home
-			var tabs []ownTab
-			for range 2 * len(ownPlayers) {
-				homes = append(homes, a.newHome(b, mbps[0]))
-			}
-			for i, h := range homes {
-				tabs = append(tabs, a.viewFrom(h, ownPlayers[i/2], i%2 == 0))
-			}
+			tabs, setLines := a.startTwins(b, mbps[0])
 			for _, rate := range mbps {
-				for _, h := range homes {
-					runScript(b, "tc qdisc replace dev %s root tbf rate %gmbit burst 15k latency 200ms", h.device, rate)
-				}
+				setLines(rate)
 				time.Sleep(spell / 2 * time.Second)
 				estimates, heights := make([][]float64, len(tabs)), make([][]float64, len(tabs))
 				for range spell / 2 {

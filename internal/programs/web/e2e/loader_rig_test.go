@@ -83,7 +83,7 @@ func (a *asIs) viewer(b tab, player, word string) ownTab {
 
 func (a *asIs) address(b ownTab, player string, settings with) string {
 	all := with{
-		"player": player, "source": b.source(a.playlist), "behind": holdBack, "loader": "/" + web.LoaderScript,
+		"player": player, "source": b.source(a.playlist), "behind": a.behind.Load(), "loader": "/" + web.LoaderScript,
 		"mesh": with{"link": a.origin.link.String(), "sharing": "on"},
 	}
 	if a.packaging == cmaf {
@@ -130,6 +130,9 @@ func (b ownTab) carried(rendition, segments int) ownView {
 	b.Helper()
 	r, from := ownRenditions[rendition], -1
 	return b.await(fmt.Sprint(segments, " segments of ", r.name, " from the mesh"), func(v ownView) bool {
+		if v.Mesh.State == "resting" && v.InHand > holdBack+1.5 { // a busy computer has left the player further behind live than the mesh keeps files
+			b.run(fmt.Sprint("picture.currentTime += ", v.InHand-holdBack+1))
+		}
 		if from < 0 && strings.Contains(v.Mesh.Track, fmt.Sprint(r.height)) {
 			from = v.Mesh.FromMesh
 		}

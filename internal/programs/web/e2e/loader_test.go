@@ -173,9 +173,8 @@ func TestTheLoaderStandsAsideForLowLatencyPartsAndACDNWithNoRanges(t *testing.T)
 	}
 }
 
-// Known issue busy-loader (tests): With four to six runnable threads to a core, a player has stalled in each of
-// `TheLoaderPlaysOnWith`, `TheLoaderGivesNobody` and `TheLoaderStandsAside`. There was no control to say whether the loader
-// caused that.
+// Known issue busy-loader (loader): On a computer so busy that a player with no loader only just keeps up, the loader's work can
+// make it stall. Run five of `TheLoaderPlaysOnWith` at once on four cores. See journal/loader.md#a-busy-computer.
 
 func TestTheLoaderPlaysOnWithAFrozenOriginAndWithNoUDP(t *testing.T) {
 	if apart(t) {

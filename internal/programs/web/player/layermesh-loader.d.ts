@@ -13,6 +13,8 @@ export type State =
   | "resting"
   /** The viewer's line has no room to spare for the mesh. */
   | "narrow"
+  /** The player has too little in its buffer to wait for the mesh. */
+  | "short_buffer"
   /** The player asks for low-latency parts, which are not shared. */
   | "low_latency"
   /** The CDN gives this viewer other bytes than the origin signed. */

@@ -82,7 +82,7 @@ func join(text string, upload float64, page events) map[string]any {
 		s := v.Stats()
 		return map[string]any{
 			"fromPeers": s.FromPeers, "fromOrigin": s.FromOrigin, "served": s.ServedBytes, "sent": s.SentBytes, "parents": s.Parents, "children": s.Children,
-			"leastUpload": s.LeastUpload, "refused": v.Ticket().State == ticket.Lacking,
+			"download": s.Download / 1000, "leastUpload": s.LeastUpload, "refused": v.Ticket().State == ticket.Lacking,
 		}
 	})
 	offer("leave", func([]js.Value) any {

@@ -1,17 +1,15 @@
-// Decides which of a player's files to ask the mesh for, which swarm to be in, and how long the player can wait.
+// Decides which of a player's files to ask the mesh for, and which swarm to be in.
 
 import { now } from "../timers.js";
 import { Line } from "./line.js";
+import { Stock } from "./stock.js";
 import { Swarm } from "./swarm.js";
 
-// Times are in ms. RESERVE of the player's buffer is never spent on waiting. It doubles with each stall that comes within BLAME of a wait.
-const RESERVE = 1000, BLAME = 2000;
-// A wait takes at most this share of the player's own timeout.
-const OF_PATIENCE = 0.6;
+// Times are in ms.
 // A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
 const SETTLED = 2;
 // The mesh brings later files while the player waits for a range of this one. So joining needs a line of ROOM times the rendition's rate.
-// It leaves if a request takes SLOW of a segment, with the line under LEAST_ROOM times that.
+// It leaves if the line is under LEAST_ROOM times that: as the mesh finds it, or as a request does that takes SLOW of a segment.
 const ROOM = 2, SLOW = 0.5, LEAST_ROOM = 1.5;
 // The peer is downloaded only by a line of so many bytes a ms, on which it takes about 3 s. A slower one would starve the player meanwhile.
 const LEAST_LINE = 400;
@@ -35,15 +33,6 @@ const time = () => 1000 * now();
 /** @param {string} url */
 const folderOf = (url) => url.replace(/[^/?#]*([?#].*)?$/, "");
 
-/** @param {HTMLMediaElement} video */
-export function secondsInHand({ buffered, currentTime }) {
-  // Players jump small gaps.
-  const GAP = 0.1;
-  let end = currentTime;
-  for (let i = 0; i < buffered.length; i++) if (buffered.start(i) <= end + GAP) end = Math.max(end, buffered.end(i));
-  return end - currentTime;
-}
-
 export class Carrier {
   /** @type {LoaderState} */
   state = "idle";
@@ -51,15 +40,17 @@ export class Carrier {
   swarm;
   #counts = { played: 0, fromMesh: 0, fromCdn: 0, requests: 0, fromPeers: 0, fromOrigin: 0, served: 0, sent: 0 };
   #line = new Line();
+  stock = new Stock();
   #largest = 0; #latest = 0; // sizes of files
   #list; #upload;
-  #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
   #run = { link: "", files: SETTLED, rate: 0, segment: 0 }; // of the player's latest files. It has had several before there is a peer
   #useful = { at: 0, received: 0 }; #parented = 0;
   #asked = { any: 0, found: 0 };
   #rest = FIRST_REST; #restUntil = 0;
   #unsampled = 0; #refusals = 0; #strays = STRAYS;
   #proven = "";
+  /** @type {{ swarm: Swarm, rate: number } | undefined} One that was left for a narrow line, and that line's former rate, until a file has had it to itself. */
+  #suspect;
   #tagged = true; // the latest file had an ETag, without which none can be unlocked
   /** @type {Map<string, LoaderState>} Folders that the mesh is of no use for, and why. */
   #barred = new Map();
@@ -93,12 +84,22 @@ export class Carrier {
     const found = this.#list.included && this.#find(errand), folder = folderOf(errand.url), barred = this.#barred.get(folder);
     this.#asked = { any: time(), found: found || errand.prompt ? time() : this.#asked.found };
     if (errand.prompt) return void ((this.#run.files = 0), this.leave("low_latency"));
+    this.#mindBuffer(errand);
     if (found && barred && !this.swarm) this.state = barred;
     if (!found || barred) return;
     this.#strays = folder === this.#proven ? 0 : this.#strays + 1;
     this.#follow(found);
     const { swarm } = this;
+    if (!swarm && this.#suspect) return this.#carry(this.#suspect.swarm, found, errand, false);
     if (swarm) return this.#carry(swarm, found, errand, swarm.link === found.link && (folder === this.#proven || this.#strays >= STRAYS));
+  }
+
+  // On a busy computer, the mesh may be why a player is losing ground.
+  /** @param {Errand} errand */
+  #mindBuffer(errand) {
+    this.stock.note(errand);
+    if (this.swarm && this.stock.losing) this.#stayOut("idle");
+    if (!this.swarm && this.stock.neverReady) this.state = "short_buffer";
   }
 
   /** @type {Depot["loaded"]} */
@@ -116,6 +117,7 @@ export class Carrier {
    * @param {number} segment in ms
    */
   affordsPeer(segment) {
+    this.stock.segment = segment;
     const obstacle = this.#obstacle(Math.max(LEAST_LINE, (ROOM * this.#latest) / segment));
     if (this.state !== "low_latency") this.state = obstacle ?? "idle";
     return !obstacle;
@@ -126,7 +128,9 @@ export class Carrier {
    * @returns {LoaderState | undefined}
    */
   #obstacle(rate) {
-    return !this.#tagged ? "no_etag" : this.#line.rate < rate ? "narrow" : undefined;
+    if (!this.#tagged) return "no_etag";
+    if (this.#line.rate < rate) return "narrow";
+    if (!this.stock.ready) return this.stock.neverReady ? "short_buffer" : "idle";
   }
 
   /** @type {(played: number, fromMesh: number, requests: number[]) => void} */
@@ -143,6 +147,7 @@ export class Carrier {
   #follow(found) {
     const { link, rate, segment } = found, { core } = this.#list;
     this.#run = { link, rate, segment, files: link === (this.#run.link || link) ? this.#run.files + 1 : 1 };
+    this.stock.segment = segment;
     if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
     if (this.swarm) this.leave("joining");
     if (time() < this.#restUntil) return;
@@ -169,7 +174,11 @@ export class Carrier {
     if (wait.timeout && !wait.file) throw wait.timeout;
     const gots = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
     if (hopeful && swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url));
-    if (!wait.file || !gots.length) gots.push(await swarm.get(errand, undefined, errand.signal));
+    let suspected = 0;
+    if (!wait.file || !gots.length) {
+      [suspected, this.#suspect] = [this.#suspect?.rate ?? 0, undefined];
+      gots.push(await swarm.get(errand, undefined, errand.signal));
+    }
 
     const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
     // CORS often hides a CDN's answer that a range begins beyond the end of its file.
@@ -177,25 +186,19 @@ export class Carrier {
     else if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
     if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
     this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
-    const signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate));
-    if (swarm === this.swarm && signs.some((sign) => sign !== "sound")) this.#stayOut("narrow");
-    if (signs.includes("fallen")) return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: true };
-    // The player is still told of a long wait, which may yet be a full line.
-    return { ...longest, bytes, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+    const was = this.#line.rate, signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate, bytes.length));
+    if (signs.includes("fallen")) {
+      if (swarm === this.swarm) this.#giveWay(was);
+      // One slow request may be only a pause of the page's, so the player is left to weigh that.
+      return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: suspected && Math.max(suspected / this.#line.rate, 1) };
+    }
+    // With no mesh, it would have had the file before the CDN was late.
+    return { ...longest, bytes, wait: signs.includes("late") ? this.#line.wait : longest.wait, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
   }
 
   /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */
   #wait(swarm, name, errand) {
-    const { video, start = 0, patience = Infinity } = errand, latest = time() + OF_PATIENCE * patience;
-    const left = () => {
-      const inHand = video ? secondsInHand(video) : 0;
-      if (!video || 1000 * inHand <= this.#reserve) return 1000 * inHand - this.#reserve;
-      // Shaka asks for a file while the one before is still on its way.
-      const needed = Math.min(Math.max(inHand, start - video.currentTime), inHand + this.#run.segment / 1000);
-      return Math.min((1000 * needed) / Math.max(video.playbackRate, 1) - this.#reserve, latest - time());
-    };
-    this.#waiting++;
-    return swarm.want(name, errand, left).finally(() => ([this.#waiting, this.#waitedUntil] = [this.#waiting - 1, time()]));
+    return this.stock.spend(errand, (left) => swarm.want(name, errand, () => (queueMicrotask(() => this.#mindLine()), left())));
   }
 
   /** @type {(swarm: Swarm, verdict: Verdict, folder: string) => void} */
@@ -218,7 +221,20 @@ export class Carrier {
     [this.#restUntil, this.#rest] = [time() + this.#rest * (1 + Math.random()), Math.min(2 * this.#rest, LONGEST_REST)];
   }
 
+  // The mesh finds a line full seconds before a request would, and its traffic would starve that request.
+  #mindLine() {
+    const download = this.swarm?.stats().download;
+    if (download && download < LEAST_ROOM * this.#run.rate) this.#giveWay(this.#line.rate);
+  }
+
+  /** @param {number} rate that the line had */
+  #giveWay(rate) {
+    this.#suspect = this.swarm && { swarm: this.swarm, rate };
+    this.#stayOut("narrow");
+  }
+
   everySecond() {
+    this.#mindLine();
     const { swarm } = this, { rate, segment } = this.#run, upload = this.#upload();
     if (!swarm) return;
     const { parents, leastUpload, refused } = swarm.stats();
@@ -230,15 +246,9 @@ export class Carrier {
     if (time() - this.#useful.at > LEAST_WASTE && swarm.received - this.#useful.received > WASTED * rate * segment) this.#stayOut("resting");
   }
 
-  // stalled reports whether waiting for the mesh may have been the cause.
-  stalled() {
-    const blamed = this.#waiting > 0 || time() - this.#waitedUntil < BLAME;
-    if (blamed) this.#reserve *= 2;
-    return blamed;
-  }
-
   // The viewer may be back at live.
   moved() {
+    this.stock.moved();
     [this.#rest, this.#restUntil] = [FIRST_REST, 0];
   }
 

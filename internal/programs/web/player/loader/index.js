@@ -1,7 +1,8 @@
 // Mesh: carries the video of somebody else's player between viewers. ../layermesh-loader.d.ts says what each member does.
 //
 //   hls.js, shaka.js, videojs.js  turn a player's request into an errand, and the answer back
-//   carrier.js                    which files to wait for, in which swarm, and for how long
+//   carrier.js                    which files to wait for, and in which swarm
+//   stock.js                      for how long the player can wait
 //   swarm.js                      the peer in one swarm, whose ranges go by the player's own loader
 //   list.js                       the signed list of tracks, and the rollout
 //   line.js                       what the player is told of its bandwidth
@@ -12,20 +13,19 @@ import { Strain } from "../strain.js";
 import { askForTicket } from "../tickets.js";
 import { setTimeout, startWorker } from "../timers.js";
 import { Bar } from "./bar.js";
-import { Carrier, secondsInHand } from "./carrier.js";
+import { Carrier } from "./carrier.js";
 import { attachHls } from "./hls.js";
 import { List } from "./list.js";
 import { attachShaka } from "./shaka.js";
+import { COMFORTABLE, inHand } from "./stock.js";
 import { attachVideojs } from "./videojs.js";
-
-// Nothing is fetched for the mesh until the player is playing, and has so many seconds in hand.
-const COMFORTABLE = 2;
 
 /** @type {Partial<Record<LoaderState, string>>} What a developer is told, once. */
 const NOTES = {
   low_latency: "low-latency parts are not shared, so this player loads all from its CDN. To share, turn its low-latency mode off.",
   differs: "the CDN gives this viewer other bytes than the origin signed, or another ETag, so it loads them all from the CDN.",
   no_ranges: "the CDN ignores or refuses range requests, so the mesh can save nothing. It must answer them with status 206, and allow the Range header by CORS.",
+  short_buffer: "this player keeps too little in its buffer to wait for the mesh. Have it stay three segments behind live, and at least 5 s.",
   no_etag: "this page cannot read the CDN's ETag, by which it tells that a shared file is its own. The CDN must send Access-Control-Expose-Headers: ETag.",
 };
 
@@ -117,9 +117,9 @@ export class Mesh extends EventTarget {
       this.#screen = { video, frame: frame ?? video, watching };
       video.addEventListener("emptied", () => this.#carrier.reset(), { signal });
       video.addEventListener("seeking", () => this.#carrier.moved(), { signal });
-      video.addEventListener("waiting", () => video.seeking || !video.played.length || (this.#carrier.stalled() && this.#strained("late")), { signal });
+      video.addEventListener("waiting", () => video.seeking || !video.played.length || (this.#carrier.stock.stalled() && this.#strained("late")), { signal });
     }
-    if (!this.#started && !prompt && video?.played.length && secondsInHand(video) >= COMFORTABLE) this.#start();
+    if (!this.#started && !prompt && video?.played.length && inHand(video) >= COMFORTABLE) this.#start();
     queueMicrotask(() => this.#review());
   }
 

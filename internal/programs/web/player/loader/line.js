@@ -10,7 +10,7 @@ const KEPT = 3;
 export class Line {
   /** @type {number[]} Bytes a ms, after the first. */
   #rates = [];
-  #wait = Infinity; // the least that a first byte has taken
+  wait = Infinity; // the least that a first byte has taken
 
   // rate is 0 until there has been a sample.
   get rate() {
@@ -19,15 +19,16 @@ export class Line {
 
   /**
    * judge says whether a request was so slow that the line may have been full, and yet brought less than a rate.
-   * If its body then came at that rate, the CDN may only have been late. Otherwise the line has fallen, and that is all it knows.
+   * If its body then came at that rate, or is too short to tell, the CDN may only have been late. Otherwise the line has fallen, and that is all it knows.
    * @param {Got & { beside: number }} got with what the mesh brought meanwhile
    * @param {number} slow in ms
    * @param {number} rate
+   * @param {number} size of the whole file
    */
-  judge({ bytes: { length }, beside, wait, ms }, slow, rate) {
-    const took = wait + ms - Math.min(this.#wait, wait);
+  judge({ bytes: { length }, beside, wait, ms }, slow, rate, size = length) {
+    const took = wait + ms - Math.min(this.wait, wait);
     if (took <= slow || length + beside >= rate * took) return "sound";
-    if (length >= rate * ms) return "late";
+    if (length >= rate * ms || length < TELLING * size) return "late";
     this.#rates = [(length + beside) / took];
     return "fallen";
   }
@@ -41,7 +42,7 @@ export class Line {
    */
   measure(size, bytes, { wait, ms }, beside = 0) {
     const usual = size / this.rate, scale = size / bytes;
-    this.#wait = Math.min(this.#wait, wait);
+    this.wait = Math.min(this.wait, wait);
     if (bytes >= TELLING * size && bytes > 0) {
       const excused = Math.max(ms * (bytes / (bytes + beside)), Math.min(ms, bytes / this.rate)); // which is ms, if there is no rate
       const [least, most] = bytes >= size ? [excused, excused] : [Math.max(excused, (excused - SLOW_START * wait) * scale), (excused + wait) * scale];

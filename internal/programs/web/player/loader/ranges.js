@@ -1,6 +1,6 @@
 // Ranges, for the players whose requests have a header for them.
 
-// A player would take a short range for a slow line. So it hears of one's progress only after so many ms, when the line really is slow.
+// A player would take a short range for a slow line. So it hears of one's progress only so many ms after its first byte, when the line really is slow.
 export const OVERDUE = 1000;
 
 /** @param {Span} span */

@@ -28,9 +28,10 @@ const pluginOver = (shaka, own) => (/** @type {any[]} */ ...[url, request, type,
     url, span, video: player.getMediaElement(), frame: player.getVideoContainer?.(), start: segment?.getStartTime(), signal: stopped.signal,
     patience: Math.min(timeout || Infinity, connectionTimeout || Infinity), prompt: Boolean(segment?.isPartial?.() || request.streamDataCallback),
     get: (span, signal) => new Promise((resolve, reject) => {
-      const overdue = performance.now() + OVERDUE, headers = { ...request.headers, ...(span && { Range: writeRange(span) }) };
-      const operation = timed({ ...request, headers }, (/** @type {unknown[]} */ ...news) => performance.now() > overdue && progressed(...news), () => {},
-        (reply, receipt) => resolve({ bytes: new Uint8Array(reply.data), status: reply.status, ...receipt, reply }));
+      let overdue = Infinity;
+      const headers = { ...request.headers, ...(span && { Range: writeRange(span) }) };
+      const operation = timed({ ...request, headers }, (/** @type {unknown[]} */ ...news) => performance.now() > overdue && progressed(...news),
+        () => (overdue = performance.now() + OVERDUE), (reply, receipt) => resolve({ bytes: new Uint8Array(reply.data), status: reply.status, ...receipt, reply }));
       operation.promise.catch((/** @type {any} */ error) => reject({ status: error.code === shaka.util.Error.Code.BAD_HTTP_STATUS ? error.data[1] : 0, error }));
       signal.addEventListener("abort", () => operation.abort());
     }),
@@ -39,12 +40,21 @@ const pluginOver = (shaka, own) => (/** @type {any[]} */ ...[url, request, type,
   if (!taken) return timed(request, progressed, headed, ({ data }, receipt) => depot.loaded(errand, data.byteLength, receipt));
 
   const { Severity, Category, Code } = shaka.util.Error;
-  return new shaka.util.AbortableOperation(taken.then(({ bytes, wait, ms, reply }) => {
+  return new shaka.util.AbortableOperation(taken.then(({ bytes, wait, ms, reply, fallen }) => {
+    if (fallen) progressed(Math.max(ms, timeToBelieve(player, fallen)), bytes.length, 0);
     const { headers } = /** @type {any} */ (reply);
     if (!span) delete headers["content-range"];
     return { ...reply, originalRequest: request, data: bytes.buffer, status: span ? 206 : 200, headers: { ...headers, "content-length": `${bytes.length}` }, timeMs: wait + ms };
   }, ({ error }) => Promise.reject(error ?? new shaka.util.Error(Severity.RECOVERABLE, Category.NETWORK, Code.OPERATION_ABORTED, url, type))), async () => stopped.abort());
 };
+
+/**
+ * Shaka weighs each file by its time, and has not seen the seconds that the mesh spent on a line that had fallen.
+ * So this returns how long one file must seem to take, in ms, to bring its estimate down to that line's rate.
+ * @param {any} player
+ * @param {number} fallen by what factor
+ */
+const timeToBelieve = (player, fallen) => 1000 * player.getConfiguration().abr.advanced.fastHalfLife * Math.log2(fallen);
 
 /**
  * attachShaka returns a way to undo it.

@@ -128,7 +128,8 @@ export class Swarm {
     let status, etag, bytes = new Uint8Array();
     open.set(id, request);
     try {
-      const got = await this.get(errand, span, request.signal);
+      // A whole file is asked for as the player would, in case its CDN marks only those.
+      const got = await this.get(errand, !from && span.open && !within ? undefined : span, request.signal);
       so.ranges.push(got);
       // All of a URL is not the file, if that is only a range of it.
       [status, etag, bytes] = [got.status, got.etag, within && got.status !== PARTIAL ? got.bytes.subarray(within.from, within.to) : got.bytes];

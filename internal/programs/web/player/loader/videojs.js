@@ -41,9 +41,10 @@ function request(player, depot, own, options, callback) {
       const xhr = timed({ ...options, headers: { ...options.headers, ...(span && { Range: writeRange(span) }) } }, (error, xhr, receipt) =>
         error ? reject({ status: xhr.status, error, xhr }) : resolve({ bytes: new Uint8Array(xhr.response), status: xhr.status, ...receipt, reply: xhr }));
       // A CDN that has slowed must still be able to make it choose a lower quality.
+      let first = 0;
       xhr.addEventListener("progress", (/** @type {ProgressEvent} */ { loaded }) => {
-        stand.requestTime = xhr.requestTime;
-        if (Date.now() - xhr.requestTime > OVERDUE) stand.dispatchEvent(new ProgressEvent("progress", { loaded }));
+        stand.requestTime = first ||= Date.now();
+        if (Date.now() - first > OVERDUE) stand.dispatchEvent(new ProgressEvent("progress", { loaded }));
       });
       signal.addEventListener("abort", () => (xhr.abort(), reject({})));
     }),

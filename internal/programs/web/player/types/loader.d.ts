@@ -13,8 +13,8 @@ interface Timing { wait: number; ms: number }
 /** The ETag is missing if CORS hides it. */
 interface Receipt extends Timing { etag?: string | null }
 
-/** An answer by the player's own loader, and what that gave with it. If the line has fallen, the player hears of it later than it would have. */
-interface Got<R = unknown> extends Receipt { bytes: Bytes; status: number; reply: R; fallen?: boolean }
+/** An answer by the player's own loader, and what that gave with it. If the line has fallen, by some factor, the player hears of it later than it would have. */
+interface Got<R = unknown> extends Receipt { bytes: Bytes; status: number; reply: R; fallen?: number }
 
 /** A player's request for a file of video. */
 interface Errand<R = unknown> {
@@ -63,7 +63,8 @@ interface GoSwarm {
   want(name: string, withinMs: number): void;
   unwant(name: string): void;
   answer(id: number, status: number, body: Bytes, etag: string): void;
-  stats(): Pick<LoaderStats, "fromPeers" | "fromOrigin" | "served" | "sent" | "parents" | "children"> & { leastUpload: number; refused: boolean };
+  /** The download is in bytes a ms, and is 0 unless the mesh has found the viewer's line full. */
+  stats(): Pick<LoaderStats, "fromPeers" | "fromOrigin" | "served" | "sent" | "parents" | "children"> & { download: number; leastUpload: number; refused: boolean };
   setUpload(limit: number): void;
   leave(): void;
 }
