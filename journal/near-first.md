@@ -24,11 +24,89 @@ Three other designs were rejected by reasoning, and not built.
 Preferring a near parent when one happened to be free gained nothing: the share that crossed went from 0.157 to 0.156. What counts is who the parents are, and then waiting for a near one when two of them have the block.
 With 450 viewers in three providers, the wait took that share from 0.156 and 0.152 to 0.145 and 0.141.
 
-With 2,000 viewers in twenty, it stays at about 0.165, and the target is 0.15. Waiting for a single near holder gave 0.18, and stricter margins for taking far parents gave 0.161 and 0.164.
-None was kept.
+With 2,000 viewers in twenty, it stayed at about 0.165. Waiting for a single near holder gave 0.18, and stricter margins for taking far parents gave 0.161 and 0.164.
+
+### Where the crossing bytes went
+
+These are shares of all the video received in `rtc-providers`, with 3,000 viewers: seed 1 before, and seed 301 after.
+
+| of the video that crossed | before | after |
+| --- | --- | --- |
+| all | 0.165 | 0.116 |
+| base, and upper layers | 0.022 and 0.143 | 0.021 and 0.095 |
+| to viewers under 20 s old | 0.007 | 0.009 |
+| to the five largest providers, and the other fifteen (as parts of their own video) | 0.15 and 0.19 | 0.10 and 0.16 |
+| before the largest fails, and at most afterwards (as parts of the video then) | 0.16 and 0.19 | 0.12 and 0.13 |
+| that no near parent held | 0.061 | 0.061 |
+| **that came after 0.6 of the delay** | **0.054** | **0.004** |
+
+Newcomers and the loss of the largest provider had been the suspects, and were under a tenth of it. Half of the video is upper layers that come at 0.5 to 0.7 of the delay, just as the wait for a near parent ended.
+
+| an upper layer waits until | crossed, with 1,500 viewers in eight providers; mean of two seeds | efficiency |
+| --- | --- | --- |
+| an age of 0.6, or 2 refusals | 0.154 | 0.844 |
+| 0.7, or 9 | 0.121 | 0.845 |
+| 0.8, or 2 | 0.122 | 0.843 |
+| **0.8, or 4** | **0.108** | 0.846 |
+| 0.9, or 4 | 0.105 | 0.848 |
+
+The base waits as it did. Quality changes a little more often: 1.05 times a minute, against 0.85.
+
+### Newcomers in a poor provider
+
+In `causes/sites/providers`, one provider has only phones. A tracker gave its newcomers mostly phones as contacts, and they lost two segments or more just after their first picture.
+
+| | such viewers in each run |
+| --- | --- |
+| no labels | 0.03 |
+| three contacts in four are near | 0.47 |
+| and no wait for near parents while the base is short | 0.38 |
+| a newcomer begins with six far parents | 0.33 |
+| the half of the contacts that lean to the fast are from anywhere | 0.23 |
+| **the last two together** | **0.06**, and 0.10 on fresh seeds |
+
+### Unequal providers
 
 When providers' uploads were very unequal, the rich kept theirs to themselves, and efficiency fell from 0.862 to 0.805. Those with upload to spare now invite children from other providers, which gives 0.855.
 While that settles, quality changes 9 to 11 times a minute.
+
+## When a site gives less than the mesh would
+
+A follower used to judge its lead only by that lead's own word, and only once the picture had suffered. `site/judge.go` now has two more tests.
+
+- **Swamped mates.** If requests queue at every mate, and their shares do not add up to the stream, the viewer fetches from outside within 2.5 s. It keeps its mates, and follows again when one has the upload to spare.
+  In `causes/sites/few-sharers`, efficiency rose from 0.51 to 0.98. With one sharer and seven who share nothing at 4 Mbps, it is 0.923 (0.933 with no labels), and the site draws 5.5 copies (7.8).
+- **The tide.** Its two parents outside tell a follower what anyone gets. A lead that keeps it under that is passed over. Names cost a liar nothing, so after two leads the viewer goes outside itself, and feeds the rest.
+  A liar used to hold an office of 30 to the base for good. One with a single name now does for about 20 s, and one with a new name every 5 s spoils about 70 s.
+
+An honest lead behind a narrow line looks just like that liar, and no mate's word can tell them apart. The queue on the line can, since every follower sees it in its outside parents' adverts.
+A site that is the whole audience has no such parents, so there a liar can still hold it to the base.
+
+| tried | what happened |
+| --- | --- |
+| Owe a follower only the layers that its window aimed for | The window drops a layer that nobody offers, so a liar was never found out. |
+| Go back inside when the mates' equal shares are enough | Those outside still count as children, so nobody went back: 7.1 copies. |
+| Leave mates when an idle way's rate falls below its first guess | Close carriers gained 0.03. But a stalling computer looks the same, and three real browsers left their office. Followers are now exempt, which gives back a quarter of the gain. |
+| Prove a way fast with a padded probe | Not built: a shaper's burst passes it at any rate. |
+
+In `extra/narrow-office`, 30 viewers who filled a line of 3 Mbps as they arrived might never form a site, since the base alone is too little video to show 5 Mbps between mates. Behind a full line, 1.5 Mbps is now proof enough.
+On one seed of eight it still takes 45 s to form, and 13 viewers are under 99% of the base. With no labels the mean is 19.
+
+A viewer beside a site was thought to keep dialling the followers. In fact they dialled it, though it shared nothing, and it asked the tracker every 3 s for parents that did not exist. A real tab now sends 12 kbit/s there, where it sent up to 21.
+
+## The operator's files
+
+A column headed "Size" may hold masks, counts of addresses or counts of people. It is read only if it can be nothing but masks. Any other column whose numbers fit the addresses as sizes is refused.
+
+The library's `Verify` takes 0.27 s on a database of 12 MB and 1.26 million networks, made from a real one's tree. It insists on a description, which one real publisher leaves out, so that check is set aside.
+
+| damage, in 100 trials each | refused | harmless | passed, with wrong answers |
+| --- | --- | --- | --- |
+| one bit | 50 | 15 | 35, for at most 59 networks |
+| one byte | 53 | 13 | 34, for at most 861 |
+| ten bytes, or a sector of zeros | 100 | 0 | 0 |
+
+The format has no checksum. Counting the tree's leaves would catch about 25 more of each 100, but two of three sound files already differ from the count that their size implies.
 
 ## Labels cost the door little
 
@@ -68,4 +146,20 @@ The last difference is chance. With no topology, four scenarios gave the same by
 
 ## The lab
 
-A shared line is a hub, which takes its packets in order of time, so that a run is the same on any number of cores. That step is serial. A run of `rtc-providers` at full size with no labels, where most packets cross, used 13 cores of 32 and was not finished.
+A shared line is a hub, which takes its packets in order of time, so that a run is the same on any number of cores. That step is serial.
+
+## Verdicts
+
+The runs of 50,000 are one each, on a fresh seed, at f9c05bf0d. That is before the change for newcomers in a poor provider.
+
+| target | verdict |
+| --- | --- |
+| `crossing_share` under 0.15 at 50,000 | **Met**: 0.119, and 0.891 with no labels. |
+| Efficiency falls by at most 0.01 | **Met**: 0.835, and 0.830 with no labels. |
+| Nobody under 99% of the base | **Met** for the scored segments. |
+| No watcher short, in the whole run | **Missed by 2** of 57,500, where no labels gave none. The record was not kept. Newcomers with only slow near parents are the likely cause, and their mend has been run only at 3,000, where none was short. |
+| `hostile` still holds | **Met** with 1,000 viewers: 0.873. On WebRTC, with 600 in five providers, efficiency is 0.762 against 0.767 with no labels, and nobody is under 99% (four seeds). |
+| `rtc-office`: at most 2.5 copies, and no base lost | **Met**: 1.25 copies on eight fresh seeds. |
+| The same with real viewers | **Met** on eight cores: 1.2 copies, in one run. **Missed** on two busy cores, half of what `make test-office` asks for. There it failed two runs of three (1.2 to 2.6 copies at first), and both runs before these changes (2.4 and 3.8). Viewers short of CPU take their network for a slow one. Nobody lost any base. |
+| No site can be surrounded by liars inside it | **Met** where there are viewers outside it. **Missed** for the upper layers of a site that is the whole audience. |
+| A close carrier's NAT costs nothing | **Met** for `causes/sites/carriers`: 0.819 against 0.820, each ± 0.004. **Missed by 0.014** in the first minute if the whole audience is behind such NATs, where it was 0.04. Only video can show that the way is slow. |

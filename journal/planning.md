@@ -30,7 +30,8 @@ The gains below are worked out, not measured one at a time.
 [The results](../docs/results.md#plans) have the comparison with whole audiences of 3,000, and with the one real run of 200,000. The 2% was taken from that run among others, so its agreement is no independent test.
 
 Against the 10,000 of `rtc-following`, the plan's top rendition of 2,276 kbit/s comes to a worth of about 2,560, where the run had 2,701. That is within its margin, but low.
-The plan for `fibre` was 17% high, and only just within a wide margin. That was not traced. Its ladder begins at the limit, so it may be that the real one settles with a middle rendition, or had yet to finish rising.
+The plan for `fibre` was 17% high. A real ladder adds a middle rendition of 700 kbit/s for its 6% of narrow downloads, but only after 80 to 100 s, when three samples of four had ended without one.
+Samples that began with the middle dropped it, since downloads report only after 25 s, and gave 3,260. Where the mesh can carry the whole ladder, the plan now asks the ladder's own rule whether it would keep a middle, and fixes the sample at that: 2,770 ± 230, against 2,733.
 
 ## What failed
 

@@ -70,6 +70,9 @@ func (o *office) crossed() (in, out float64) {
 	return links[0].Stats64.Rx.Bytes, links[0].Stats64.Tx.Bytes
 }
 
+// Known issue busy-mate (sites): A viewer whose computer is short of CPU for a few seconds can take its office's network for a
+// slow one, and fetch from outside for two minutes. To see it, run `make test-office` on two busy cores.
+
 func TestAnOfficeBehindOneNATDrawsOneCopyAndOutlivesItsImporters(t *testing.T) {
 	const (
 		mostCopies    = 2.5
