@@ -5,3 +5,53 @@
 1. Do `rtc-cup-final` and `rtc-match-day` hold their targets at their own 200,000? Match day has never been run at that size on this mesh. Each run needs a machine of 32 cores to itself for over half an hour.
 2. Does the release carry 200,000 on real sockets and clocks, through halftime, while whole machines and the leading origin are destroyed? [The last such run](../where-the-time-goes.md) left 1,257 viewers under 99% of the base, mostly on one stalled machine. One machine carries a twentieth of that audience in real time, so it cannot say.
 3. How does the release compare with release 0.4, and with [the baseline](../00-baseline.md), on the same work?
+
+## On 127 machines
+
+**Emulated**, at 48c69349, with the command and the machines of [the last runs](../where-the-time-goes.md#the-runs): 1,575 viewers on each, a group of three on machines of their own, and two lone trackers. The audience is the cup final's, and comes in 60 s.
+Three more machines were left out, having lost the most time to their hypervisors in a trial of 4 s. Run C was meant to have the faults, but the script that waited for their moment misread the log. So D followed, with halftime 10 s sooner.
+
+| | B, at 4055d975 | C | D | target |
+| --- | --- | --- | --- | --- |
+| seed, and length | 7302, 160 s | 8403, 160 s | 8404, 140 s | |
+| destroyed in halftime | the leader's machine, and six of viewers | nothing | as in B, with 10,866 viewers | |
+| efficiency | **0.796** | **0.833** | **0.831** | 0.84 |
+| in the worst 10 s | **0.739** | **0.808** | **0.797** | 0.81 |
+| under 99% of the base, from 75 s | **1,257** | **6** | **1** | 0 |
+| watchers short, the rush included | | 6 | 456 | |
+| put out | 187 | 2 | 0 | |
+| first picture after the rush: half, 99% | **2.0, 3.9** | **2.0, 3.5** | **2.0, 3.6** | 1.5, 3 |
+| the longest wait, s | 13 | 11 | 13 | |
+| violations | **686** | 0 | **103** | 0 |
+| machines that fell behind | | 23 | 28 | |
+
+**The mesh holds through the faults, and still misses its targets narrowly.** In D the count of skips did not rise when the machines were destroyed, and the mean of layers played went on climbing.
+Nearly all of its 3,100 skips came between 45 and 90 s, before the faults, while timers were up to 0.4 s late. The violations are skips that were reported late: those that the score lists were 1.46 s late, for one segment, on one machine.
+D's record was lost, since we gave the machines back before it had been written. Its figures are from the score that the run printed, so we could not check that all 103 were on that machine.
+
+The gain over B comes from mending what a viewer makes of its own late timers. These machines also lost less time to their hypervisors: in C the median was 1% and the worst 33%, against 5% and 41% in run A.
+
+What this leaves untested: payloads were shortened and links were emulated, so nothing here moves 650 Gbps, or tests DTLS, SCTP, NATs or browsers. All the viewers of a machine stall together, which real ones do not.
+
+### Where the time went in C
+
+| seconds until | limit | half | 90% | 99% | the last | the last in run A |
+| --- | --- | --- | --- | --- | --- | --- |
+| a newcomer has a picture | | 2.4 | 3.7 | 9.0 | 10.8 | 56.1 |
+| a segment is saved by the group, and announced | a round trip | 0.07 | 0.08 | 0.11 | 0.11 | 0.14 |
+| its base is whole | 0.26 | 2.39 | 2.61 | 3.15 | 6.06 | 5.68 |
+| all that is played is whole | 0.91 | 5.26 | 5.74 | 6.25 | 7.61 | 7.66 |
+| one request is answered | 0.07 | 0.21 | 0.46 | 0.92 | 2.41 | 2.06 |
+
+Fibre's uplinks stood idle 7% of the time, where it was 14%, and the others 4 to 10%. The median machine was 63% busy, and a viewer took 2.9 ms of CPU a second, where it took 2.4. Three quarters of the last hundredth to have a base were under 10 s old.
+What stands between 0.833 and the wire's limit of 0.89 is that idle time, and blocks that are sent but not played. Newcomers wait half a second longer than in simulation, which has not been traced.
+
+## Simulated at full size
+
+| scenario | commit, seed | efficiency | worst 10 s | under 99% | watchers short | put out | first picture: half, 99% | minutes of 32 cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rtc-match-day` | 50b3d86b, 8401 | 0.841 | 0.820 | **67** | 929 | **53** | **2.0, 7.3** | 44 |
+
+All of match day's losses were [newcomers behind strict NATs](../walled-in.md). The mend took nine tenths off them at 36,000 viewers, and **the full run has not been repeated**.
+
+The simulator took 1.6 ms a viewer-second, and about 40 GB. Huge pages saved only 4% of its CPU at 30,000 viewers. A million would need more memory than any machine that we had.
