@@ -2,6 +2,64 @@
 
 Simulated, unless it says otherwise, on seeds that were not tuned on. **Bold figures miss their targets.** [The mends](../mending-the-base.md) are described apart.
 
+## The verdicts
+
+Before is e4195efc, and after is 17c6e726, which has [the last mends](../the-last-viewers.md). One later change to the mesh, for strict NATs, is not in these runs.
+
+**The six hard scenarios**, at their own sizes, on seeds 9001 to 9003. The last column has more seeds, from 3001, of a build that differed from the one that was kept by trusting a rush further.
+
+| scenario | figure | before | after | verdict | on more seeds, before and after |
+| --- | --- | --- | --- | --- | --- |
+| `rtc-narrow` | under 99%, or put out | 0, 0, 0 | 0, 0, 0 | Met, at 0.647 to 0.657. | 9 of 9 held on both |
+| `rtc-uplink-falls` | put out | 0, **1**, 0 | 0, **1**, 0 | Missed by one viewer. In a traced run it had sixteen parents to acknowledge, and may not shed them. | 16 of 27 held, and 19 |
+| `rtc-crowd` | watchers short | **2, 1**, 0 | **3**, 0, 0 | Missed by three viewers on one seed. In earlier traces, most were first viewers in a poor corner of the opening ramp. | |
+| `rtc-rush` | longest wait, s | **17**, 12, **23** | **25**, 13, **22** | Missed by 7 to 10 s on two seeds. A few read a cover near 1.05, are queued, and then need a whole delay again. | |
+| `rtc-tight-outage` | under 99% | 0, 0, **9** | 0, 0, 0 | | 3.9 a run, and 1.9 |
+| | put out | **3**, 0, **29** | 0, **35, 16** | Missed. Each of those lost one segment. In traced runs it was the oldest of the backlog that is owed, which has 5 s left. | 5 of 36 held, and 12 |
+| `rtc-tight-two-seconds` | under 99% | **2, 3, 12** | **10, 7, 3** | Missed. | 1.2 a run, and 0.8 |
+| | put out | **10, 24, 87** | **21, 8, 3** | Some 470 skip in the opening ramp, where 540 did, and for them one more skip counts as being put out. | 16 a run, and 13 |
+
+**The seven** were run with 2,000 viewers, once each, and **not at 10,000**, for lack of time. Nobody was under 99% or put out, and there was no violation.
+
+| scenario | efficiency, before and after | worst 10 s | verdict at 2,000 |
+| --- | --- | --- | --- |
+| `rtc-cup-final` | 0.846, 0.846 | 0.828 | Met. |
+| `rtc-three-seconds` | 0.827, 0.827 | 0.801 | Met. |
+| `rtc-exodus` | 0.846, 0.846 | 0.788 | Met. |
+| `rtc-overload` | 0.749, 0.748 | | Met. |
+| `hostile` | 0.856, 0.856 | | Met. |
+| `rtc-tighter` | **0.728, 0.731** | | Misses 0.75 by 0.019. At 10,000 it had 0.763, below. |
+| `rtc-two-seconds` | **0.807, 0.807** | | Misses 0.82 by 0.013, for the reason below. |
+
+**The explorer misses its 3%.** Of 600 seeds from 64000001, 65 failed before and **61** after, which is 10.2% and no gain beyond chance. Its check was not changed.
+Of those, 37 were near an outage of the origin, 8 had a cover under 1.4, 7 a narrow download, and 4 an uplink of under 50 kbit/s.
+Some 30 failures near an outage were read in another set. About a third had a segment with under 0.7 s left at the restart, which the flow cannot prove impossible.
+Most of the rest had 1.2 to 2.5 s left, for two or three segments at once, at a cover near 2 or behind a narrow download. Seed 61000284 is a thin audience that never recovers, and 61000305 is a group's viewers that never do.
+
+**Real processes**, at c1b2262c, once each, on two cores.
+
+| case | result | verdict |
+| --- | --- | --- |
+| 50 viewers at 2 s and a cover of 1.5 | 0 of 4,850 missed | Met. |
+| Four uplinks fall to 100 kbit/s | 0 of 816 | Met. |
+| Three outages of 5 s at a cover of 1.55 | 1 of 2,960, where 25 were | Met. |
+| A crowd, three kinds of narrow link, the page beside those, and a restart at a cover of 3.75 | none | Met. |
+| The four fast viewers of 54 vanish, and leave a cover of 1.15 | **8 of 50** were queued, for 5.4% of the segments | Missed: a twentieth may wait. |
+| 60 viewers arrive in 3 s at a cover of 1.25 | 52 missed two segments or more, but the cores were 87% busy, and the case refused to judge | Not shown. |
+
+**Not met, and not run again here:** `rtc-extra-time`, and [fewer judges of congestion](../the-last-viewers.md#the-judges-of-congestion).
+
+**The baseline** of `scripts/compare` was saved at 48c69349. Over all of its runs the missed base fell from 1.07% to 0.59%, and efficiency rose from 0.778 to 0.783. It was saved over these losses:
+
+| loss | cause |
+| --- | --- |
+| A first picture in `narrow-download/ample-origin`: 4.72 s to 4.89 | A narrow newcomer now starts with a segment in hand. |
+| In `short-delay`: 4.41 s to 4.82 | Most of it is older than e4195efc, and is probably [asking on standby](../mending-the-base.md#while-the-mesh-grows). The lost base there fell from 2.07% to 0.77%. |
+| In `cut-off`, by 0.10 s, and in `calm`, by 0.04 | The first is older than e4195efc too. Neither was traced to its commit. |
+| `origin-line/two-viewers`: 0.930 to 0.822 of efficiency | The luck of its 24 seeds. On 192 others it went from 0.854 to 0.858. |
+
+The rest of this page is from before those mends.
+
 ## At 10,000 viewers
 
 `layermesh sim NAME --viewers 10000 --seed 601`, at 91b6b2a1, which is before those mends. There was no violation, and nobody was under 99% of the base.
