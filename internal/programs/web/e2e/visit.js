@@ -28,7 +28,7 @@ if (!challenge) {
   challenge = await next();
 }
 notes.Direct = pipe.isDirect;
-const send = (/** @type {Bytes} */ message) => pipe.send(CONTROL, message, message.length);
+const send = (/** @type {Bytes} */ message) => pipe.send(CONTROL, message);
 send(new Uint8Array(await (await fetch("/prove", { method: "POST", body: challenge })).arrayBuffer()));
 for (const [i, length] of query.getAll("say").entries()) {
   if (i > 0) await sleep(Number(query.get("pause")));

@@ -160,7 +160,7 @@ export class Handshakes {
       const { privateKey } = /** @type {CryptoKeyPair} */ (await crypto.subtle.generateKey("Ed25519", true, ["sign"]));
       const { d = "", x = "" } = await crypto.subtle.exportKey("jwk", privateKey);
       const { socket, challenge } = await this.#challenge;
-      const send = (/** @type {Bytes} */ message) => this.#over || socket.send(CONTROL, message, message.length);
+      const send = (/** @type {Bytes} */ message) => this.#over || socket.send(CONTROL, message);
       const signature = await crypto.subtle.sign("Ed25519", privateKey, joined(CONTEXT, challenge));
       if (!(await this.#dials[0]?.offer) || this.#over) return;
       this.#seed = fromBase64(d);

@@ -9,7 +9,7 @@ const LONGEST_DIRECT = 100;
 const NOTHING = new Uint8Array();
 
 /**
- * @typedef {{ send(lane: number, bytes: Bytes, length: number): void, buffered(lane: number): number }} Outlet
+ * @typedef {{ send(lane: number, bytes: Bytes): void, buffered(lane: number): number }} Outlet
  * @typedef {{ id: number, kind: number, bytes: Uint8Array, complete: boolean, at: number }} Arrival
  */
 
@@ -41,7 +41,7 @@ export class Exchange {
   // The peer calls these directly.
   imports = {
     /** @type {(id: number, lane: number, at: number, length: number) => void} */
-    send: (id, lane, at, length) => this.#pipes.get(id)?.send(lane, this.#bytes(at, length), length),
+    send: (id, lane, at, length) => this.#pipes.get(id)?.send(lane, this.#bytes(at, length)),
     /** @type {(id: number, lane: number) => number} */
     buffered: (id, lane) => this.#pipes.get(id)?.buffered(lane) ?? 0,
     /** @type {(id: number, ms: number) => void} */

@@ -82,17 +82,16 @@ class Pipe {
    * @param {unknown} data
    */
   receive(lane, data) {
-    if (data instanceof ArrayBuffer) this.emit(lane, new Uint8Array(data), data.byteLength);
+    if (data instanceof ArrayBuffer) this.emit(lane, new Uint8Array(data));
   }
 
   /**
    * @param {number} lane
    * @param {Bytes} bytes
-   * @param {number} length
    */
-  send(lane, bytes, length) {
+  send(lane, bytes) {
     try {
-      this.lanes[lane].send(length < bytes.length ? bytes.subarray(0, length) : bytes);
+      this.lanes[lane].send(bytes);
     } catch {
       this.close();
     }
