@@ -60,7 +60,8 @@ The one request for each file came at the end of the wait, when the player had l
 | **Ask the CDN first, for the tail and all beyond the aim** | Chosen. That request is made when the twin's is. Simulated, it saves up to 0.004 more, for 0.01 more requests a file with ample upload, and 0.06 to 0.29 with short. |
 | The same, once the aim has settled | As many requests. The second is for blocks that the mesh was asked for, and did not bring. |
 
-A late first byte is no longer told to the player, and is no reason to leave the mesh. What remains is a second request that meets a frozen CDN. Only a longer delay or a smaller saving can remove that, since any wait is paid from the buffer.
+A late first byte is no longer told to the player, and is no reason to leave the mesh. video.js also fetches a key with each file, later than its twin would, and fell to its lowest rendition when that timed out. It is given 3 s more.
+What remains is a second request that meets a frozen CDN. Only a longer delay or a smaller saving can remove that, since any wait is paid from the buffer.
 
 ## A busy computer
 

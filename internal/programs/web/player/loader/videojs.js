@@ -2,6 +2,12 @@
 
 import { OVERDUE, readRange, writeRange } from "./ranges.js";
 
+// The engine asks for a key with each file, and falls to its lowest rendition if that takes a segment and a half. After a wait for the mesh
+// it asks later than it would have, when the CDN may have stopped for a moment. So it is given KEY_GRACE ms more.
+const KEY_GRACE = 3000;
+/** @type {WeakSet<object>} The players whose last file the mesh took. */
+const held = new WeakSet();
+
 /**
  * @param {any} player
  * @param {Depot} depot
@@ -11,6 +17,7 @@ import { OVERDUE, readRange, writeRange } from "./ranges.js";
  */
 function request(player, depot, own, options, callback) {
   const span = readRange(options.headers?.Range), tech = player.tech(true), stopped = new AbortController();
+  if (options.requestType === "segment-key" && options.timeout && held.has(player)) options = { ...options, timeout: options.timeout + KEY_GRACE };
   if (options.requestType !== "segment" || span === null) return own(options, callback);
   // This stands for the XMLHttpRequest, as far as the engine uses that.
   const stand = Object.assign(new EventTarget(), {
@@ -50,6 +57,7 @@ function request(player, depot, own, options, callback) {
     }),
   };
   const taken = depot.take(errand);
+  held[taken ? "add" : "delete"](player);
   if (!taken) return timed(options, (error, xhr, receipt) => (error || depot.loaded(errand, xhr.response?.byteLength ?? 0, receipt), callback(error, xhr)));
 
   forgetIdleChange(tech.vhs);
