@@ -3,6 +3,27 @@
 Whenever a model changed a test, [another model](../independent-check.md) ran its old form on the new code, and took the fix out to see it
 fail. The newest come first.
 
+## One rig, the lock, late bases, the door and sites (e4195efc to 541edba2)
+
+This review is model-made, by a model that wrote none of the changes. A verdict comes from reading, unless it says what was run. No scenario's target, seed or workload changed, nor any excuse of the explorer, nor any fault, time or limit of an older audit plan.
+
+| test | verdict |
+| --- | --- |
+| The failover, CDN and upgrade tests, on `lab/rig` | Stricter. All seven faults, their rounds, audiences and limits are the same, as are the three browsers without UDP. A process that ends by itself now fails them. `--quiet` is new only to the upgrade's viewers, and no check read what it drops. |
+| The audit and the other tests of `lab/e2e`, on it | As strict. Every viewer's numbers are still checked. A link's buffer is given in bytes, and is the same size. |
+| The loader's `carried`, which seeks back to live | **Easier**: a player that has fallen behind the mesh's window is put back, where the test used to time out. A stall or a wrong byte still fails it, so only a lag with no stall could hide. The journal does not mention it. |
+| `TestTheLoaderGivesNobodyWhatTheirCDNWouldNot` | Stricter: its later mark is one byte amid the file. A longer file is still tried from the start, and in `network/viewer`. |
+| The origin's tests of byte ranges and padding | They follow [the lock](../the-lock.md). A growing file of ranges was shared, and is now refused; a case holds that. |
+| `TestABaseIsWaitedForUntilTheLastMoment` | One case wants the opposite, as [the new rule](../the-last-viewers.md) does, and another pins its end. The score counts such a segment as played, though Chromium shows 16 to 21 of its 30 pictures. The journal says so. |
+| The score's excuse for a stall | It applies only where a scenario has the new event, and only to what fell due in a stall. A stall with no event is a violation. |
+| `TestLateFramesMeanAFullLink...` | **A little weaker**: the threshold of 90 ms has moved to `peer/away.go`, where only the scenarios of `stalls` hold it. |
+| The door's `turnAway` | It knocks again, as viewers now do, and no limit changed. A socket after a refusal has its own test. |
+| The two tests of judging a lead; contacts in a provider; the pacer's late timers; what a viewer that shares nothing buys at once | Each follows a changed rule, and pins the new one as closely. The first two are in `judge_test.go`, with longer runs. |
+| `TestATrackersWordOfAJump...`; the thin stream's allowance | Stricter. The first is no longer expected to fail. The second no longer hides its viewers' site. |
+| The known issues' test | As strict: a test that is expected to fail still needs a record. |
+| The baseline (541edba2) | Every scenario keeps its digest and seeds. It was saved over [the losses that are listed](the-base.md#the-verdicts), and over a later first picture behind strict NATs, [as was meant](../walled-in.md). Those in `rush/liars` and `rush/unmeasured-few` are [older](../a-sudden-crowd.md#results-and-costs). Run on 72 fresh seeds, e4195efc has them too. |
+| The baseline of `origin-line/two-viewers` | **It hides a real loss, which was put down to luck.** Run on 192 fresh seeds, efficiency has fallen from 0.944 at 1187643a to 0.856, and changes of quality have risen from 6 a minute to 17. Bisection gives 9987f78a, where simulated visits first went by data channel. Why is not known. base-114 has the new rate. |
+
 ## Whole frames, ranges, the door, the explorer and the audit's plans (6569f268 to 5a3d9a5a)
 
 This review is model-made, by a model that wrote none of the changes. A verdict comes from reading, unless it says what was run. Tests that were only added to, renamed or moved are left out.

@@ -56,7 +56,7 @@ Most of the rest had 1.2 to 2.5 s left, for two or three segments at once, at a 
 | A first picture in `narrow-download/ample-origin`: 4.72 s to 4.89 | A narrow newcomer now starts with a segment in hand. |
 | In `short-delay`: 4.41 s to 4.82 | Most of it is older than e4195efc, and is probably [asking on standby](../mending-the-base.md#while-the-mesh-grows). The lost base there fell from 2.07% to 0.77%. |
 | In `cut-off`, by 0.10 s, and in `calm`, by 0.04 | The first is older than e4195efc too. Neither was traced to its commit. |
-| `origin-line/two-viewers`: 0.930 to 0.822 of efficiency | The luck of its 24 seeds. On 192 others it went from 0.854 to 0.858. |
+| `origin-line/two-viewers`: 0.930 to 0.822 of efficiency | It is older than e4195efc, which had 0.854 on 192 other seeds, against 0.858. It came with 9987f78a, where simulated visits first went by data channel: see [the review](test-reviews.md). |
 
 The rest of this page is from before those mends.
 
