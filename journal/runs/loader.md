@@ -82,3 +82,13 @@ At its default threshold every request this close to live is urgent, and six vie
 | stalls | 0, 0 | 0, 0 | 0, 0 |
 
 Each pair chose the same rendition. The estimate is 16 to 28% low, perhaps since it rests on the first few files. On an earlier build, a fall from 5 to 1.8 Mbps went unnoticed while the mesh carried nine tenths, with no stall.
+
+## After the CDN was asked first
+
+`make compare` with `-viewers 7 -window 30s`, on six cores of a busy machine. Each cell is the CDN's share of what viewers played, before and after [that change and the rules beside it](../loader.md#a-cdn-that-stands-still). Nobody stalled. These are all the runs.
+
+| ample, seed 103 | mixed, seed 102 | mixed, seed 103 |
+| --- | --- | --- |
+| 4.5%, 4.5% | 4.6%, 4.6% | 6.0%, 12.6% |
+
+The machine was busier in the last run, at 82% for 65%. Whether that was the cause is not known.
