@@ -15,6 +15,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +57,20 @@ func TestServedCertificate(t *testing.T) {
 	want(t, check(must(rsa.GenerateKey(rand.Reader, 1024)), 60, true), Warn, "ECDSA")
 	want(t, checkServed(t.Context(), &url.URL{Scheme: "https", Host: ports.Loopback()}, nil), Fail, "shows none")
 	want(t, checkServed(t.Context(), &url.URL{Scheme: "http", Host: ports.Loopback()}, nil), Warn, "has none")
+}
+
+func TestARunningOriginsCertificateIsListedOnce(t *testing.T) {
+	cfg := someSettings(t)
+	text, _ := issue(p256, 1)
+	cfg.Listen, cfg.TLSCert = ports.Loopback(), filepath.Join(t.TempDir(), "own.pem")
+	cfg.URL, cfg.TLSKey = "https://"+cfg.Listen, cfg.TLSCert
+	os.WriteFile(cfg.TLSCert, text, 0o600)
+	broadcast(t, cfg)
+	checks := slices.DeleteFunc(ForOrigin(t.Context(), cfg, "ffmpeg", machineChecks), func(c Check) bool { return c.Topic != "certificate" })
+	var report strings.Builder
+	if failed := Run(t.Context(), checks, &report); len(checks) != 2 || failed != 1 || strings.Count(report.String(), "good only until") != 1 {
+		t.Errorf("%d of %d failed in\n%s", failed, len(checks), &report)
+	}
 }
 
 func TestSavedCertificate(t *testing.T) {

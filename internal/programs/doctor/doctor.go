@@ -84,7 +84,7 @@ func inTime[T any](ctx context.Context, do func() T, late T) T {
 	}
 }
 
-// Run makes all the checks at once, reports them by topic, and returns how many failed.
+// Run makes all the checks at once, reports each finding once, by topic, and returns how many failed.
 func Run(ctx context.Context, checks []Check, w io.Writer) (failed int) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -97,8 +97,13 @@ func Run(ctx context.Context, checks []Check, w io.Writer) (failed int) {
 		}()
 	}
 	for _, topic := range Topics {
+		said := map[Finding]bool{}
 		for _, found := range findings[topic] {
 			f := <-found
+			if said[f] { // as of a certificate that is both saved and served
+				continue
+			}
+			said[f] = true
 			fmt.Fprintf(w, "%-4s  %-11s  %s\n", f.Verdict, topic, f.Text)
 			if f.Remedy != "" {
 				fmt.Fprintf(w, "%17s  %s\n", "->", f.Remedy)
