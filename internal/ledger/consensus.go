@@ -42,8 +42,8 @@ type consensus struct {
 	*raft.RawNode
 	id, leader uint64
 	leads      bool
-	ledSince   mesh.Time
-	ledTerm    uint64 // the last that is known to have had a leader
+	ledSince   mesh.Time // when it last took the lead, or lost it
+	ledTerm    uint64    // the last that is known to have had a leader
 
 	tick, forget, stand mesh.Time
 	line
@@ -94,9 +94,7 @@ func (m *member) keepTime(now mesh.Time) {
 	if c.leads {
 		if now >= c.tick {
 			c.tick = now + heartbeatEvery
-			if c.watch(now, m); !c.standsAside(now) {
-				c.Tick()
-			}
+			c.Tick()
 			if own, _ := m.pace(now); m.resigned || m.saveError != nil {
 				m.handOver(now)
 			} else if own > min(slowSave, m.wants.Segment) {
@@ -106,10 +104,13 @@ func (m *member) keepTime(now mesh.Time) {
 		return
 	}
 	if now >= c.forget {
+		if now < c.forget+heartbeatEvery { // or this member has stood still itself
+			c.blameUntil = now + blameFor
+		}
 		c.forget, _ = mesh.Never, c.ForgetLeader()
 	}
 	if now >= c.stand {
-		if m.putOffElection(now); !m.resigned && !m.hung(now) && !c.standsAside(now) {
+		if m.putOffElection(now); !m.resigned && !m.hung(now) && !m.ousted(now) {
 			_ = c.Campaign() // it is tried again
 		}
 	}
@@ -162,6 +163,8 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 		return
 	}
 	switch kind := msg.GetType(); {
+	case m.raft.shuns(now, from, msg.GetTerm()):
+		return
 	case kind == pb.MsgPreVoteResp:
 		from.token = be.Uint64(data[4:])
 	case kind == pb.MsgVote && be.Uint64(data[12:]) != m.token:
@@ -173,9 +176,17 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	from.flow.take(msg, be.Uint64(data[20:]))
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
-		m.raft.forget, m.raft.ledTerm, m.raft.asideUntil = now+leaderSilence, msg.GetTerm(), 0
-		m.raft.stand = now + electionLeast + m.stagger()
+		m.follow(now, from, msg.GetTerm())
 	}
+}
+
+// follow notes that the leader of a term has been heard from.
+func (m *member) follow(now mesh.Time, leader *peer, term uint64) {
+	c := m.raft
+	if c.term != term {
+		c.line = line{to: leader, term: term, fed: now}
+	}
+	c.forget, c.stand, c.ledTerm = now+leaderSilence, now+electionLeast+m.stagger(), term
 }
 
 // sound reports whether a message is one that a member sends, and whether what it carries can be read.
@@ -204,7 +215,7 @@ func (m *member) drain(now mesh.Time) bool {
 	if soft := ready.SoftState; soft != nil {
 		if leads := soft.RaftState == raft.StateLeader; leads != c.leads {
 			c.leads, c.ledSince, c.ledTerm, c.tick, m.nextBeacon = leads, now, c.BasicStatus().GetTerm(), now, now
-			c.stand = now + electionLeast
+			c.stand, c.line = now+electionLeast, line{}
 		}
 		c.leader = soft.Lead
 	}
@@ -241,7 +252,7 @@ func (m *member) store(now mesh.Time, ready raft.Ready, responses []*pb.Message)
 		m.dirty = true
 	}
 	if b.write(ready.Entries); len(ready.Entries) > 0 {
-		m.raft.appended = now
+		m.raft.fed = now
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) || slices.ContainsFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }) {
 		m.stopped = farewell{}

@@ -215,6 +215,7 @@ func (l *Ledger) settle(now mesh.Time) {
 		again = l.serve(now)
 	}
 	l.serveReads(now)
+	m.watchLeader(now)
 }
 
 // applied notes what an entry means to this process, and not to the log.

@@ -251,3 +251,104 @@ func TestNoMemberIsRetiredBesideOneThatCannotKeepUp(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// lapse holds up what one member sends another by the quick lane for a time, as TCP does after a loss.
+func (w *world) lapse(from, to *node, d time.Duration) {
+	on := link{from.cfg.Self, to.cfg.Self, ledger.Quick}
+	w.arrival[on] = max(w.arrival[on], w.now+d)
+}
+
+// lapsesInTurn has the followers lose a leader for so long, one after another, so that none calls an election while another would vote.
+func (w *world) lapsesInTurn(leader *node, d, every time.Duration) {
+	turn := 0
+	var next func()
+	next = func() {
+		if turn++; w.nodes[turn%len(w.nodes)] == leader {
+			turn++
+		}
+		w.lapse(leader, w.nodes[turn%len(w.nodes)], d)
+		w.after(every, next)
+	}
+	next()
+}
+
+// A lossy line fails each follower at a different moment. Those that it has left behind, or lost for a moment, can still elect another leader.
+func TestALeaderOnALossyLineIsReplacedBeforeASegmentIsLate(t *testing.T) {
+	t.Parallel()
+	for _, each := range []time.Duration{800 * ms, 1400 * ms, time.Minute} {
+		longest := time.Duration(0)
+		for seed := range 6 {
+			w := onAir(uint64(seed), 3)
+			slow := w.leader()
+			w.audit.quorum, w.encoders[0].target = 0, seed
+			w.run(w.between(0, sec))
+			w.lapsesInTurn(slow, 500*ms, 550*ms)
+			w.throttle(each, slow)
+			w.run(8 * sec)
+			longest = max(longest, format.Delay-w.leastLead(2))
+			if err := w.audit.finish(false); err != nil || w.leader() == slow || longest > 1500*ms {
+				t.Errorf("seed %d: with a leader that takes %v, a segment waited %v (%v)", seed, each, longest, err)
+			}
+		}
+		t.Logf("a leader that takes %v: the longest wait was %v", each, longest)
+	}
+}
+
+// The leader cannot get it to one follower at all, and then slows down to the other.
+func TestAFollowerThatALeaderHasLeftBehindHelpsToReplaceIt(t *testing.T) {
+	t.Parallel()
+	w := onAir(1, 3)
+	slow := w.leader()
+	w.audit.quorum, w.encoders[0].target = 0, slices.Index(w.nodes, slow)
+	w.arrival[link{slow.cfg.Self, w.follower().cfg.Self, ledger.Bulk}] = w.now + time.Minute
+	w.run(4 * sec)
+	w.throttle(time.Minute, slow)
+	w.run(8 * sec)
+	if err := w.audit.finish(false); err != nil || int(w.audit.last) < w.encoders[0].made-1 || w.leastLead(2) < format.Delay-2*sec {
+		t.Errorf("%d of %d went out, and one had only %v to spread (%v)", w.audit.last, w.encoders[0].made, w.leastLead(2), err)
+	}
+}
+
+func TestALeaderThatKeepsUpIsKept(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(w *world, leader, follower *node){
+		"lapses that hold up no segment": func(w *world, leader, _ *node) { w.lapsesInTurn(leader, 400*ms, sec) },
+		"a slow line":                    func(w *world, leader, _ *node) { w.throttle(400*ms, leader) },
+		"long paths":                     func(w *world, _, _ *node) { w.latency = func() time.Duration { return 150 * ms } },
+		"slow disks":                     func(w *world, _, _ *node) { w.syncing = func() time.Duration { return 700 * ms } },
+		"one bad follower": func(w *world, leader, follower *node) {
+			w.arrival[link{leader.cfg.Self, follower.cfg.Self, ledger.Bulk}] = w.now + time.Minute
+			w.lapsesInTurn(leader, 400*ms, sec)
+		},
+	} {
+		w := onAir(1, 3)
+		leader := w.leader()
+		w.audit.quorum, w.encoders[0].target = 0, slices.Index(w.nodes, leader)
+		spoil(w, leader, w.follower())
+		for range 200 {
+			if w.run(100 * ms); w.leader() != leader {
+				t.Errorf("with %s, it lost the lead after %v", name, w.now)
+				break
+			}
+		}
+	}
+}
+
+// Neither follower can be elected, since they cannot hear each other and lack the last entry.
+func TestALeaderThatIsBlamedStandsAgainIfNobodyElseCan(t *testing.T) {
+	t.Parallel()
+	w := onAir(1, 3)
+	slow := w.leader()
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == slow })
+	w.audit.quorum, w.encoders[0].target = 0, slices.Index(w.nodes, slow)
+	w.isolate(others[0], true)
+	w.isolate(slow, false)
+	w.tap = func(from, _ string, message []byte) bool {
+		return from == slow.cfg.Self && ledger.RaftType(message) != ""
+	}
+	w.run(3 * sec)
+	w.tap = nil
+	if w.run(sec); w.leader() == nil {
+		t.Error("there is no leader a second after the line was mended")
+	}
+}

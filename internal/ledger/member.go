@@ -106,7 +106,9 @@ func (m *member) beacon(now mesh.Time) beacon {
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
 		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number, Stopped: m.stopped,
 	}
-	_, b.Pace = m.pace(now)
+	if _, b.Pace = m.pace(now); m.raft != nil {
+		b.grievance = m.raft.said
+	}
 	if next := m.book.tip().Members; !slices.Equal(next, b.Members) {
 		b.Next = next
 	}

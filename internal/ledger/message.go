@@ -49,6 +49,8 @@ type beacon struct {
 	Feeds   []Feed   `json:",omitzero"` // from a leader
 	Holds   []uint64 `json:",omitzero"` // likewise: the forwarded requests that it has yet to answer
 
+	grievance
+
 	Failing bool          `json:",omitzero"` // its disk is
 	Behind  bool          `json:",omitzero"` // it cannot keep up with the leader
 	Pace    time.Duration `json:",omitzero"` // the most that a save is likely to take

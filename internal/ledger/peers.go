@@ -26,6 +26,7 @@ type peer struct {
 	heard     mesh.Time     // when anything last did
 	token     uint64        // its latest
 	roundTrip time.Duration // or 0
+	spared    mesh.Time     // until when it is not shunned again
 	flow      flow
 	id        uint64 // raft's name for it
 	farewell  uint64 // the number of the one that this member can vouch for, or 0

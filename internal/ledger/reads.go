@@ -60,6 +60,11 @@ func (rs *reads) inquire(now mesh.Time, c *consensus, boot uint64) {
 	c.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, boot), rs.asked))
 }
 
+// unansweredSince reports whether a read that began before a time has had no word from the leader.
+func (rs *reads) unansweredSince(t mesh.Time) bool {
+	return slices.ContainsFunc(rs.open, func(r read) bool { return r.index == 0 && r.until-LongestRead < t })
+}
+
 // learn takes raft's answer to an inquiry.
 func (rs *reads) learn(answer raft.ReadState, boot uint64) {
 	var asked struct{ Boot, Inquiry uint64 }

@@ -268,9 +268,6 @@ var badDisks = groupPlan("bad-disks", 3, func(s *script) {
 	s.endGroup(110, 0, 1, 2)
 })
 
-// Known issue slow-leader (origin): If the leader's connection turns lossy or thin, a group can take over 3 s to acknowledge a segment.
-// `make audit PLANS=bad-lines` failed so in two runs of nine, with waits of 3.0 and 3.4 s. No viewer missed that segment.
-
 // badLines spoils the leader's line without cutting it, and then keeps the encoder away for under five eighths of the delay, and for over.
 var badLines = groupPlan("bad-lines", 3, func(s *script) {
 	s.beginGroup(s.encoder.restart)
