@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os/exec"
 	"path/filepath"
@@ -26,9 +27,6 @@ var (
 	goalRush     = flag.Duration("goal-rush", 30*time.Second, "how long they keep coming")
 	oldSource    = flag.String("old", "", "a checkout of another version, with which to compare the cost of an arrival")
 )
-
-// Known issue kick-off-test (arrivals): The second test of `make kick-off` fails, even at 200 arrivals a second: the slowest hundredth wait 1.3 s,
-// and it allows 1 s. Up to 0.9 s of that is the crowd's imitation of a page that is starting. It also counts only the trackers' TCP, though visits now go by UDP.
 
 // Four lone trackers take a crowd. A third of the way through, one's machine dies without a word, and stays in the link. Half way, a fifth is added.
 func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
@@ -72,17 +70,19 @@ func TestKickOffThroughTrackersOutlivesOne(t *testing.T) {
 		coming.Go(func() {
 			said, err := crowd.CombinedOutput()
 			var introduced, came int
-			var median, slow float64
-			fmt.Sscanf(string(said), "%d of %d introduced, after %f s at the median, %f s", &introduced, &came, &median, &slow)
+			slow := math.Inf(1)
+			_, served, _ := strings.Cut(string(said), "waited under ")
+			fmt.Sscanf(string(said), "%d of %d", &introduced, &came)
+			fmt.Sscan(served, &slow)
 			if t.Log(strings.TrimSpace(string(said))); err != nil || introduced < each || slow >= 1 {
-				t.Errorf("not all were introduced, or over 1%% waited a second (%v)", err)
+				t.Errorf("not all were introduced, or over 1%% waited a second for a tracker (%v)", err)
 			}
 		})
 	}
 
 	time.Sleep(*goalRush / 3)
 	_, port, _ := net.SplitHostPort(addresses[0])
-	on(t).Filter("dead", "input", "ip daddr 127.0.0.1 tcp dport "+port+" drop", "ip saddr 127.0.0.1 tcp sport "+port+" drop")
+	on(t).Filter("dead", "input", "ip daddr 127.0.0.1 th dport "+port+" drop", "ip saddr 127.0.0.1 th sport "+port+" drop")
 	cpu := cpuSeconds(running[0])
 	running[0].Kill()
 	time.Sleep(time.Until(began.Add(*goalRush / 2)))

@@ -48,13 +48,13 @@ func makeRoomForACrowd(t *testing.T) {
 	shell(t, nil, "ip link set lo up mtu 1500 gso_max_segs 1; ip route replace local %s dev lo", crowdBlock)
 }
 
-// meter returns a count of the megabits that have left a server's address, by TCP and by UDP.
+// meter returns a count of the megabits that have left a server's address: for visits, which is all TCP and the crowd's UDP, and for all else.
 func meter(t *testing.T, address string) func() [2]float64 {
 	_, port, _ := net.SplitHostPort(address)
-	read := on(t).Filter("from"+port, "output", "ip saddr 127.0.0.1 tcp sport "+port+" counter", "udp sport "+port+" counter")
+	read := on(t).Filter("from"+port, "output", "ip saddr 127.0.0.1 tcp sport "+port+" counter", "ip daddr "+crowdBlock+" udp sport "+port+" counter", "ip daddr != "+crowdBlock+" udp sport "+port+" counter")
 	return func() [2]float64 {
 		sent := read()
-		return [2]float64{sent[0].Megabits(), sent[1].Megabits()}
+		return [2]float64{sent[0].Megabits() + sent[1].Megabits(), sent[2].Megabits()}
 	}
 }
 
@@ -97,9 +97,9 @@ func TestKickOffFitsThroughTheOrigin(t *testing.T) {
 	for before, then := count(), time.Now(); ctx.Err() == nil; {
 		time.Sleep(5 * time.Second)
 		after, seconds := count(), time.Since(then).Seconds()
-		tcp, udp := (after[0]-before[0])/seconds, (after[1]-before[1])/seconds
-		t.Logf("%3.0f s: %.1f Mbps of visits and %.1f of seeding", time.Since(began).Seconds(), tcp, udp)
-		totals, before, then = append(totals, tcp+udp), after, time.Now()
+		visits, seeding := (after[0]-before[0])/seconds, (after[1]-before[1])/seconds
+		t.Logf("%3.0f s: %.1f Mbps of visits and %.1f of seeding", time.Since(began).Seconds(), visits, seeding)
+		totals, before, then = append(totals, visits+seeding), after, time.Now()
 	}
 	said := <-report
 	t.Logf("%s; %.0f MB of visits", said, count()[0]/8)
