@@ -59,9 +59,6 @@ func TestACDNGivesOnlyTheBaseUnlessItIsToGiveAll(t *testing.T) {
 	a.check(false)
 }
 
-// Known issue small-cap (origin): A small audience can take more from a CDN than `cdn_mbps`, since each viewer has a layer or lacks it.
-// In one run of `make test-cdn`, eleven viewers took 6.1 Mbps for 90 s under a cap of 5.5, which fails that test.
-
 func TestACDNsCapTakesUpperLayersFirst(t *testing.T) {
 	const capMbps = 5.5
 	cdn, a := dependOnCDN(t, 0, "cdn_fill = 'all'", fmt.Sprint("cdn_mbps = ", capMbps))

@@ -58,10 +58,13 @@ func (g *governor) next(was servers.Allowance, taken tracker.Drawn, elapsed time
 	if bases > g.cap || next.Shut > 0 {
 		next.NoReplays = 1
 	} else if next.NoReplays = shut(replays, g.cap-bases); next.NoReplays == 0 && g.upper {
-		// An even share is always safe. Those who need less than theirs leave more for the rest.
+		// Those who need less than an even share leave more for the rest.
 		spare := max(g.cap-bases-replays-g.debt/payback.Seconds(), 0)
 		scaled := min(was.Upper, mostGrowth*whole) * min(spare/max(taken.Upper, 1), mostGrowth)
-		next.Upper = math.Floor(min(max(scaled, spare/float64(max(audience, 1))), mostGrowth*whole))
+		if taken.Upper < spare { // an even share is safe only on average, since viewers round it by lot
+			scaled = max(scaled, spare/float64(max(audience, 1)))
+		}
+		next.Upper = math.Floor(min(scaled, mostGrowth*whole))
 	}
 	if near(next.Upper, was.Upper) && next.Crowded == was.Crowded && next.Shut == was.Shut && next.CrowdedShut == was.CrowdedShut && shutAlike(next.NoReplays, was.NoReplays) {
 		return was

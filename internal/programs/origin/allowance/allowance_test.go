@@ -1,6 +1,7 @@
 package allowance
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -110,5 +111,43 @@ func TestACrowdThatIsAllShutOutIsNotLetBackAtOnce(t *testing.T) {
 	copy(taken.Live[1:], []float64{1, 1, 1, 1})
 	if shut := g.next(servers.Allowance{Crowded: 1, CrowdedShut: 0.95}, taken, steerEvery, 24, 0).ShutIn(0); shut < 0.8 || shut >= 0.95 {
 		t.Errorf("%.2f of it is shut out, after 0.95", shut)
+	}
+}
+
+// Each viewer takes a layer whole or not at all, by its lot. So an even share may give it to many more than there is room for.
+func TestAFewViewersKeepACapWhateverTheirLots(t *testing.T) {
+	const audiences, base, upper, limit = 1000, 305 * mesh.Kbps, 600 * mesh.Kbps, 5.5 * mesh.Mbps
+	over, under, rng := 0, 0, rand.New(rand.NewPCG(1, 2))
+	for range audiences {
+		var lots [10]float64
+		for i := range lots {
+			lots[i] = rng.Float64()
+		}
+		g := &governor{cap: limit, upper: true}
+		a, used := g.first(servers.Allowance{}), 0.0
+		before := a
+		for step := range 9 {
+			taken := tracker.Drawn{Base: base * float64(len(lots))}
+			taken.Live[0] = taken.Base
+			for _, lot := range lots {
+				for part, then := range map[float64]servers.Allowance{0.25: before, 0.75: a} { // an allowance takes a while to tell
+					if then.Upper > 1.1*upper*(1-lot) {
+						taken.Upper += part * upper
+					}
+				}
+			}
+			if step >= 3 {
+				used += taken.All() / limit / 6
+			}
+			before, a = a, g.next(a, taken, steerEvery, len(lots)+1, upper)
+		}
+		if used > 1.05 {
+			over++
+		} else if used < 0.75 {
+			under++
+		}
+	}
+	if over+under > audiences/100 {
+		t.Errorf("of %d audiences, %d took too much and %d too little", audiences, over, under)
 	}
 }
