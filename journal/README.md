@@ -86,7 +86,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-hundred-thousand](a-hundred-thousand.md) | What depth, and a long rush at the origin, cost the new mesh. |
 | [real-power-cuts](real-power-cuts.md) | Whether a group on real disks loses anything that it acknowledged when their power is cut. |
 | [members-link](members-link.md) | Members prove themselves with the broadcaster's key, over mutual TLS. |
-| [bad-lines-and-stale-answers](bad-lines-and-stale-answers.md) | A leader on a slow connection stands aside, a read waits for a majority, and viewers repeat their last report. |
+| [bad-lines-and-stale-answers](bad-lines-and-stale-answers.md) | Followers replace a leader on a slow connection, a read waits for a majority, and viewers repeat their last report. |
 | [fresh-reads](fresh-reads.md) | A member answers only after raft's ReadIndex has shown that it is up to date. |
 | [fit-members](fit-members.md) | A member counts only if it can save, keeps up, and has the same settings. |
 | [orders-happen-once](orders-happen-once.md) | Each order has an ID and an end, and names the state that it is for. |

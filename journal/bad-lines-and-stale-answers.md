@@ -1,6 +1,6 @@
 # Slow connections, old programmes and lost reports
 
-**Decided.** A member that cannot send a segment in one segment length refuses it, and if it leads, it lets the others elect another leader.
+**Decided.** A member that cannot send a segment in one segment length refuses it, and if it leads, [the others elect another leader](#the-followers-decide).
 A read of the programme waits for a majority to report their logs. Each viewer repeats its last report, so that a crash loses none.
 
 The audit found five faults in the group, each in some runs only. The figures below are from the ledger's seeded model, or from the audit's real processes on four shared cores.
@@ -35,6 +35,34 @@ The last row came from the run of 2,810 ms. The leader's heartbeats were queued 
 
 Two of the 24 runs failed in another way. A member that was back from a cut of 12 s said that it was well for a second, since it timed its lag from when it first heard of the missing entries.
 It now reports `catching_up` until it has them.
+
+## The followers decide
+
+The leader's own judgement, above, was not enough. `bad-lines` failed in 2 runs of 9, with waits of 3,395 and 3,011 ms. The ration of once in 30 s was suspected, but played no part.
+
+- **Lossy.** The leader stood aside only if the others were in touch and keeping up, and its own line kept them from that. It was replaced in 1 run of 9. Waits of up to 1.5 s then added up.
+- **Thin.** Its clock began only when a segment reached it, and its word to the heir queued behind the video. An heir that was already asking for votes would ignore that word. Replacement took 0.8 to 2.7 s.
+- In both, each follower lost the leader at a different moment, so the other refused its vote.
+
+A follower's beacons now say two things. It **blames** a leader that, in the last 5 s, was silent for 250 ms or took over a segment length to send one.
+It **waits** if a segment or a read has been held up for 500 ms. When a majority blames and one of them waits, they stop listening to the leader, and raft's ordinary election follows.
+Nothing has to cross the bad line. The leader's own rule is deleted. Each leader is treated so only once in 30 s.
+
+| longest wait in the model | the leader decides | the followers do |
+| --- | --- | --- |
+| Followers lose it in turn, and a copy takes 0.8 s or more | 2.15 s | 0.83 s |
+| One follower is left behind, and then the other | nothing goes out | under 2 s |
+| A slow line with no loss | 1.18 s | 1.28 s |
+| Every line carries four fifths of the stream | 41 of 60 go out | 41 of 60 |
+
+In `bad-lines`, with 24 runs at a time on 32 cores, a run's longest wait had a median of 1,967 ms before (24 runs, worst 2,672) and 1,172 ms after (48 runs, worst 2,484).
+Neither version failed there. Waits of over 2 s fell from 10 runs in 24 to 6 in 48. Those six were not traced.
+
+Two first attempts were wrong. Timing an entry from the beacon that told of it took 2.75 s when beacons were queued, so the round trip is now counted.
+And a blamed leader that would not stand for the whole 5 s left a group with none, if the others could not hear each other. It now stays out for 1.5 s.
+
+Blame alone was not built: a long path that loses one packet in a thousand would change its leader every few minutes, by estimate.
+A follower's `GET /ingest/` still waits for the leader, so an encoder that leaves any member after 500 ms of silence can go round all three. Ours leaves only if another answers.
 
 ## An old programme
 
