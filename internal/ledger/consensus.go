@@ -175,16 +175,16 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	}
 	from.flow.take(msg, be.Uint64(data[20:]))
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
-	if status := m.raft.BasicStatus(); status.Lead == from.id && status.GetTerm() == msg.GetTerm() {
-		m.follow(now, from, msg.GetTerm())
-	}
+	m.follow(now, from, msg.GetTerm())
 }
 
-// follow notes that the leader of a term has been heard from.
-func (m *member) follow(now mesh.Time, leader *peer, term uint64) {
+// follow notes that the leader has been heard from, if a message of this term was its.
+func (m *member) follow(now mesh.Time, from *peer, term uint64) {
 	c := m.raft
-	if c.term != term {
-		c.line = line{to: leader, term: term, fed: now}
+	if status := c.BasicStatus(); status.Lead != from.id || status.GetTerm() != term {
+		return
+	} else if c.term != term {
+		c.line = line{to: from, term: term, fed: now}
 	}
 	c.forget, c.stand, c.ledTerm = now+leaderSilence, now+electionLeast+m.stagger(), term
 }
