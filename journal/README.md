@@ -65,6 +65,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [later-versions](later-versions.md) | Any message may have additions that a reader skips, and the later of two nodes judges whether they can talk. |
 | [packet-overhead](packet-overhead.md) | Adverts ride with data, and blocks leave in paced slices. |
 | [native-stack](native-stack.md) | One loop reads and writes in batches, over an SCTP of our own, and wakes on a beat of 4 ms. |
+| [a-long-beat](a-long-beat.md) | A viewer with time in hand wakes once in 16 ms, and knows how long each frame waited. |
 | [packet-size-and-consent](packet-size-and-consent.md) | Packets begin within 1,200 bytes and probe with data, and only a returned secret renews consent. |
 | [bandwidth-estimation](bandwidth-estimation.md) | Rates are measured by one-way delay. |
 | [download-window](download-window.md) | One window of bytes limits what a viewer asks for, and the simulated download drops packets. |
@@ -189,7 +190,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [loader](loader.md) | Other players' requests wait for the mesh, are told the CDN's time, and are left alone on a narrow line. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
-| [a-tabs-cpu](a-tabs-cpu.md) | A page that is in sight uses its own timers. Working in bursts gained nothing. |
+| [a-tabs-cpu](a-tabs-cpu.md) | Messages enter Go directly, and a loader sends fewer adverts. Where a tab's time goes. |
 
 ## Matches and the archive
 

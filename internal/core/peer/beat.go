@@ -21,6 +21,7 @@ func (p *Peer) Leisured(now mesh.Time) bool {
 func (p *Peer) OnLongBeat(on bool) { p.longBeat = on }
 
 // lateness returns how late the tick is. That keeps step with the long beat, as other timers do not, so then it counts for at least so much.
+// The pacer is told the mean, and playout the worst.
 func (p *Peer) lateness(now mesh.Time, least time.Duration) time.Duration {
 	if p.longBeat {
 		return max(now-p.nextTick, least)
