@@ -21,7 +21,10 @@ const (
 	// An old quote is good for a turn no more than mostStale before the queue's end.
 	mostStale = 5 * time.Second
 	// A queue that is inherited is taken to have grown no more than mostGrowth times as fast as it was served.
+	// It is taken to have stopped mostHeld before the restart, since a queue that runs late loses less than one with a gap.
 	mostGrowth = 5
+	// A carrier's NAT inherits many turns. But a source may have hoarded quotes, so it has none after mostInherited calls.
+	mostInherited = 16 * household
 )
 
 // quotes is what a door remembers of those that it has given. Forged knocks can make neither figure grow for long.
@@ -81,7 +84,7 @@ func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	l.next = free + step
 }
 
-// Inherit comes before [Door.Come], for a source whose turn is now, by a quote that was given at some time. If that was before
+// Inherit comes before [Door.Come], once for each pass, for a source whose turn is now, by a quote that was given at some time. If that was before
 // this door opened, its host has restarted. The turn stands, and so will those of all who were quoted later, whom newcomers must follow.
 func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
 	if given >= d.opened {
@@ -89,10 +92,12 @@ func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
 	}
 	d.forget(now)
 	s := d.note(now, from)
-	if s.calls > household || len(s.turns) > 0 {
+	if s.calls > mostInherited || d.book.len() >= mostKept {
 		return
 	}
-	s.returns = 1
+	s.late++
+	d.book.favoured.give(now, 0, from, s)
+	d.book.favoured.order()
 	q := &d.quotes
 	if q.firstGiven == 0 {
 		q.firstGiven, q.firstTurn = given, turn
@@ -103,7 +108,7 @@ func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
 		growth = min(max(float64(turn-q.firstTurn-mostHeld/2)/float64(given-q.firstGiven), 1), mostGrowth)
 	}
 	if turn-given > d.patience {
-		d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given)), LongestWait))
+		d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given-mostHeld)), LongestWait))
 	}
 }
 

@@ -199,3 +199,17 @@ func TestANewDoorKeepsTheTurnsOfTheOldAndPutsNewcomersBehindThem(t *testing.T) {
 		t.Error("a quote of its own, never reserved, is a turn")
 	}
 }
+
+func TestManyBehindOneAddressInheritTheirTurnsButNotWithoutEnd(t *testing.T) {
+	const opened = 100 * s
+	d, in := New(opened, Config{Upload: upload, Patience: UsualPatience}), 0
+	for now := opened; now < opened+5*s; now += s / 100 {
+		d.busy = now + mostBehind
+		if d.Inherit(now, 1, opened-10*s, now); d.Come(now, 1) {
+			in++
+		}
+	}
+	if in != mostInherited/2 {
+		t.Errorf("%d came in", in)
+	}
+}

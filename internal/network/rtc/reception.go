@@ -257,10 +257,19 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source).recent > mostBySource {
 		return
 	}
-	name := string(username)
-	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) { r.serve(request, c, name, from, turn, now) })
+	name, given := string(username), turn-c.pass.Wait()
+	inherits := !c.reserves && given < r.opened && given < turn && !r.seen.has(now, source, c.pass[:])
+	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) {
+		if inherits {
+			r.door.Inherit(from.Far.Addr(), given, turn)
+		}
+		r.serve(request, c, name, from, turn, now)
+	})
 	if taken {
 		r.seen.add(source, username)
+	}
+	if taken && inherits {
+		r.seen.add(source, c.pass[:])
 	}
 }
 
@@ -273,13 +282,8 @@ func (r *Reception) serve(request *stun.Message, c card, username string, from u
 		r.acknowledge(request, from)
 	case c.reserves:
 		r.door.Reserve(ip, turn)
-	case d != nil:
-		if given := turn - c.pass.Wait(); given < r.opened && c.pass.Wait() > 0 {
-			r.door.Inherit(ip, given, turn)
-		}
-		if r.door.Come(ip, len(r.waiting)) {
-			r.admit(newGuest(r, d, from, username, came), request)
-		}
+	case d != nil && r.door.Come(ip, len(r.waiting)):
+		r.admit(newGuest(r, d, from, username, came), request)
 	}
 }
 
