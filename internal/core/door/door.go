@@ -251,11 +251,17 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 
 // spacing returns the time from one turn to the next, at the end of the queue.
 func (d *Door) spacing(now mesh.Time) time.Duration {
+	if d.quotes.resumed > 0 && now < d.opened+resumedFor {
+		return d.quotes.resumed
+	}
 	if now < d.book.late.next {
 		return min(d.pace.booking(d.Wait(now)), d.pace.lateTurn())
 	}
 	return d.pace.booking(d.Wait(now))
 }
+
+// Spacing returns that time, leaving out any passing shortage of upload.
+func (d *Door) Spacing(now mesh.Time) time.Duration { return min(d.spacing(now), d.pace.lateTurn()) }
 
 // firstFree returns the earliest that a turn can be, if none is booked.
 func (d *Door) firstFree(now mesh.Time) mesh.Time { return max(now, d.busy, d.book.late.next) }
@@ -318,8 +324,10 @@ func (d *Door) Began(now mesh.Time, waited time.Duration, way Way) {
 }
 
 // Behind takes how many visits are really waiting inside, and for how long the upload is overdrawn. Refusals may have taken all of it.
+// That overrules the door's own reckoning, which would leave the host idle after a spell of dear visits.
 func (d *Door) Behind(now mesh.Time, visits int, overdrawn time.Duration) {
-	d.busy = max(d.busy, now+min(overdrawn+time.Duration(visits)*d.pace.each(), mostInside+earliest))
+	measured := now + min(overdrawn+time.Duration(visits)*d.pace.each(), mostInside+earliest)
+	d.busy = min(max(d.busy, measured), measured+2*gap)
 }
 
 // Work returns how long the host's cores need for a visit, as far as the door knows.

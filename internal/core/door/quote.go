@@ -25,6 +25,8 @@ const (
 	mostGrowth = 5
 	// A carrier's NAT inherits many turns. But a source may have hoarded quotes, so it has none after mostInherited calls.
 	mostInherited = 16 * household
+	// A restarted tracker takes resumedFor to gather its census and its founders.
+	resumedFor = 20 * time.Second
 )
 
 // quotes is what a door remembers of those that it has given. Forged knocks can make neither figure grow for long.
@@ -33,7 +35,8 @@ type quotes struct {
 	at      mesh.Time     // when that was so
 	invited mesh.Time     // until when the visits will take of those who were asked to walk in past a queue
 
-	firstGiven, firstTurn mesh.Time // of the first that was inherited
+	firstGiven, firstTurn mesh.Time     // of the first that was inherited
+	resumed               time.Duration // the spacing of the old queue, if that is known
 }
 
 // Quote returns how long a source, which need not have proved its address, would have to wait. With no wait, it may [Door.Come] at once.
@@ -84,6 +87,14 @@ func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	l.next = free + step
 }
 
+// Resume takes the length of the queue that the door had before a restart, and its [Door.Spacing], if its host has kept those.
+// A new door has measured nothing, and its first visits are dear. So it books at the old rate for a while.
+func (d *Door) Resume(now mesh.Time, wait, spacing time.Duration) {
+	if wait > 0 && spacing > 0 {
+		d.book.light.next, d.quotes.resumed = max(d.book.light.next, now+min(wait, LongestWait)), spacing
+	}
+}
+
 // Inherit comes before [Door.Come], once for each pass, for a source whose turn is now, by a quote that was given at some time. If that was before
 // this door opened, its host has restarted. The turn stands, and so will those of all who were quoted later, whom newcomers must follow.
 func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
@@ -98,6 +109,13 @@ func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
 	s.late++
 	d.book.favoured.give(now, 0, from, s)
 	d.book.favoured.order()
+	if d.quotes.resumed == 0 && turn-given > d.patience {
+		d.estimateQueue(given, turn)
+	}
+}
+
+// estimateQueue works out where the old queue ends, from one of its quotes.
+func (d *Door) estimateQueue(given, turn mesh.Time) {
 	q := &d.quotes
 	if q.firstGiven == 0 {
 		q.firstGiven, q.firstTurn = given, turn
@@ -107,9 +125,7 @@ func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
 	if turn-q.firstTurn > mostHeld && given > q.firstGiven {
 		growth = min(max(float64(turn-q.firstTurn-mostHeld/2)/float64(given-q.firstGiven), 1), mostGrowth)
 	}
-	if turn-given > d.patience {
-		d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given-mostHeld)), LongestWait))
-	}
+	d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given-mostHeld)), LongestWait))
 }
 
 // Come is [Door.Call] for one that has been quoted this time. It reports whether the visit may begin.

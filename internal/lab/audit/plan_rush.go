@@ -11,9 +11,6 @@ import (
 	"layermesh/internal/lab/rig"
 )
 
-// Known issue turns-restart (arrivals): If the origin restarts in a rush, a viewer can be refused at its turn and given one up to 30 s later,
-// even if it came after the restart. The door also dips 3% under its planned rate for seconds. `make audit PLANS=rush` fails by both.
-
 // rush offers twice as many browsers as the door admits, and kills the origin in the midst of them. Eight viewers are there
 // already, and eight come with the crowd. That is the one of `make rush`, which calls only loopback, so all are on the origin's host.
 var rush = &plan{name: "rush", cores: 4, originKbps: 6000, ladder: []int{baseKbps}, tests: append(slices.Clip(usual), doorHolds), write: func(s *script) {

@@ -56,6 +56,20 @@ func (g *Gate) Favour(ip netip.Addr, quoted time.Duration, stream uint64) bool {
 	return g.door.Favour(node.Now(), fair.SourceOf(ip), quoted, stream)
 }
 
+// Resume is [door.Door.Resume].
+func (g *Gate) Resume(wait, spacing time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.door.Resume(node.Now(), wait, spacing)
+}
+
+// Spacing is [door.Door.Spacing].
+func (g *Gate) Spacing() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.door.Spacing(node.Now())
+}
+
 // Inherit is [door.Door.Inherit], likewise.
 func (g *Gate) Inherit(ip netip.Addr, given, turn time.Duration) {
 	g.mu.Lock()
@@ -67,7 +81,7 @@ func (g *Gate) Inherit(ip netip.Addr, given, turn time.Duration) {
 func (g *Gate) Come(ip netip.Addr, ahead int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.door.Behind(node.Now(), ahead, max(g.overdrawn(), 0))
+	g.door.Behind(node.Now(), ahead+g.backlog.Len(), max(g.overdrawn(), 0))
 	return g.door.Come(node.Now(), fair.SourceOf(ip))
 }
 

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -43,8 +44,8 @@ type guest struct {
 	came      mesh.Time
 
 	state    sync.Mutex
-	flights  *flights // until the handshake is over
-	reached  bool     // it has begun its part, so a check has been answered
+	flights  *flights  // until the handshake is over
+	reached  mesh.Time // when it began its part, so a check had been answered; or 0
 	answered mesh.Time
 	sent     int
 }
@@ -61,8 +62,8 @@ func (g *guest) isOwedAnswer() bool {
 	g.state.Lock()
 	defer g.state.Unlock()
 	now, pause := node.Now(), checkAgain
-	if g.reached {
-		pause = max(consentEvery, g.came+unchecked-g.answered)
+	if g.reached != 0 {
+		pause = max(consentEvery, g.reached+unchecked-g.answered)
 	}
 	due := now >= g.answered+pause
 	if due {
@@ -85,7 +86,7 @@ func (g *guest) take(packet []byte) {
 	}
 	g.state.Lock()
 	f := g.flights
-	g.reached = true
+	g.reached = cmp.Or(g.reached, node.Now())
 	g.state.Unlock()
 	if f != nil {
 		f.post(packet)

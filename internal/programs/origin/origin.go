@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -254,6 +255,7 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 		return err
 	}
 	s.onClose(func() { s.public.Close() })
+	s.onClose(s.public.KeepQueue(filepath.Join(cfg.Data, folder.QueueFile)))
 	s.lent.Limit = s.public.Gate.SetUpload
 	s.admin, err = port.Listen("admin", cfg.Admin, nil, secure, s.log)
 	if err != nil {

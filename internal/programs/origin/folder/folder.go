@@ -36,6 +36,7 @@ const (
 	BeginFile        = "begin"              // the name of a group's broadcast that the operator has said is new, until it has begun
 	CommandedFile    = "commanded"          // what commands have done to the trackers and relays, for the next broadcast
 	PlannedFile      = "planned"            // is there if the last broadcast had a programme, so that the next begins off air
+	QueueFile        = "queue"              // how far the door has booked, while it has a crowd
 	UnlistedFile     = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
 	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )
