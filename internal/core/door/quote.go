@@ -27,6 +27,8 @@ const (
 	mostInherited = 16 * household
 	// A restarted tracker takes resumedFor to gather its census and its founders.
 	resumedFor = 20 * time.Second
+	// Its first quotes come in a burst, and many are never reserved. The places that those hold would leave a gap, but for resumedOverlap.
+	resumedOverlap = mostHeld / 4
 )
 
 // quotes is what a door remembers of those that it has given. Forged knocks can make neither figure grow for long.
@@ -91,7 +93,7 @@ func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 // A new door has measured nothing, and its first visits are dear. So it books at the old rate for a while.
 func (d *Door) Resume(now mesh.Time, wait, spacing time.Duration) {
 	if wait > 0 && spacing > 0 {
-		d.book.light.next, d.quotes.resumed = max(d.book.light.next, now+min(wait, LongestWait)), spacing
+		d.book.light.next, d.quotes.resumed = max(d.book.light.next, now+min(wait-resumedOverlap, LongestWait)), spacing
 	}
 }
 

@@ -173,7 +173,7 @@ func TestInACrowdTheFirstSocketOfAViewerWithUDPIsPutOff(t *testing.T) {
 	for i := range mesh.Source(5000) {
 		d.Reserve(0, i, d.Wait(0))
 	}
-	if d.Call(0, 1) != Refuse || d.Call(0, 1) != Refuse {
+	if first, second := d.Call(0, 1), d.Call(0, 1); first != Refuse || second != Refuse {
 		t.Fatal("it took the place of three")
 	}
 	wait, ok := d.Ask(0, 1)

@@ -28,11 +28,11 @@ func TestADoorCarriesOnFromTheLastOnesQueue(t *testing.T) {
 			stop()
 			p.Close()
 			time.Sleep(away)
-			return wait.Round(time.Second)
+			return wait.Truncate(time.Second)
 		}
 		const s = time.Second
 		got := [...]time.Duration{run(100*s, 10*s, 5*s), run(0, 10*s, 50*s), run(0, 70*s, 0), run(0, 0, 0)}
-		if _, err := os.Stat(path); err == nil || got != [...]time.Duration{0, 90 * s, 60 * s, 0} {
+		if _, err := os.Stat(path); err == nil || got != [...]time.Duration{0, 89 * s, 58 * s, 0} {
 			t.Errorf("they began with %v, and the file is left: %v", got, err == nil)
 		}
 	})
