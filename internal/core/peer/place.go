@@ -96,7 +96,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	return admission.Reading{
 		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
 		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Lateness: p.parents.Lateness(),
-		Rushed: p.trackers.Schedule().Busy(), Granted: p.lanes.Granted(), Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Unused: p.parents.Unused(), Rushed: p.trackers.Schedule().Busy(), Granted: p.lanes.Granted(), Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
 	}
 }
 

@@ -109,6 +109,7 @@ type Reading struct {
 	Granted  bool    // it has lanes for all of the base, or could have
 	Backlog  bool    // it is fetching what an outage held back
 	Rushed   bool    // it came in a rush
+	Unused   bool
 	Lonely   bool    // it has too few parents to go by
 	Choked   bool    // even its requests are queueing in its own uplink
 	Lateness float64 // the age of the blocks that its parents are asked for, by those with a place
@@ -126,10 +127,13 @@ type Gate struct {
 	waits int     // how often it has been queued
 	wait  float64 // what is left of the present one
 
+	waited        float64
 	readAt        mesh.Time
 	openAt        mesh.Time // when the cover was last enough
 	readings      int
 	cover, inHand float64 // smoothed
+	looks         int
+	old           bool
 	lateness      float64 // likewise
 	brings        float64
 	shown         float64 // the most that it has been measured to bring, after leastTrial
@@ -171,6 +175,12 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
 		r.Cover = max(r.Cover, g.cover)
 	}
+	if g.looks < 2 {
+		g.old = g.old || !r.Unused
+		if !r.Lonely {
+			g.looks++
+		}
+	}
 	weight := max(smoothing, 1/float64(g.readings))
 	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
 	if r.Measured && tried > leastTrial {
@@ -193,7 +203,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	if g.cover >= needed {
 		g.openAt = now
 	}
-	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
+	g.waited += max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
 
 	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
 
@@ -202,7 +212,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 		g.since = now
 	}
 	if moved && next == Queued {
-		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
+		if g.waited, g.wait = 0, 0.5+g.rng.Float64(); !g.seated {
 			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
 		}
 		g.waits++
@@ -232,7 +242,7 @@ func (g *Gate) trusted(r Reading, lack float64) bool {
 
 // provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.
 func (g *Gate) provided(r Reading, tried, lack float64) bool {
-	return r.Granted || g.trusted(r, lack) || tried >= 1 && g.inHand >= ampleHand
+	return r.Granted || r.Rushed && !g.old && g.waits == 0 && tried < 3 && lack < heavyLack && g.cover > 0.8 && g.lateness < 0.62 || g.trusted(r, lack) || tried >= 1 && g.inHand >= ampleHand
 }
 
 // pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.
@@ -257,7 +267,7 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 	lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
 	switch g.state {
 	case Queued:
-		if tried > leastTrial && (g.wait < 0 || lack <= 0) {
+		if tried > leastTrial && (g.waited > g.wait*lack*lack || lack <= 0 || g.trusted(r, lack)) {
 			return Standby
 		}
 	case Placed:

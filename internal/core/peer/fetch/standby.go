@@ -40,7 +40,7 @@ func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Po
 	switch {
 	case p.Aim > 0 && (!p.Standby || p.Room.Roomy() || age > seedAge), age >= queuedAge:
 		return 0
-	case p.Aim == 0 && f.Server.Watching() < queuedChildren:
+	case f.Server.Watching() < queuedChildren:
 		quota = 0
 	}
 	if oldest := age > queuedAge-1/float64(slot.Format.Window()); quota == 0 && (oldest || p.Aim > 0 && p.Room < 1) && !f.supplied(now) {
