@@ -64,6 +64,39 @@ Taking every newcomer for part of a rush did, but it would cost any tight mesh 2
 
 **Costs**, on fresh seeds, with the wider trust. In `rush/all-at-once`, switches rose from 0.9 to 2.0 a minute, which was not traced, and a first picture from 9.6 to 10.2 s. In `crowd/cover-1.1`, efficiency rose from 0.644 to 0.667.
 
+### A second attempt
+
+The first hundred are each other's parents, and the origin's children. In their corner the cover is about 1.05 for 30 s, where the rest of the mesh has 1.18. The slowest of them lack over 0.45, and queue themselves.
+To leave the queue and get a picture takes 12 s, so anyone who is queued after the eighth second misses the target. On the first 35 s of arrivals:
+
+| change | seeds | runs that met both targets | watchers short, in all |
+| --- | --- | --- | --- |
+| none | 1 to 12 | 2 | 15 |
+| no queue at all | 1 to 12 | 8 | 325 |
+| a head start of 4 s | 1 to 12 | 0 | 7 |
+| no seeds without four children, a wait that goes by the present lack, and a head start up to a cover of 2.5 | 1 to 24 | 4 | 4 |
+| that, and more trust for those whose first parents report no lateness (ff0607ce7) | 1 to 24 | 10 to 13 | 150 to 233 |
+| that, and four contacts for the first 400 | 1 to 24 | 14 | 811 |
+| only the first two of those three | 101 to 124 | 5 | 36 |
+| none | 101 to 124 | 7 | 28 |
+
+So the one change that looked safe was no better on fresh seeds, and none was kept. In a third of the runs the corner is really overloaded, and whatever shortens the waits there costs watchers their picture.
+With the queue off, a cap on children, more parents while short, and fewer founders did not help. A door that follows the mesh cannot help: to keep every wait under 20 s, it must still let the mesh grow by 15% a second.
+
+## A lone arrival
+
+Medians of nine, in ms from the navigation, at 50 Mbps and a round trip of 70 ms. Each pair was run in turn, on a busy machine.
+
+| | script | tracker's Challenge | offers sent | first parent | picture |
+| --- | --- | --- | --- | --- | --- |
+| release 0.4 | 535 | 728 | 805 | 1,255 | 1,767 |
+| by UDP, once the script has come | 548 | 1,102 | 1,106 | 1,583 | 2,146 |
+| release 0.4 | 531 | 719 | 825 | 1,287 | 1,881 |
+| **by UDP, from a script of 8 kB** | 542 | 677 | 798 | 1,261 | 1,827 |
+
+The browser took 0.19 s to start its WebRTC and send the knock. The knock, the check, DTLS and SCTP then took a round trip each, where that benchmark's WebSocket takes two in all.
+A small script comes three round trips before the player's, and the visit is then open before the offers are ready. Sending only the knock from it gave the Challenge at 973.
+
 ## Founders
 
 At 6 Mbps, 1,666 founders with three contacts each cost 900 arrivals, and the door spaced its turns by their cost. With 600 it admitted 332 of 333 a second, against 322. With none, `rtc-small-door` left 5 to 265 short on every seed.
@@ -82,13 +115,15 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 
 | target | result |
 | --- | --- |
-| `rtc-small-door` | **Missed on three seeds of four** (41 to 44, at ccb41fba, cut to 86 s). Watchers short: 0, 3, 0 and 0. Longest wait: 37, 24, 32 and 11 s. Nobody was under 99%. In the runs that were traced, those who suffered were mostly among the first hundred arrivals, as above. |
+| `rtc-small-door` | **Missed on most seeds**: 7 of 24 fresh ones met both targets, on its first 35 s of arrivals. The longest wait was up to 48 s, and seven runs left 1 to 16 watchers short, for the reason above. |
 | `rtc-stampede` | **Not run again.** It last left one watcher short, who has not been traced. |
-| `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and [in one with a longer halftime](where-the-time-goes.md#what-it-says), at f1692158. It has not been simulated on this code. |
-| 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. |
-| 3,000 of 10,000 | **Held in two runs of three**, of 40 s. |
-| in proportion at 6 Mbps | Held at 333 a second, with and without tickets. **Not run again at 1,000**, where it last missed by 6%. |
-| a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, within 1.2 s of a turn. |
-| a lone arrival no slower than in 0.4 | **Missed by 0.3 to 0.4 s**, for a page hosted elsewhere. `BenchmarkFirstPicture` at 50 Mbps and a round trip of 70 ms gave medians of 1.98, 2.29 and 2.11 s, against 1.67, 1.89 and 1.77, in turn on a busy machine. The first parent connects 0.25 s later: the tracker's channel opens after five round trips, where that benchmark's WebSocket, with no TLS, takes two. To open both at once would cost a rush a refusal for each arrival. |
+| `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and [in one with a longer halftime](where-the-time-goes.md#what-it-says), at f1692158. [The results](../docs/results.md) have any later run. |
+| the door's rate follows the mesh | **Not done**, for the reasons above. The two back-offs remain. |
+| 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. That was before [the door was mended for stalls](a-door-after-a-stall.md). |
+| 3,000 of 10,000 | **Held in two runs of three**, of 40 s, likewise. |
+| in proportion at 6 Mbps | Held at 333 a second. **Missed by 3% at 1,000**: 291 a second for 300, in one run at 17c6e726e. A crowd's first 15 s cost 1,900 to 2,100 bytes an arrival, and from 30 s on it admitted 298 to 307. |
+| a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, and within 0.7 s in that run at 6. |
+| no collapse after a stall | **Missed in 2 stalls of 15**, by up to 8%: [see there](a-door-after-a-stall.md#a-stall). |
+| a lone arrival no slower than in 0.4 | **Met for the exported page**, as above. A player in another site's page is still up to 0.3 s slower. |
 | `make floods` | Held at 2bbf1e69, from one address and from 100, on four cores. |
 | bytes and CPU for an arrival | 1,660 to 1,760 bytes and 1.9 to 2.1 ms, against 4,730 and 3.2 by WebSocket, and [a floor](a-visit-by-udp.md#bytes-and-cpu) of about 1,350 and 0.8. |

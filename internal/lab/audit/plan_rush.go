@@ -11,6 +11,9 @@ import (
 	"layermesh/internal/lab/rig"
 )
 
+// Known issue slow-greeter (arrivals): A viewer that is let in at its turn can wait 5 s more for a picture, if its one contact gives it no video.
+// `make audit PLANS=rush` failed by that in one run of four. It has not been traced further.
+
 // rush offers twice as many browsers as the door admits, and kills the origin in the midst of them. Eight viewers are there
 // already, and eight come with the crowd. That is the one of `make rush`, which calls only loopback, so all are on the origin's host.
 var rush = &plan{name: "rush", cores: 4, originKbps: 6000, ladder: []int{baseKbps}, tests: append(slices.Clip(usual), doorHolds), write: func(s *script) {

@@ -23,6 +23,9 @@ const (
 	runUp = 20
 )
 
+// Known issue frozen-rush (arrivals): After the origin has stalled for 3 s or more in a rush, it can take over 3 s to get back to its rate, while it refuses
+// the sockets that were tried meanwhile. `make stalls` then fails, at about 80% of the rate where it demands 85%. See journal/a-door-after-a-stall.md.
+
 // A stall of the crowd is how an origin sees an outage of its line. One of both is a virtual machine's, on a busy host.
 func TestADoorIsBackAtItsRateSoonAfterAStall(t *testing.T) {
 	for _, who := range []string{"origin", "crowd", "both"} {
