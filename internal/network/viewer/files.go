@@ -1,3 +1,7 @@
+// The page of our own player is built without this file, and so without the lock's ciphers.
+
+//go:build !js || loader
+
 package viewer
 
 import (

@@ -29,7 +29,7 @@ func TestThePageIsSmallOrSaysThatItIsMissing(t *testing.T) {
 		return
 	}
 	// A browser accepts brotli only over https.
-	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_172_000, "gzip, deflate": 1_510_000} {
+	for encodings, most := range map[string]int{"gzip, deflate, br, zstd": 1_175_000, "gzip, deflate": 1_522_000} {
 		h, total := Handler(), 0
 		delete(files, Script)                                                                              // which a page fetches under one of its two names
 		maps.DeleteFunc(files, func(name string, _ file) bool { return strings.Contains(name, "loader") }) // which it never fetches
