@@ -1,5 +1,7 @@
 # Where the time goes at 200,000
 
+[Release 0.5's runs](runs/release-0.5.md) repeat these on later code.
+
 ## The question
 
 Only release 0.1 has carried 200,000 viewers on real sockets and clocks, and that was on the plain wire. One machine of 32 cores carries about a twentieth of that in real time.

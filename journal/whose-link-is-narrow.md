@@ -37,4 +37,4 @@ The wide audiences are 150 viewers of `rtc-cup-final`, and 20 viewers who lose 3
 | The origin holds back blocks from a paced child that owes a receipt | No better. Hanging up after 1.3 s cut the worst loss in a dip of 4 s from five segments to one. After 2.5 s it did nothing. |
 | Ranking claims for the base at a half or a quarter | Viewers behind strict NATs gained at most 1% of the base, and at a quarter efficiency fell from 0.66 to 0.53. |
 
-At 10,000 viewers these fixes cost no efficiency: see [the results](../docs/results.md#the-mesh-and-a-cdn). They do cost lossy viewers some layers ([base-208](bugs/base-208.md)).
+At 10,000 viewers these fixes cost no efficiency: see [the results](../docs/results.md#smaller-and-harder-audiences). They do cost lossy viewers some layers ([base-208](bugs/base-208.md)).

@@ -27,4 +27,5 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [test-reviews](test-reviews.md) | | changed tests, each checked by a model that did not write the change |
 | [outside-checks](outside-checks.md) | real | the promises, tried on 47688dc1 by models that had not written the code |
 | [the-base](the-base.md) | simulated and real | the hardest scenarios for the base, and the explorer's failures by cause |
+| [release-0.4](release-0.4.md) | real | that release's failovers, first pictures and exports |
 | [release-0.5](release-0.5.md) | simulated and emulated | that release at 200,000 viewers, and against release 0.4 and the baseline |

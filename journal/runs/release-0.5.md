@@ -55,3 +55,19 @@ What stands between 0.833 and the wire's limit of 0.89 is that idle time, and bl
 All of match day's losses were [newcomers behind strict NATs](../walled-in.md). The mend took nine tenths off them at 36,000 viewers, and **the full run has not been repeated**.
 
 The simulator took 1.6 ms a viewer-second, and about 40 GB. Huge pages saved only 4% of its CPU at 30,000 viewers. A million would need more memory than any machine that we had.
+
+## Against earlier versions
+
+On 32 cores that ran nothing else, old and new in turn, in the order shown. No run was left out.
+
+**Release 0.4 (d3d9c289) against fd1bac7f, simulated.** The work is `rtc-cup-final` with 25,000 viewers who come in 7.5 s, which is the kick-off's rate. It lasts 55 s, is scored from 25 s, and has halftime from 35 to 50 s. The seeds are 8501 to 8503. Each version runs in its own simulator.
+
+| | release 0.4 | now |
+| --- | --- | --- |
+| efficiency | 0.749, 0.745, 0.722 | 0.862, 0.864, 0.865 |
+| in the worst 10 s | 0.638, 0.646, 0.552 | 0.845, 0.852, 0.851 |
+| under 99% of the base | 1,272, 1,798, 1,939 | 0, 0, 0 |
+| the tracker's share of the origin's upload | 43% | 20% |
+| the simulator's CPU, s | 1,578, 1,510, 1,457 | 2,073, 1,933, 2,106 |
+
+The simulator is **37% slower** on this work. Some of that is the video of viewers who now get in sooner, but we have not counted how much.
