@@ -3,7 +3,7 @@
 Whenever a model changed a test, [another model](../independent-check.md) ran its old form on the new code, and took the fix out to see it
 fail. The newest come first.
 
-## One rig, the lock, late bases, the door and sites (e4195efc to 541edba2)
+## One rig, the lock, late bases, the door and sites (e4195efc to 2e18d7ab)
 
 This review is model-made, by a model that wrote none of the changes. A verdict comes from reading, unless it says what was run. No scenario's target, seed or workload changed, nor any excuse of the explorer, nor any fault, time or limit of an older audit plan.
 
@@ -18,6 +18,9 @@ This review is model-made, by a model that wrote none of the changes. A verdict 
 | The score's excuse for a stall | It applies only where a scenario has the new event, and only to what fell due in a stall. A stall with no event is a violation. |
 | `TestLateFramesMeanAFullLink...` | **A little weaker**: the threshold of 90 ms has moved to `peer/away.go`, where only the scenarios of `stalls` hold it. |
 | The door's `turnAway` | It knocks again, as viewers now do, and no limit changed. A socket after a refusal has its own test. |
+| The crowds of `turn_test.go` and `apart_test.go`; the peer's mock tracker | As strict. The crowds now say how many are ahead, as the reception does, and the tracker tells of a jump, as real ones do. No demand changed. |
+| The second test of `make kick-off` | As strict as when it was written. Its 1 s now leaves out the crowd's own sleep, which was added after that limit. The dead tracker is silent by UDP too, and a report that cannot be read fails. |
+| `TestThePageIsSmall...` | **Weaker**: the limits rose from 1,172,000 and 1,510,000 bytes to 1,175,000 and 1,522,000, after the page outgrew them. The lock's ciphers were taken out first, which left 1,171,989 and 1,518,699. So brotli met its old limit, and gzip misses it by 0.6%, which only a page served without HTTPS pays. |
 | The two tests of judging a lead; contacts in a provider; the pacer's late timers; what a viewer that shares nothing buys at once | Each follows a changed rule, and pins the new one as closely. The first two are in `judge_test.go`, with longer runs. |
 | `TestATrackersWordOfAJump...`; the thin stream's allowance | Stricter. The first is no longer expected to fail. The second no longer hides its viewers' site. |
 | The known issues' test | As strict: a test that is expected to fail still needs a record. |
