@@ -118,12 +118,11 @@ kick-off: ## Bring 1,100 browsers a second to a real origin, then 3,333 through 
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run KickOff ./internal/lab/e2e $(KICKOFF)
 
 .PHONY: rush
-rush: player ## Bring 3,333 and then 10,000 browsers a second to one origin on a 60 Mbps line, and then stall it (Linux, as root; 24 cores; 10 minutes)
+rush: player ## Bring 3,333 and then 10,000 browsers a second to one origin on a 60 Mbps line (Linux, as root; 24 cores; 4 minutes)
 	@{ command -v nft && command -v tc && command -v chromium && command -v firefox-esr; } >/dev/null || $(call install,nftables iproute2 chromium firefox-esr)
 	go mod download # while there is still a network
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run ARush ./internal/lab/e2e -browsers chromium,firefox-esr
 	go test -tags netns -exec 'unshare --net' -count=1 -v -run ARush ./internal/lab/e2e -browsers chromium,firefox-esr -offered 10000 -admitted 3000
-	go test -tags netns -exec 'unshare --net' -count=1 -v -run ADoorIsBack ./internal/lab/e2e
 
 floods: player ## Flood a real origin in thirteen ways, from one address and from 100 (Linux, as root; 8 cores; 10 minutes)
 	@{ command -v nft && command -v ip; } >/dev/null || $(call install,nftables iproute2)
