@@ -71,3 +71,15 @@ On 32 cores that ran nothing else, old and new in turn, in the order shown. No r
 | the simulator's CPU, s | 1,578, 1,510, 1,457 | 2,073, 1,933, 2,106 |
 
 The simulator is **37% slower** on this work. Some of that is the video of viewers who now get in sooner, but we have not counted how much.
+
+**The baseline (560d88e) against 9357b9f8, emulated.** The baseline has no WebRTC wire, so the work is `layermesh swarm cup-final --viewers 2000`, at full payload. The audience comes in 20 s. The run lasts 100 s, is scored from 35 s, and has halftime from 50 to 90 s. The seeds are 8601 to 8603. Every host kept up, and nobody was under 99%.
+
+| | the baseline | now |
+| --- | --- | --- |
+| efficiency | 0.871, 0.861, 0.869 | 0.939, 0.936, 0.938 |
+| in the worst 10 s | 0.738, 0.755, 0.749 | 0.910, 0.909, 0.914 |
+| changes of quality a minute | 5.2, 5.3, 5.1 | 0.7, 0.7, 0.6 |
+| median first picture, s | 1.35, 1.35, 1.35 | 0.62, 0.65, 0.65 |
+| the machine's CPU, s | 461, 433, 423 | 586, 578, 625 |
+
+An emulated viewer takes **35% more CPU** than the baseline's, and 2.9 ms a second is over the swarm's budget of 2.5. Release 0.1 took [a fifth less](machines.md#the-cost-of-a-viewer) than the baseline.
