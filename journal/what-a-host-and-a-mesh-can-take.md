@@ -125,5 +125,5 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 | a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, and within 0.7 s in that run at 6. |
 | no collapse after a stall | **Missed in 2 stalls of 15**, by up to 8%: [see there](a-door-after-a-stall.md#a-stall). |
 | a lone arrival no slower than in 0.4 | **Met for the exported page**, as above. A player in another site's page is still up to 0.3 s slower. |
-| `make floods` | Held at 2bbf1e69, from one address and from 100, on four cores. |
+| `make floods` | **Met** at 1769038e2, from one address and from 100, on six cores. No flood cost a skip, and a newcomer had a picture within 3.4 s. The last two floods of each were run against a fresh origin. |
 | bytes and CPU for an arrival | 1,660 to 1,760 bytes and 1.9 to 2.1 ms, against 4,730 and 3.2 by WebSocket, and [a floor](a-visit-by-udp.md#bytes-and-cpu) of about 1,350 and 0.8. |
