@@ -55,3 +55,25 @@ After 17c6e726 they stayed at 278 to 348, where the plan wants 288 in every 5 s.
 
 A loader that waited 6 s longer for the mesh stalled no player. In the broken build's `cdn`, before any fault, viewers made 132 to 135 requests for 45 segments, where 112 are allowed.
 The breaks do not explain that, so it is in `cdn-requests`. The plan counts the first 45 s, and the promise is for the first 100.
+
+## The check repeated, after the last fixes
+
+Another model that wrote none of the product ran each of these once, side by side, on 32 shared cores at a load of 15 to 40. The audit's timer never stalled.
+
+| commit | what was run | result |
+| --- | --- | --- |
+| 968f9ca1 | All 58 plans | 57 passed, with `rush`, and `bad-lines` (longest wait 991 ms). `rollback` showed `num-5`, as it must. **`cdn` failed.** |
+| the same | `make test-future`, `test-firefox`, `test-office`, `test-cdn` and `test-chart` | All passed. The capped CDN sent 5.27 Mbps. |
+| 9af39835, whose page has no ciphers of the lock | `page`, `rough-page`, `players`, `loader`, `loader-lies` | Passed |
+
+One pass of `rush` does not close `slow-greeter`, which failed one run in four.
+
+**`cdn`** is the product's, and not the load's, as `cdn-requests` had supposed. Its three viewers with no UDP made 132 to 136 requests for 45 segments, where 112 are allowed. Nobody missed a segment.
+The CDN first had a whole video at 10.5 s, probably about 3 s after it was asked: the record does not have when a request began. The viewer that was traced then asked for that base again.
+It asked for the base and the other layers apart from 11 s to 41 s, which is the `distrust` that follows a failure. That makes 3.2 requests a segment, and 2.2 afterwards.
+Over the promised 100 s it would come to about 2.55, so the plan's shorter count is not the only cause.
+
+**Promise 23** (a member is well only when it has caught up) had four complaints in two of eight copies of `bad-lines` that shared two cores, on earlier code. They point to the audit, and are open as `late-stamp`.
+It times a request, waits for its recorder's lock, stamps the answer, and then subtracts to find when it asked. So any wait for the lock dates the question too late.
+Each number was one behind, and the question seemed to follow the acknowledgement by 105 to 395 ms. Three answers were stamped as the recorder woke from 0.6 to 0.7 s of silence.
+The fourth took 288 ms, as did another member's that was stamped 393 ms earlier. The records cannot give the true times, so they show no wrong answer, and cannot rule one out.

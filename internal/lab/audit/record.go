@@ -109,6 +109,10 @@ const (
 // The origin, and a second one that has its key and name. Only viewers' names begin with v.
 const origin, twin = "origin", "twin"
 
+// Known issue late-stamp (tests): The audit stamps an answer only once it has its recorder's lock. On a starved machine it therefore
+// dates the question too late, and can report that a member was well at an old number. Eight copies of `make audit PLANS=bad-lines`
+// on two cores showed that four times.
+
 // recorder stamps events and writes them in order.
 type recorder struct {
 	mu  sync.Mutex
