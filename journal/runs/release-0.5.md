@@ -44,15 +44,16 @@ What this leaves untested: payloads were shortened and links were emulated, so n
 | one request is answered | 0.07 | 0.21 | 0.46 | 0.92 | 2.41 | 2.06 |
 
 Fibre's uplinks stood idle 7% of the time, where it was 14%, and the others 4 to 10%. The median machine was 63% busy, and a viewer took 2.9 ms of CPU a second, where it took 2.4. Three quarters of the last hundredth to have a base were under 10 s old.
-What stands between 0.833 and the wire's limit of 0.89 is that idle time, and blocks that are sent but not played. Newcomers wait half a second longer than in simulation, which has not been traced.
+What stands between 0.833 and the wire's limit of 0.89 is that idle time, and blocks that are sent but not played. The median newcomer waits a quarter of a second longer than in simulation, which has not been traced.
 
 ## Simulated at full size
 
 | scenario | commit, seed | efficiency | worst 10 s | under 99% | watchers short | put out | first picture: half, 99% | minutes of 32 cores |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `rtc-cup-final` | 48c69349, 8405 | 0.842 | 0.826 | 0 | 0 | 0 | **1.7, 3.8** | 41 |
 | `rtc-match-day` | 50b3d86b, 8401 | 0.841 | 0.820 | **67** | 929 | **53** | **2.0, 7.3** | 44 |
 
-All of match day's losses were [newcomers behind strict NATs](../walled-in.md). The mend took nine tenths off them at 36,000 viewers, and **the full run has not been repeated**.
+The cup final meets every target but those for the first picture, which it misses by 0.2 and 0.8 s. With 25,000 viewers, below, it meets those too. All of match day's losses were [newcomers behind strict NATs](../walled-in.md). The mend took nine tenths off them at 36,000 viewers, on the one seed that it was tuned on, and **the full run has not been repeated**.
 
 The simulator took 1.6 ms a viewer-second, and about 40 GB. Huge pages saved only 4% of its CPU at 30,000 viewers. A million would need more memory than any machine that we had.
 
