@@ -120,6 +120,7 @@ Two back-offs stay beside the door, since it cannot reach their viewers: those w
 | `rtc-kick-off` | It held [in one shortened simulation](one-greeter.md#results), and [in one with a longer halftime](where-the-time-goes.md#what-it-says), at f1692158. [The results](../docs/results.md) have any later run. |
 | the door's rate follows the mesh | **Not done**, for the reasons above. The two back-offs remain. |
 | 3,333 a second at 60 Mbps | **Held in one run of three**, and the other two were starved, as above. That was before [the door was mended for stalls](a-door-after-a-stall.md). |
+| both rates at 60 Mbps, on the release | [Five of six runs met their rates, and two of those had a late picture](runs/release-0.5.md#the-last-runs). |
 | 3,000 of 10,000 | **Held in two runs of three**, of 40 s, likewise. |
 | in proportion at 6 Mbps | Held at 333 a second. **Missed by 3% at 1,000**: 291 a second for 300, in one run at 17c6e726e. A crowd's first 15 s cost 1,900 to 2,100 bytes an arrival, and from 30 s on it admitted 298 to 307. |
 | a picture within 2 s of the turn, and no skips | Held in the four runs at 60 Mbps that did not collapse, and within 0.7 s in that run at 6. |

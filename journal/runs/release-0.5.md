@@ -84,3 +84,22 @@ The simulator is **37% slower** on this work. Some of that is the video of viewe
 | the machine's CPU, s | 461, 433, 423 | 586, 578, 625 |
 
 An emulated viewer takes **35% more CPU** than the baseline's, and 2.9 ms a second is over the swarm's budget of 2.5. Release 0.1 took [a fifth less](machines.md#the-cost-of-a-viewer) than the baseline.
+
+## The last runs
+
+**Real**, at 292f30d2, on 32 cores that ran nothing else. Each of three rounds had both lines of `make rush`, and then `make compare` with 40 viewers and ample upload.
+
+| | round 1 | round 2 | round 3 |
+| --- | --- | --- | --- |
+| admitted a second, of 3,333 | **3,280** | 3,328 | 3,332 |
+| of 10,000 | 3,402 | 3,416 | 3,033 |
+| a picture over 2 s after its turn | none | **Chromium, 4.1 s** | **Firefox, 3.8 s** |
+| all of the CDN, % of what was played: ours, and the rival's | 9.6, 72.8 | 9.5, 68.2 | 9.5, 71.4 |
+| stalls: ours, and the rival's | 0, 3 | 0, 7 | 0, 4 |
+| a browser's CPU, ms a second: ours, and the rival's | 473, 311 | 468, 303 | 475, 299 |
+
+Three of the six rushes failed. The text of their complaints was lost, so the causes above are read from the figures, and there may have been others.
+Before the new lock and rules for waiting, the race gave 7% of the CDN's bytes (11% with the origin's), against 71%. We have not traced which change cost the difference.
+
+At 5193d270, `make audit` passed all 58 plans in a run by one of the product's authors. Nothing had mended `cdn` since it failed [the independent check](check-0.5.md), so it fails only in some runs.
+Simulated there on seed 8801, `rtc-stampede` left no watcher short, with a longest wait of 17.7 s. With 10,000 viewers, `rtc-loader` saved 0.96 of its bound and `rtc-loader-close` 0.90, in 1.2 and 1.5 requests a segment.

@@ -12,7 +12,8 @@ import (
 )
 
 // Known issue slow-greeter (arrivals): A viewer that is let in at its turn can wait 5 s more for a picture, if its one contact gives it no video.
-// `make audit PLANS=rush` failed by that in one run of four. It has not been traced further.
+// `make audit PLANS=rush` failed by that in one run of four. It has not been traced further. `make rush` has failed two runs
+// of three at 10,000 a second, by a picture that was 4 s late, perhaps for the same cause. At 3,333 it fell 20 a second short in one of three.
 
 // rush offers twice as many browsers as the door admits, and kills the origin in the midst of them. Eight viewers are there
 // already, and eight come with the crowd. That is the one of `make rush`, which calls only loopback, so all are on the origin's host.
