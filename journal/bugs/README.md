@@ -657,3 +657,48 @@ The design decisions are in [the journal](../README.md).
 | [wire-3](wire-3.md) | At a delay of 4 s, a router's new address can cost a viewer segments. |
 | [wire-10](wire-10.md) | One neighbour's flood cost the others packets. |
 | [wire-12](wire-12.md) | `watch` passed its download limit in its first 10 s. |
+
+## Upgrades and old files
+
+| bug | in short |
+| --- | --- |
+
+## Channels and the ladder
+
+| bug | in short |
+| --- | --- |
+
+## The loader
+
+| bug | in short |
+| --- | --- |
+
+## The encoder of a stream as it is
+
+| bug | in short |
+| --- | --- |
+
+## The feed's timeline and tracks
+
+| bug | in short |
+| --- | --- |
+
+## Exports and figures
+
+| bug | in short |
+| --- | --- |
+
+## The door
+
+| bug | in short |
+| --- | --- |
+
+## Regressions of the mesh
+
+| bug | in short |
+| --- | --- |
+
+## Tests on a busy computer
+
+| bug | in short |
+| --- | --- |

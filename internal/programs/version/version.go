@@ -2,7 +2,7 @@
 package version
 
 // release heads the newest section of CHANGELOG.md.
-const release = "0.5.0"
+const release = "0.6.0"
 
 // commit is set by the Makefile.
 var commit = "unknown"
