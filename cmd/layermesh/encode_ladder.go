@@ -39,10 +39,11 @@ func (c *encodeCmd) chooseLadder(ctx context.Context, cfg *encode.Config, log *s
 	if !advised {
 		rates = ladder.First()
 	}
+	steered := advised || client.Advises
 	if len(cfg.Ladder) == 0 {
 		cfg.Ladder = encode.Following(rates)
-	} else if _, follows := encode.RatesOf(cfg.Ladder); !follows || !advised {
-		if inForce && advised {
+	} else if _, follows := encode.RatesOf(cfg.Ladder); !follows || !steered {
+		if inForce && steered {
 			log.Info("keeping the broadcast's fixed rates; to have them follow the audience, end the match, and restart the encoder with --follow once viewers have seen its end", "layers_kbps", cfg.Ladder)
 		}
 		return client, nil

@@ -23,6 +23,7 @@ type adviser struct {
 	mu     sync.Mutex
 	status ledger.Status
 	advice ladder.Rates
+	fixed  bool // by its settings
 	judge  func(*adviser, ledger.Handover) error
 }
 
@@ -50,7 +51,11 @@ func (a *adviser) Submit(h ledger.Handover) (ledger.Receipt, error) {
 // encoder returns a command line for the test pattern, whose origin this is.
 func (a *adviser) encoder(t *testing.T) *encodeCmd {
 	a.status.Format.Segment, a.status.Format.Delay = time.Second, time.Minute
-	origin := httptest.NewServer(&ingest.Handler{Token: "secret", Ledger: a, Advice: a.Advice})
+	h := &ingest.Handler{Token: "secret", Ledger: a}
+	if !a.fixed {
+		h.Advice = a.Advice
+	}
+	origin := httptest.NewServer(h)
 	t.Cleanup(origin.Close)
 	c, _ := encoding(t)
 	c.Origin = []string{origin.URL}
@@ -63,21 +68,22 @@ var errEnough = fmt.Errorf("%w: the test has seen enough", ledger.ErrConflict)
 func TestWhichLadderAnEncoderTakes(t *testing.T) {
 	advice, advised := ladder.Rates{Base: 400, Top: 900}, []int{400, 1, 1, 900}
 	for name, c := range map[string]struct {
-		flag, now, last, want []int
-		follow, unadvised     bool
-		follows               bool
+		flag, now, last, want    []int
+		follow, fixed, unadvised bool
+		follows                  bool
 	}{
 		"a new origin":                    {want: advised, follows: true},
 		"the flag":                        {flag: []int{400, 600}, want: []int{400, 600}},
 		"a match that follows":            {now: []int{400, 1, 1800, 200}, want: []int{400, 1, 1800, 200}, follows: true},
 		"a match of fixed rates":          {now: []int{400, 1200, 2400}, want: []int{400, 1200, 2400}},
-		"the origin's settings":           {now: []int{400, 1, 1800, 200}, unadvised: true, want: []int{400, 1, 1800, 200}},
+		"the origin's settings":           {now: []int{400, 1, 1800, 200}, fixed: true, want: []int{400, 1, 1800, 200}},
+		"an origin that has just started": {now: []int{400, 1, 1800, 200}, unadvised: true, want: []int{400, 1, 1800, 200}, follows: true},
 		"after a match that followed":     {last: []int{400, 600, 1, 2000}, want: advised, follows: true},
 		"after an upgrade":                {last: []int{400, 1200, 2400}, want: advised, follows: true},
 		"after a match of fixed rates":    {last: []int{200, 300}, want: []int{200, 300}},
 		"after such a match, with follow": {last: []int{200, 300}, follow: true, want: advised, follows: true},
 	} {
-		origin := &adviser{status: ledger.Status{Format: stream.Format{Ladder: c.now}, Ladder: c.last}}
+		origin := &adviser{status: ledger.Status{Format: stream.Format{Ladder: c.now}, Ladder: c.last}, fixed: c.fixed}
 		if !c.unadvised {
 			origin.advice = advice
 		}

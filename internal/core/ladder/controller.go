@@ -78,7 +78,7 @@ type Controller struct {
 	caution  caution
 }
 
-// New returns a controller that advises nothing until it has seen a segment, since a match may be under way.
+// New returns a controller that advises nothing until it has seen rates that last. A match may be under way, and its ladder may have just been told to fall.
 func New(now mesh.Time, cfg Config) *Controller {
 	return &Controller{cfg: cfg, status: Status{Why: Unknown}, reviewed: now - reviewEvery, settled: now + settling, peopled: now, advised: now - time.Hour, fell: now - time.Hour}
 }
@@ -112,7 +112,9 @@ func (c *Controller) most(upload float64) int {
 // Review brings the advice up to date.
 func (c *Controller) Review(now mesh.Time, s Situation) {
 	elapsed := now - c.reviewed
-	c.track(now, s)
+	if c.track(now, s); c.status.Advice == (Rates{}) {
+		return
+	}
 	a, most := hear(now, s.Voices), c.most(s.Upload)
 	c.status.Supply, c.status.Narrow = a.supply, a.under(float64(s.Made.Total()))
 	in, known := c.room(now, &a, s)
@@ -132,7 +134,7 @@ func (c *Controller) Review(now mesh.Time, s Situation) {
 }
 
 // track notes what is being made. Advice that has not been taken lapses, since the encoder may be heeding another member.
-// It adopts only rates that have lasted, or the encoder would follow its own echo for ever.
+// It adopts only rates that have lasted, or the encoder would follow its own echo for ever. But it never advises undoing another's fall.
 func (c *Controller) track(now mesh.Time, s Situation) {
 	if now-c.reviewed > s.Segment+longBreak {
 		c.settled = now + settling
@@ -143,7 +145,10 @@ func (c *Controller) track(now mesh.Time, s Situation) {
 	if s.Made != c.status.Made {
 		c.changed, c.unheeded = now, 0
 	}
-	steady := now-c.changed > takesEffect+s.Segment || c.status.Advice == Rates{}
+	if s.Made.Total() < min(c.status.Made.Total(), c.status.Advice.Total()) && !s.Made.near(c.status.Advice) {
+		c.status.Advice = s.Made
+	}
+	steady := now-c.changed > takesEffect+s.Segment
 	if steady && now-c.advised > lapse+2*s.Segment && !s.Made.near(c.status.Advice) {
 		if c.advised >= c.changed {
 			c.unheeded++

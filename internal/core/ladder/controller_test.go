@@ -1,6 +1,7 @@
 package ladder_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -104,7 +105,7 @@ func (m *match) run(d time.Duration) int {
 		if m.Due(m.now) {
 			m.Review(m.now, ladder.Situation{Made: m.made, Segment: time.Second, Voices: m.voices(), Upload: m.upload * mesh.Kbps, Bought: m.bought * mesh.Kbps})
 		}
-		m.coming = [2]ladder.Rates{m.coming[1], m.Advice()}
+		m.coming = [2]ladder.Rates{m.coming[1], cmp.Or(m.Advice(), m.coming[1])} // with no advice, an encoder keeps to the last
 	}
 	return m.changes
 }
@@ -332,6 +333,30 @@ func TestARestartedControllerAdvisesNothingUntilItHasSeenASegment(t *testing.T) 
 	m := newMatch(t, 100, 1800)
 	if m.restart(); m.Advice() != (ladder.Rates{}) {
 		t.Errorf("it advises %+v", m.Advice())
+	}
+}
+
+// A member that starts is first shown the segments that are in flight, which may be from before a fall.
+func TestAControllerThatStartsJustAfterAFallDoesNotUndoIt(t *testing.T) {
+	m := newMatch(t, 100, 1500)
+	before := m.made
+	m.run(2 * time.Minute)
+	m.restart()
+	m.Review(m.now, ladder.Situation{Made: before, Segment: time.Second, Upload: m.upload * mesh.Kbps})
+	if m.Advice() != (ladder.Rates{}) {
+		t.Errorf("by one old segment, it advises %+v", m.Advice())
+	}
+	if changes := m.run(time.Minute); changes > 0 || m.Advice() != m.made {
+		t.Errorf("the rates changed %d times, and it has %+v", changes, m.Status())
+	}
+}
+
+func TestAFallThatAnotherMemberAdvisedIsNotUndone(t *testing.T) {
+	m := newMatch(t, 0, 0)
+	m.run(2 * time.Minute)
+	m.made, m.deaf = ladder.Rates{Base: 400, Top: 600}, true
+	if m.run(time.Second); m.Advice() != m.made {
+		t.Errorf("an encoder that turned to this member would be told %+v", m.Advice())
 	}
 }
 

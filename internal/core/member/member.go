@@ -36,6 +36,8 @@ type Member struct {
 	Seeder  *seeder.Seeder
 	Tracker *tracker.Tracker
 	Ladder  *ladder.Controller
+	// Lent, if over 1, is how many times its seeder's upload the member could have by asking. It has lent the rest to other channels.
+	Lent float64
 
 	stream    stream.Identity
 	net       mesh.Network
@@ -87,11 +89,14 @@ func (m *Member) steer(now mesh.Time) {
 	if !m.Ladder.Due(now) {
 		return
 	}
-	seeding := m.Seeder.Stats()
 	m.Ladder.Review(now, ladder.Situation{
-		Made: ladder.LayoutOf(m.newest).Rates(), Segment: m.newest.Format.Segment, Voices: m.Tracker.Voices(now), Children: seeding.Children, Upload: seeding.Upload, Bought: m.bought,
+		Made: ladder.LayoutOf(m.newest).Rates(), Segment: m.newest.Format.Segment, Voices: m.Tracker.Voices(now),
+		Children: m.Seeder.Stats().Children, Upload: m.Reach(), Bought: m.bought,
 	})
 }
+
+// Reach returns the upload that the ladder may count on. What the seeder holds is no guide, since a smaller ladder asks for less.
+func (m *Member) Reach() float64 { return m.Seeder.Stats().Upload * max(m.Lent, 1) }
 
 // Notify spreads a notice of a pause.
 func (m *Member) Notify(now mesh.Time, n stream.Notice) {

@@ -74,6 +74,8 @@ type Client struct {
 	Length time.Duration
 	// LastLadder is set by [Client.Format] to that of the broadcast's last segment, which between matches need not be kept.
 	LastLadder []int
+	// Advises is set likewise, if the origin has the ladder follow the audience. One that has just started has no advice yet.
+	Advises bool
 
 	members []string     // the address of each one's ingest
 	current atomic.Int32 // the one that is asked first
@@ -106,7 +108,7 @@ func (c *Client) Format(ctx context.Context) (stream.Format, error) {
 	if err != nil {
 		return stream.Format{}, err
 	}
-	c.LastLadder = d.LastLayersKbps
+	c.LastLadder, c.Advises = d.LastLayersKbps, d.Advises
 	f := stream.Format{Segment: time.Duration(d.SegmentMs) * time.Millisecond, Delay: time.Duration(d.DelayMs) * time.Millisecond, Ladder: d.LayersKbps}
 	return f, ledger.WithLadder(f).Validate()
 }

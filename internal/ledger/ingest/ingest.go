@@ -42,6 +42,7 @@ type description struct {
 	DelayMs        int64  `json:"delay_ms"`
 	LayersKbps     []int  `json:"layers_kbps,omitempty"`      // once it is fixed
 	LastLayersKbps []int  `json:"last_layers_kbps,omitempty"` // those of the last segment
+	Advises        bool   `json:"advises,omitempty"`          // it gives advice, though it may have none yet
 	OffAir         bool   `json:"off_air,omitempty"`          // no match is live
 }
 

@@ -9,7 +9,7 @@ import (
 // advise publishes what the ladder's controller has come to, so that no answer to an encoder waits for the mesh's loop.
 func (g *presence) advise(now mesh.Time, f stream.Format) {
 	if len(f.Ladder) == 0 {
-		g.Ladder.Reset(now, g.upload())
+		g.Ladder.Reset(now, g.Reach())
 	}
 	g.advice.Store(new(g.Ladder.Status()))
 }

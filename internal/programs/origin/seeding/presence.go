@@ -87,6 +87,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 			trackerNet, parts.Tracker.SourceOf, g.socket = g.board, g.board.SourceOf, rtc.Handler(g.board)
 		}
 		g.Member = member.New(now, parts, g.limiter, trackerNet, node.Rand())
+		g.Lent = cfg.Share.Part() / share
 		g.Vouch(relays)
 		g.Tracker.Listen(cfg.Testify)
 		g.upload = func() float64 { return g.Seeder.Stats().Upload }

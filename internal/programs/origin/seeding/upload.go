@@ -37,6 +37,7 @@ func (s *Seeding) renewUpload(g *presence, st ledger.Status) {
 	var spare float64
 	g.loop.Do(func(now mesh.Time) {
 		g.setShare(now, s.claim(st, g.Seeder.Stats().Children))
+		g.Lent = s.cfg.Share.Part() / g.share
 		spare = g.Seeder.Spare(now, g.upload()/paced, f)
 		g.reserve.rate = spare
 	})
