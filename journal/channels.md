@@ -65,3 +65,23 @@ Turns that had been put off filled the door, and were not put off again. Each ea
 A reservation does name its stream. If that stream's own clock is 3 s or more before the quote, the door books that earlier turn and answers, and the viewer knocks once more to hear it. The crowd's reservations go unanswered, so it costs them nothing.
 
 A door for each stream was not built. Every waiting viewer would have had to knock twice, which doubles what a queue costs the port. A call by TCP is refused before it can name a stream. One that is let in to be told its turn has named it by then, so that turn is favoured too. Which calls are told is still the same for every channel.
+
+## What is the origin's, and what is a channel's
+
+Independent tests of release 0.5 lost recordings and published links by plain edits of the tables. Members and servers were kept once for each channel, and whether the main channel was to run was read from a file's presence.
+None of these options has numbers, since they differ in what they can lose, and not in speed.
+
+| a change of members, while a channel is not running | result |
+| --- | --- |
+| Keep its ledger and archive running, with no ports | Not built. A removed channel has no settings to run them on, such as its `archive_gb`. A member where it is off could lead it while the others have it on. And `off` is how an operator frees a folder that is broken. |
+| Let it take the new members when it returns | Not built. Its video left with the old ones. |
+| Refuse only to retire a member that answers | Not built. Stopping the old member first is a usual order of work. |
+| **Refuse, with its name** | Chosen. `--without` is for a dead member that must be replaced in a match, when no restart is safe. |
+
+| whether the main channel runs with no table | result |
+| --- | --- |
+| Only if there are no tables | Not built. Adding a first table to a running broadcast would end it. |
+| Run it on its last table | Not built. The operator meant to remove it. |
+| **Record its table at each start** | Chosen. |
+
+Named channels' archives were not moved under `archive/`, where the manual had put a second disk. Backups of `channels/NAME` would then have had no video, with no word, and a rename would have needed two moves. The manual now names each channel's own.

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,5 +59,18 @@ func TestGroupAndDoctorFindEveryChannelWithoutTheSettings(t *testing.T) {
 		if all, err := channels(); len(all) != 2 || all[1].AdminPath() != "/channels/south" {
 			t.Errorf("%s acts on %d channels: %v", command, len(all), err)
 		}
+	}
+}
+
+func TestANameIsNotGivenToAnotherChannelThanTheOneThatIsBegun(t *testing.T) {
+	file, data := filepath.Join(t.TempDir(), "origin.toml"), t.TempDir()
+	if err := os.WriteFile(file, []byte("[[channel]]\nname = 'south'"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	c := originCmd{Config: file, Data: &data, New: true, Channel: "south", Name: new("derby"), Listen: new("127.0.0.1:0"), Admin: new("127.0.0.1:0")}
+	if err := c.Run(ctx, io.Discard); err == nil || !strings.Contains(err.Error(), "leave out --name") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -42,9 +42,33 @@ func (c *groupCmd) channels() ([]settings.Config, error) {
 	return []settings.Config{one}, err
 }
 
+// running is channels for a command that goes to the origin. That is asked which it runs, since the file may have been edited since it started.
+func (c *groupCmd) running(ctx context.Context) (channels []settings.Config, _ error) {
+	whole, err := c.whole()
+	if err != nil || c.Channel != "" {
+		return c.channels()
+	}
+	client, err := control.NewClient(whole, c.Origin)
+	if err != nil {
+		return nil, err
+	}
+	names, err := client.Channels(ctx)
+	if err != nil { // each channel then says why it cannot be reached
+		return c.channels()
+	}
+	for _, name := range names {
+		own, err := whole.ByName().Channel(name)
+		if err != nil {
+			return nil, err
+		}
+		channels = append(channels, own)
+	}
+	return channels, nil
+}
+
 // ask makes a change on each channel, unless that is nil, and prints the servers as they then are. Each is asked whatever becomes of the others.
 func (c *groupCmd) ask(ctx context.Context, stdout io.Writer, change *control.Change) error {
-	channels, err := c.channels()
+	channels, err := c.running(ctx)
 	if err != nil {
 		return err
 	}
@@ -127,7 +151,7 @@ func (c *groupNewCmd) Run(group *groupCmd, stdout io.Writer) error {
 	}
 	for _, cfg := range channels {
 		if c.Name != nil && !cfg.IsMain() {
-			return fmt.Errorf("the channel %q names its broadcasts itself; leave out --name", cfg.ChannelName())
+			return namesItself(cfg.ChannelName())
 		} else if c.Name != nil && cfg.Name != "" && *c.Name != cfg.Name {
 			return fmt.Errorf("the settings name the broadcast %q; take the name out of them", cfg.Name)
 		}
@@ -142,6 +166,10 @@ func (c *groupNewCmd) Run(group *groupCmd, stdout io.Writer) error {
 	}
 	fmt.Fprintln(stdout, "Give each other member what `layermesh group export` prints, with `layermesh group import`. Then start them all.")
 	return nil
+}
+
+func namesItself(channel string) error {
+	return fmt.Errorf("the channel %q names its broadcasts itself; leave out --name", channel)
 }
 
 // targets returns the channels to begin. That is all of them only if none has a broadcast to lose.
@@ -188,18 +216,20 @@ func (groupListCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) 
 type groupServer struct {
 	Role    string `arg:"" enum:"member,tracker,relay" help:"One of: ${enum}."`
 	Address string `arg:"" help:"A member's HOST:PORT in the group, or a tracker's or relay's URL."`
+
+	Without []string `placeholder:"CHANNEL" help:"Change the members though these channels are not running. Their recordings stay only on the old ones."`
 }
 
 type groupAddCmd groupServer
 
 func (c *groupAddCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Add: c.Address})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Add: c.Address, Without: c.Without})
 }
 
 type groupRetireCmd groupServer
 
 func (c *groupRetireCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Retire: c.Address})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Role, Retire: c.Address, Without: c.Without})
 }
 
 type groupReplaceCmd struct {
@@ -208,7 +238,7 @@ type groupReplaceCmd struct {
 }
 
 func (c *groupReplaceCmd) Run(ctx context.Context, group *groupCmd, stdout io.Writer) error {
-	return group.ask(ctx, stdout, &control.Change{Role: c.Old.Role, Retire: c.Old.Address, Add: c.New})
+	return group.ask(ctx, stdout, &control.Change{Role: c.Old.Role, Retire: c.Old.Address, Add: c.New, Without: c.Old.Without})
 }
 
 type groupAloneCmd struct {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin"
 	"layermesh/internal/programs/origin/settings"
 )
@@ -71,6 +72,8 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 
 	if c.Channel != "" && !c.New {
 		return errors.New("--channel only says where --new is to begin a broadcast; an origin runs every channel in its settings")
+	} else if c.Name != nil && c.Channel != "" && c.Channel != lineup.Main {
+		return namesItself(c.Channel)
 	}
 	log := cfg.Logger(serverLog)
 	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: log, Rollout: settings.WatchRollout(cfg, c.Config, os.Environ(), log)})

@@ -667,6 +667,16 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [channel-off](channel-off.md) | Replacing members lost the recordings of a channel that was off |
+| [channel-main-table](channel-main-table.md) | Removing the main channel's table published its link, and deleted its video |
+| [channel-healthz](channel-healthz.md) | A relay's /healthz gave away an unlisted channel |
+| [channel-ingest](channel-ingest.md) | The origin refused the ladder that it had advised |
+| [channel-rename](channel-rename.md) | A renamed channel stopped the whole origin after a lost disk |
+| [channel-invitation](channel-invitation.md) | Removing a channel took the relay and tracker from the main one |
+| [channel-replays](channel-replays.md) | Replays took a sixth of the upload for each channel |
+| [ladder-busy](ladder-busy.md) | Beside a busy channel, a match started at 401 kbps |
+| [ladder-reboot](ladder-reboot.md) | An encoder that started with a rebooted origin never followed the ladder |
+| [ladder-restart](ladder-restart.md) | A restart put a ladder that had just fallen back up |
 
 ## The loader
 

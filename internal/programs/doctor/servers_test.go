@@ -221,9 +221,9 @@ func TestRelays(t *testing.T) {
 	rehearsal.Stream.Key, _, _ = ed25519.GenerateKey(nil)
 	want(t, checkRelay(t.Context(), rehearsal, 0), Fail, "another key")
 	link.Stream.Name = "replay"
-	want(t, checkRelay(t.Context(), link, 0), Fail, `and not "replay"`)
+	want(t, checkRelay(t.Context(), link, 0), Fail, "another key or name")
 	judge := func(h relay.Health) Finding {
-		h.OK, h.Stream, h.Tag = true, link.Stream.Name, dashboard.Veil(link.TagText())
+		h.OK, h.Tag = true, dashboard.Veil(link.TagText())
 		return judgeRelay("it", link, h)
 	}
 	want(t, judge(relay.Health{TicketProblem: "Pay first."}), Fail, "--ticket-url")

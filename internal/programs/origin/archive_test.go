@@ -171,7 +171,7 @@ func testMembersThatAreBlankedAsSoonAsTheLastLacksNothingLoseNothing(t *testing.
 		g.blank(i)
 		g.start(i)
 		g.awaitServing(i)
-		p := g.members[i].library.Past(g.members[i].shelf.Held)
+		p := g.members[i].library.Past(g.members[i].shelf.Held, g.members[i].house.replays)
 		if reach := p.Reach(t.Context()); reach != (objects.Reach{Doubtful: true}) && reach.First != 1 {
 			t.Errorf("a blank member lets viewers rewind only to %d", reach.First)
 		} else if _, err := p.Find(t.Context(), objects.Object{Seq: 1, Layer: 1}); errors.Is(err, os.ErrNotExist) {

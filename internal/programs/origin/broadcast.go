@@ -43,7 +43,7 @@ func (c *Channel) openFolder(o Options) error {
 	if o.machine != nil {
 		o.machine(b)
 	}
-	return c.cfg.Carries(format)
+	return c.cfg.Takes(format)
 }
 
 // choose takes the channel's folder, and decides which broadcast this is.

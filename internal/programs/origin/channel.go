@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/tracker"
@@ -49,7 +51,9 @@ type house struct {
 	crowded func() bool // the public port is
 	places  *places.Map
 	lodgers *lodgers
-	parent  *parent // if it is the swarm of another's track
+	replays *rate.Limiter   // see [library.Replays]
+	resting func() []string // see [Server.resting]
+	parent  *parent         // if it is the swarm of another's track
 
 	// These are the channel's own parts of what all have in common.
 	stack *rtc.Share
@@ -145,7 +149,7 @@ func (c *Channel) assemble(o Options) {
 	c.roster.Follow(c.seat)
 	c.library.Follow(c.seat)
 	c.tender = tender.New(c.broadcast, c.folder, c.seat, c.roster)
-	c.intake = intake.New(c.seat, c.house.share.Part(), c.log)
+	c.intake = intake.New(c.seat, cfg.Takes, c.log)
 	if c.house.parent != nil {
 		c.intake.Withheld = c.house.parent.keeper.Withheld
 	}
@@ -171,7 +175,9 @@ func (c *Channel) assemble(o Options) {
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
 		Link: c.tender.Text, Condition: c.condition, Swarms: c.swarms, Log: c.log, Running: c.ctx, Stop: c.fail,
+		Resting: c.restingAnywhere,
 	}
+	c.seat.Handle("GET "+restingPath, http.HandlerFunc(c.serveResting))
 	c.seat.OnCensus(func(from string, message []byte) {
 		if c.seeding.IsPresent() {
 			c.tally.Met("http://" + from)
@@ -231,16 +237,14 @@ func (c *Channel) start() error {
 	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
 	c.tasks.Go(func() { c.swarms.Run(c.ctx) })
 	c.openDashboard()
-	if c.cfg.HasOthers() || !c.cfg.IsMain() {
-		c.tasks.Go(c.invite)
-	}
+	c.tasks.Go(c.invite)
 	if c.cfg.Synthetic {
 		c.tasks.Go(func() { ingest.Synthesize(c.ctx, c.intake) })
 	}
 	return nil
 }
 
-// invite has the trackers and relays that are listed carry the channel.
+// invite has the trackers and relays that are listed carry the channel. Any of them may have been started with the link of one that has since gone.
 func (c *Channel) invite() {
 	select {
 	case <-c.tender.Linked():

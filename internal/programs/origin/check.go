@@ -20,7 +20,7 @@ import (
 // Check says why [Start] would refuse a channel with these settings, with its folder as it is. It changes
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
 func Check(cfg settings.Config) (saved Saved, err error) {
-	if err := cmp.Or(cfg.Validate(), checkSecret(cfg, false)); err != nil {
+	if err := cmp.Or(cfg.Validate(), cfg.Origin().CheckMain(), checkSecret(cfg, false)); err != nil {
 		return saved, err
 	}
 	if _, err := places.Load(cfg.Sites, cfg.Providers); err != nil {
@@ -78,7 +78,7 @@ func (c *Channel) peek() (saved Saved, _ error) {
 	format, last, err := upgrade.Peek(c.saved, c.broadcast)
 	if err != nil {
 		return saved, c.unusable(err)
-	} else if err := c.cfg.Carries(format); err != nil {
+	} else if err := c.cfg.Takes(format); err != nil {
 		return saved, err
 	}
 	return Saved{Folder: c.saved.Path, Ladder: format.Ladder, Lost: saved.Lost && last.Seq == 0}, nil

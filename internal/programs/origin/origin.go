@@ -26,6 +26,7 @@ import (
 	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/web"
@@ -94,6 +95,9 @@ func (s *Server) start(ctx context.Context, o Options) error {
 	if err := s.openPorts(secure); err != nil {
 		return err
 	}
+	if err := s.home.NoteMain(s.cfg); err != nil { // a full disk must not keep it off air
+		s.log.Warn("cannot record the main channel's table, so do not take that out", "error", err)
+	}
 	if err := s.startChannels(ctx, o); err != nil {
 		return err
 	}
@@ -120,7 +124,7 @@ func (s *Server) openFolder(o *Options) (err error) {
 		return err
 	}
 	s.onClose(func() { s.home.Close() })
-	if err := s.home.CheckOwn(); err != nil {
+	if err := cmp.Or(s.home.CheckOwn(), s.cfg.CheckMain()); err != nil {
 		return err
 	}
 	channels, err := s.cfg.Channels()
@@ -160,6 +164,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, places: s.places, lodgers: &s.lodgers}
+	common.resting, common.replays = s.resting, library.Replays(s.cfg.Upload())
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())
@@ -290,6 +295,9 @@ func (s *Server) spentByUDP() (bytes int) {
 
 // warn tells the operator of settings that work, but not as may be expected.
 func (s *Server) warn(secure bool) {
+	if names := s.resting(); len(names) > 0 {
+		s.log.Warn("some channels have data here, but are off or have no table, so they do not run", "channels", names)
+	}
 	if s.cfg.URL == "" && strings.Contains(s.public.URL, "//localhost:") {
 		s.log.Warn("the link works only on this machine; give its name with --host, or the address that viewers use with --url")
 	}

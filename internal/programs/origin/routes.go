@@ -26,7 +26,7 @@ func (c *Channel) publicRoutes() *fresh.Router {
 	rt.Handle("POST "+dashboard.ReportPath, fresh.Anyone, fresh.Current, c.dashboard.Reports())
 	// An old link leads to the present servers, and is a newcomer's only way to them from a member that is cut off.
 	rt.Handle("GET "+streamlink.LinkPath, fresh.Anyone, fresh.Ageless, http.HandlerFunc(c.serveLink))
-	c.shelf.Mount(rt, c.library.Past(c.shelf.Held), c.seeding.Unfit)
+	c.shelf.Mount(rt, c.library.Past(c.shelf.Held, c.house.replays), c.seeding.Unfit)
 	if !c.cfg.IsTrack() {
 		list := tracks.Path(c.broadcast.Identity())
 		rt.Handle("GET "+list, anySite, fresh.Current, c.swarms.List(false))
@@ -80,7 +80,12 @@ func (c *Channel) ingestHandler() http.Handler {
 			http.Error(w, "this origin takes no encoder; restart it without --synthetic", http.StatusForbidden)
 		})
 	}
-	return &ingest.Handler{Stream: c.broadcast.Identity(), Token: c.ingestToken, Ledger: c.intake, Secret: c.secrecy.IsKept, WasPublic: c.secrecy.WasPublic, Advice: c.seeding.Advice}
+	h := &ingest.Handler{Stream: c.broadcast.Identity(), Token: c.ingestToken, Ledger: c.intake}
+	h.Secret, h.WasPublic = c.secrecy.IsKept, c.secrecy.WasPublic
+	if c.cfg.Ladder().MostKbps > 0 {
+		h.Advice = c.seeding.Advice
+	}
+	return h
 }
 
 // unlessLost refuses while no member has a trace of the broadcast. Their log is then empty, and the broadcast may not be.

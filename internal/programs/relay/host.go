@@ -70,6 +70,3 @@ func (r *Relay) claim(d demand, toMesh float64) float64 {
 	byPlaces := r.upload * viewers / float64(min(runtime.GOMAXPROCS(0)*placesPerCore, mostPlaces))
 	return max(r.share.Claim(claimGrowth*max(byBytes/mostShare, byPlaces)), leastUpload)
 }
-
-// hasOthers reports whether the relay carries any other stream.
-func (r *Relay) hasOthers() bool { return r.share.Part() < r.upload }

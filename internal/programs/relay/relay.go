@@ -44,7 +44,6 @@ import (
 	"layermesh/internal/network/transport"
 	"layermesh/internal/network/viewer"
 	"layermesh/internal/programs/budget"
-	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/metrics"
 	"layermesh/internal/video/hls"
 )
@@ -91,7 +90,6 @@ type Relay struct {
 	http.Handler
 	*Host
 	alone       bool // the host is closed with it
-	named       bool // it is not the main channel
 	tag, id     string
 	share       *budget.Share
 	given       atomic.Int64 // what that comes to, in bytes a second
@@ -131,7 +129,7 @@ func (h *Host) Carry(cfg Stream, log *slog.Logger) *Relay {
 	link, mux := recalled(cfg.Link, cfg.TrackersFile), http.NewServeMux()
 	names := namesOf(link, cfg.HLSSecret)
 	r := &Relay{
-		Handler: mux, tag: link.TagText(), id: rand.Text(), Host: h, share: share, named: lineup.NameOf(link) != lineup.Main, log: log, stack: stack,
+		Handler: mux, tag: link.TagText(), id: rand.Text(), Host: h, share: share, log: log, stack: stack,
 		began: time.Now(), hls: hls.NewServer(names), plays: make(chan peer.Play, mostWaiting), places: newPlaces(upload, runtime.GOMAXPROCS(0)),
 	}
 	r.source = &source{

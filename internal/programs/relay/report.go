@@ -22,9 +22,9 @@ import (
 const reportPatience = 30 * time.Second
 
 // Health is what /healthz says. Its counts of bytes are since the start.
+// It never names the broadcast: an origin's channels have one key, so that name is all that an unlisted link has to itself.
 type Health struct {
 	dashboard.Relay
-	Stream        string `json:"stream"`
 	State         string `json:"state"`
 	Diagnosis     string `json:"diagnosis,omitempty"`
 	TicketProblem string `json:"ticket_problem,omitempty"`
@@ -40,7 +40,7 @@ type Health struct {
 func (r *Relay) Health() Health {
 	s := r.viewer.Stats()
 	h := Health{
-		Stream: r.source.Name, State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
+		State: s.State.String(), Diagnosis: r.viewer.Diagnosis().String(), Layers: s.Layers,
 		TicketProblem: r.viewer.Ticket().Message, Parents: s.Parents, MeshChildren: s.Children,
 	}
 	r.viewer.Do(func(now mesh.Time) { h.OK, h.TimeMS = r.source.well(now), r.source.clock.Earliest(now).Milliseconds() })
@@ -60,9 +60,6 @@ func (r *Relay) health(w http.ResponseWriter, req *http.Request) {
 	}
 	h := r.Health()
 	h.Addr, h.Name, h.Tag = 0, "", dashboard.Veil(h.Tag) // anyone can read this
-	if r.named || r.hasOthers() {                        // channels have one key, so a name is all that an unlisted one's link has to itself
-		h.Stream = ""
-	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	if !h.OK {

@@ -67,6 +67,15 @@ func (c *Client) Group(ctx context.Context) (Group, error) {
 	return call[Group](ctx, c, http.MethodGet, GroupPath, nil)
 }
 
+// Channels returns the names of those that the origin is running, or trying to.
+func (c *Client) Channels(ctx context.Context) (names []string, _ error) {
+	all, err := call[[]dashboard.Glance](ctx, c, http.MethodGet, dashboard.LineupPath, nil)
+	for _, channel := range all {
+		names = append(names, channel.Name)
+	}
+	return names, err
+}
+
 // Programme returns the matches.
 func (c *Client) Programme(ctx context.Context) (dashboard.Listing, error) {
 	return call[dashboard.Listing](ctx, c, http.MethodGet, ProgrammePath, nil)

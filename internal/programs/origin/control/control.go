@@ -56,6 +56,8 @@ type Change struct {
 	Add    string `json:"add,omitempty"`
 	// Alone, in place of all those, names the members that are gone for good. They must be all the others.
 	Alone []string `json:"alone,omitempty"`
+	// Without names the channels that are not running, and are to keep the old members.
+	Without []string `json:"without,omitempty"`
 	// Expires is as in [Order].
 	Expires time.Time `json:"expires,omitzero"`
 }
@@ -98,7 +100,9 @@ type Desk struct {
 	Archive Archive
 	Swarms  Swarms
 	// Rescue has another member save what one has counted.
-	Rescue    func(ctx context.Context, member string) error
+	Rescue func(ctx context.Context, member string) error
+	// Resting returns the channels of which any member has data, but that it is not running.
+	Resting   func(context.Context) []string
 	Link      func() string // as it has been given out, or ""
 	Condition func() condition.Condition
 	Log       *slog.Logger
@@ -230,6 +234,9 @@ func (d *Desk) changeMember(e *errand, c Change) error {
 	if err := d.checkMembers(c, seat.Addresses(e.found)); err != nil {
 		return err
 	}
+	if err := d.checkResting(c); err != nil {
+		return err
+	}
 	if c.Add != "" {
 		if err := d.reach(c.Add); err != nil {
 			return err
@@ -267,6 +274,16 @@ func (d *Desk) checkMembers(c Change, members []string) error {
 		return seat.Invalid("a member cannot replace itself; run this on one that is staying")
 	}
 	return nil
+}
+
+// checkResting refuses a change of members that would not reach a channel, whose recordings would then leave with the old ones.
+func (d *Desk) checkResting(c Change) error {
+	missed := slices.DeleteFunc(d.Resting(d.Running), func(name string) bool { return slices.Contains(c.Without, name) })
+	if len(missed) == 0 {
+		return nil
+	}
+	return seat.Invalid("a channel that is not running would keep the old members, and its recordings would go with them; "+
+		"turn on %[1]s at every member, or accept that with --without %[1]s", strings.Join(missed, ","))
 }
 
 // relieve makes sure that a member which is to be retired has nothing that no other has.

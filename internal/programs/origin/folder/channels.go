@@ -25,6 +25,23 @@ func (f Folder) Channels() (names []string) {
 	return names
 }
 
+// Stored returns the channels that have had a broadcast here, the main one included.
+func (f Folder) Stored() []string {
+	return slices.DeleteFunc(append(f.Channels(), lineup.Main), func(name string) bool {
+		return !slices.ContainsFunc([]string{CurrentFile, BroadcastsDir}, f.ofChannel(name).Has)
+	})
+}
+
+// NoteMain keeps the [settings.MainFile] true.
+func (f Folder) NoteMain(origin settings.Config) error { return f.noteMain(origin.MainRecord()) }
+
+func (f Folder) noteMain(record string) error {
+	if record == "" {
+		return nil
+	}
+	return f.Note(settings.MainFile, strings.TrimSuffix(record, "\n"))
+}
+
 // ofChannel returns a channel's, without locking it.
 func (f Folder) ofChannel(name string) Folder {
 	if name == lineup.Main {

@@ -28,6 +28,7 @@ type secrets struct {
 	IngestToken string `toml:"ingest_token"`
 	AdminToken  string `toml:"admin_token"`
 	Key         string `toml:"key,multiline"`
+	MainTable   string `toml:"main_table,multiline,omitempty"` // as in the [settings.MainFile]
 
 	Channels map[string]broadcast `toml:"channels,omitempty"` // the others'
 }
@@ -94,7 +95,9 @@ func NewGroup(origin settings.Config, channel string) (name string, err error) {
 		}
 	}
 	err = change(cfg, func(f Folder) (err error) {
-		name, err = f.prepare(cfg, home)
+		if name, err = f.prepare(cfg, home); err == nil && cfg.IsMain() {
+			return f.NoteMain(origin)
+		}
 		return err
 	})
 	return name, err
@@ -166,12 +169,14 @@ func (s *secrets) add(origin settings.Config, channel string) error {
 		return err
 	}
 	b := broadcast{Name: name, Unlisted: cfg.Unlisted || f.Has(UnlistedFile), New: f.begins(name)}
-	b.Used, err = f.usedLines()
-	if cfg.IsMain() {
-		s.broadcast = b
-	} else {
+	if b.Used, err = f.usedLines(); err != nil {
+		return err
+	} else if !cfg.IsMain() {
 		s.Channels[channel] = b
+		return nil
 	}
+	s.broadcast = b
+	s.MainTable, err = origin.ListedMainRecord()
 	return err
 }
 
@@ -213,7 +218,14 @@ func Import(origin settings.Config, r io.Reader) (names []string, err error) {
 	key := decodeKey([]byte(s.Key))
 	for _, cfg := range channels { // their names come last, since a member does not start without one
 		b := s.all()[cfg.ChannelName()]
-		err := change(cfg, func(f Folder) error { return b.save(f, cfg, key) })
+		err := change(cfg, func(f Folder) error {
+			if cfg.IsMain() && !f.Has(settings.MainFile) {
+				if err := f.noteMain(s.MainTable); err != nil {
+					return err
+				}
+			}
+			return b.save(f, cfg, key)
+		})
 		if current, _ := Peek(cfg.Data).Broadcast(settings.Config{}); err != nil && !(len(channels) > 1 && errors.Is(err, errRunning) && current == b.Name) {
 			return nil, err
 		}

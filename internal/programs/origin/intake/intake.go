@@ -28,17 +28,17 @@ type Intake struct {
 	// HasFiles, if set, reports whether the channel is being fed a stream as it is.
 	HasFiles func() bool
 
-	upload float64
-	log    *slog.Logger
+	takes func(stream.Format) error
+	log   *slog.Logger
 
 	overdue atomic.Int64 // when a new segment was last refused as too late, by [node.Now]
 	slow    rate.Sometimes
 	preview preview
 }
 
-// New returns one for an origin that can send so many bytes a second.
-func New(l ingest.Ledger, upload float64, log *slog.Logger) *Intake {
-	return &Intake{Ledger: l, upload: upload, log: log, slow: rate.Sometimes{Interval: time.Minute}}
+// New returns one that passes on only the ladders which the origin takes.
+func New(l ingest.Ledger, takes func(stream.Format) error, log *slog.Logger) *Intake {
+	return &Intake{Ledger: l, takes: takes, log: log, slow: rate.Sometimes{Interval: time.Minute}}
 }
 
 // SinceOverdue returns how long ago a new segment was last refused as too late.
@@ -61,8 +61,9 @@ func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 
 // submitLayers refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
 func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
-	if need := (stream.Format{Ladder: h.Ladder}).Rate(stream.MaxLayers); need > in.upload {
-		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other", ledger.ErrInvalid, need/mesh.Mbps)
+	if f := (stream.Format{Ladder: h.Ladder}); in.takes(f) != nil {
+		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other",
+			ledger.ErrInvalid, f.Rate(stream.MaxLayers)/mesh.Mbps)
 	}
 	var err error
 	h.Coding, err = media.ReadCoding(h.Layers)

@@ -44,7 +44,7 @@ type rewinder struct {
 	status    func() ledger.Status
 	inFlight  iter.Seq2[*stream.Manifest, int]
 	furthest  time.Duration
-	upload    *rate.Limiter
+	own, all  *rate.Limiter // the channel's part of the upload for replays, and the whole
 
 	mu      sync.Mutex
 	reach   objects.Reach
@@ -53,15 +53,19 @@ type rewinder struct {
 	oldest  stream.Mark // and the first that has been found to be within it
 }
 
-// Past returns the older video, given the segments that are yet to fall due.
-func (l *Library) Past(inFlight iter.Seq2[*stream.Manifest, int]) objectserver.Past {
-	upload := rewindShare * l.cfg.Upload()
+// Replays returns the limit on older video, of an upload.
+func Replays(upload float64) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(rewindShare*upload), int(rewindShare*upload*rewindBurst.Seconds()))
+}
+
+// Past returns the older video, given the segments that are yet to fall due, and the [Replays] of all the origin's channels.
+func (l *Library) Past(inFlight iter.Seq2[*stream.Manifest, int], all *rate.Limiter) objectserver.Past {
 	p := &rewinder{
 		folder: archive.FolderOf(l.limits.Root, l.limits.Current), known: l.kept.Known, catalogue: l.seat.Catalogue, status: l.seat.Status,
 		read: func(ctx context.Context, seq uint32) (stream.Segment, error) {
 			return l.Read(ctx, l.limits.Current, seq)
 		},
-		inFlight: inFlight, upload: rate.NewLimiter(rate.Limit(upload), int(upload*rewindBurst.Seconds())),
+		inFlight: inFlight, own: Replays(l.cfg.Part()), all: all,
 	}
 	p.silent = func(ctx context.Context) bool {
 		_, err := l.members.List(ctx)
@@ -180,13 +184,25 @@ func (p *rewinder) Find(ctx context.Context, o objects.Object) ([]byte, error) {
 	}
 }
 
-// Allow keeps the last half of a burst for the base.
+// Allow gives a channel its own part, and lends it what the others leave. The last half of each is kept for the base.
 func (p *rewinder) Allow(_ *http.Request, layer, bytes int) bool {
-	if left := p.upload.Tokens(); left <= 0 || layer > 1 && left < float64(p.upload.Burst()/2) {
+	ownKept, allKept := 0.0, 0.5
+	if layer > 1 {
+		ownKept, allKept = 0.5, 0.75
+	}
+	if hasOver(p.own, ownKept) {
+		charge(p.own, bytes)
+	} else if !hasOver(p.all, allKept) {
 		return false
 	}
-	for owed := max(bytes, requestCost); owed > 0; owed -= p.upload.Burst() {
-		p.upload.ReserveN(time.Now(), min(owed, p.upload.Burst()))
-	}
+	charge(p.all, bytes)
 	return true
+}
+
+func hasOver(l *rate.Limiter, ofBurst float64) bool { return l.Tokens() > ofBurst*float64(l.Burst()) }
+
+func charge(l *rate.Limiter, bytes int) {
+	for owed := max(bytes, requestCost); owed > 0; owed -= l.Burst() {
+		l.ReserveN(time.Now(), min(owed, l.Burst()))
+	}
 }

@@ -3,6 +3,7 @@ package library
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -77,4 +78,30 @@ func TestNeitherAReturningFeedNorAStaleInventoryDeniesOlderVideo(t *testing.T) {
 	if held[0].Last, p.expires = 10, (time.Time{}); !p.Reach(t.Context()).Doubtful {
 		t.Error("it is sure that nobody has what was made while it was away")
 	}
+}
+
+func TestChannelsShareOneUploadForReplays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const upload, size, seconds = 6e6, 10_000, 100
+		all := Replays(upload)
+		channels := []*rewinder{{own: Replays(upload / 3), all: all}, {own: Replays(upload / 3), all: all}, {own: Replays(upload / 3), all: all}}
+		// got returns each one's part of the whole, when the first few ask for all that they can get.
+		got := func(asking int) (parts [3]float64) {
+			for range 100 * seconds {
+				for i, p := range channels[:asking] {
+					for p.Allow(nil, 1, size) {
+						parts[i] += size / (seconds * upload * rewindShare)
+					}
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+			return parts
+		}
+		if parts := got(1); parts[0] < 0.95 || parts[0] > 1.05 {
+			t.Errorf("alone, one got %v", parts)
+		}
+		if parts := got(3); min(parts[0], parts[1], parts[2]) < 0.32 || parts[0]+parts[1]+parts[2] > 1.05 {
+			t.Errorf("together, they got %v", parts)
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -79,10 +78,9 @@ func (c Config) Flag() string {
 	return " --channel " + c.ChannelName()
 }
 
-// ChannelNames returns those that are to run. The main one is the only one if none is listed, and goes on beside them if it has a broadcast.
+// ChannelNames returns those that are to run.
 func (c Config) ChannelNames() (names []string) {
-	_, err := os.Stat(filepath.Join(c.Data, CurrentFile))
-	if c.table(lineup.Main) == nil && (len(c.Tables) == 0 || c.Name != "" || !errors.Is(err, os.ErrNotExist)) {
+	if c.mainNeedsNoTable() {
 		names = append(names, lineup.Main)
 	}
 	for _, table := range c.Tables {
@@ -93,8 +91,9 @@ func (c Config) ChannelNames() (names []string) {
 	return names
 }
 
-// Beside returns the settings with a table for each of some channels that has none.
+// Beside returns the settings with a table for each of some channels that has none. They stand in for a file that a command was not given.
 func (c Config) Beside(names []string) Config {
+	c.guessed = true
 	for _, name := range names {
 		if c.table(name) == nil {
 			c.Tables = append(slices.Clip(c.Tables), map[string]any{nameKey: name})
@@ -201,7 +200,7 @@ func (c Config) checkChannels() error {
 		return err
 	}
 	for _, own := range all {
-		if err := cmp.Or(own.Validate(), c.checkOwner(own)); err != nil {
+		if err := cmp.Or(own.Validate(), checkOwn(own, all)); err != nil {
 			return fmt.Errorf("channel %q: %w", own.channel, err)
 		}
 	}
@@ -249,13 +248,15 @@ func Owner(broadcast string, channels []string) string {
 	return lineup.Main
 }
 
-// checkOwner keeps two channels from being one broadcast, whose numbers would then be signed twice.
-func (c Config) checkOwner(own Config) error {
-	var listed []string
-	for _, table := range c.Tables {
-		listed = append(listed, table[nameKey].(string))
+// checkOwn keeps two channels from being one broadcast, whose numbers would then be signed twice.
+// A broadcast's name says nothing of whose it is, since its channel may have been renamed.
+func checkOwn(own Config, all []Config) error {
+	for _, other := range all {
+		if own.Name != "" && own.Name == other.Name && own.channel != other.channel {
+			return fmt.Errorf("the channel %q has the broadcast %q too; copy each one's name from its link", other.channel, own.Name)
+		}
 	}
-	if own.Name != "" && Owner(own.Name, listed) != own.channel {
+	if own.Name != "" && !own.IsMain() && !strings.Contains(own.Name, Stem("")) {
 		return fmt.Errorf("%q is not one of its broadcasts; copy the name from its link, or leave it out", own.Name)
 	}
 	return nil

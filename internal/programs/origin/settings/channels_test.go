@@ -46,20 +46,20 @@ off = true
 func TestABadChannelIsNamedInOneLine(t *testing.T) {
 	const a = "[[channel]]\nname = 'a'\n"
 	for file, want := range map[string]string{
-		"[[channel]]\ndelay_ms = 4000":      "has no name",
-		"[[channel]]\nname = '../A'":        "small letters",
-		"[channel]\nname = 'a'\nfoo = 1":    "channel",
-		a + a:                               `two channels are named "a"`,
-		a + "upload_mbps = 5":               "move it above",
-		a + "dely_ms = 5":                   `channel "a": there is no setting "dely_ms"`,
-		a + "delay_ms = '8s'":               `"8s" is not a valid delay_ms`,
-		a + "delay_ms = 5":                  `channel "a": check segment_ms`,
-		a + "off = true":                    "every channel is off",
-		a + "off = 'yes'":                   "neither true nor false",
-		a + "upload_share = 0":              "upload_share",
-		a + "broadcast = 'final'":           "not one of its broadcasts",
-		"name = 'a._abcdefgh'\n" + a:        "not one of its broadcasts",
-		"name = 'x'\nupload_mbps = 5\n" + a: "sure of only 2.5 Mbps",
+		"[[channel]]\ndelay_ms = 4000":   "has no name",
+		"[[channel]]\nname = '../A'":     "small letters",
+		"[channel]\nname = 'a'\nfoo = 1": "channel",
+		a + a:                            `two channels are named "a"`,
+		a + "upload_mbps = 5":            "move it above",
+		a + "dely_ms = 5":                `channel "a": there is no setting "dely_ms"`,
+		a + "delay_ms = '8s'":            `"8s" is not a valid delay_ms`,
+		a + "delay_ms = 5":               `channel "a": check segment_ms`,
+		a + "off = true":                 "every channel is off",
+		a + "off = 'yes'":                "neither true nor false",
+		a + "upload_share = 0":           "upload_share",
+		a + "broadcast = 'final'":        "not one of its broadcasts",
+		"name = 'a._abcdefgh'\n" + a + "broadcast = 'a._abcdefgh'": `the channel "a" has the broadcast`,
+		"name = 'x'\nupload_mbps = 5\n" + a:                        "sure of only 2.5 Mbps",
 	} {
 		if _, err := load(t, file); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {
 			t.Errorf("%q: got %v", file, err)

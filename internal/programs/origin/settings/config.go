@@ -135,6 +135,7 @@ type Config struct {
 	origin  *Config // what they were made from
 	several bool    // it is not the only one
 	byName  bool    // a command has named it
+	guessed bool    // see [Config.Beside]
 	track   bool    // see [Config.Track]
 }
 

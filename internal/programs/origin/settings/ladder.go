@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/ladder"
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 )
 
@@ -21,6 +22,16 @@ func (c Config) Ladder() ladder.Config {
 		return ladder.Config{}
 	}
 	return ladder.Config{MostKbps: c.MostKbps}
+}
+
+// Takes is [Config.Carries] for a broadcast that is under way. It takes any ladder that may have been advised, by a member with
+// more upload or before a restart, since its own advice soon brings that down.
+func (c Config) Takes(f stream.Format) error {
+	const rounding = 1.01 // and the layers that only keep a place
+	if f.Rate(stream.MaxLayers) <= rounding*float64(c.Ladder().MostKbps)*mesh.Kbps {
+		return nil
+	}
+	return c.Carries(f)
 }
 
 // checkStream says what is wrong with the settings of the video.
