@@ -677,6 +677,7 @@ The design decisions are in [the journal](../README.md).
 | [ladder-busy](ladder-busy.md) | Beside a busy channel, a match started at 401 kbps |
 | [ladder-reboot](ladder-reboot.md) | An encoder that started with a rebooted origin never followed the ladder |
 | [ladder-restart](ladder-restart.md) | A restart put a ladder that had just fallen back up |
+| [chart-upgrade](chart-upgrade.md) | Helm upgrade could stop the broadcast |
 
 ## The loader
 

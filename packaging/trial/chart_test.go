@@ -5,7 +5,9 @@
 package trial
 
 import (
+	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 
@@ -103,6 +105,31 @@ func TestEveryPodIsSelectedAsItShouldBe(t *testing.T) {
 		if links := p.spec.EnableServiceLinks; links == nil || *links || p.spec.Containers[0].LivenessProbe != nil {
 			t.Errorf("%s is given the Services' variables, or can be restarted for being unwell", p.name)
 		}
+	}
+}
+
+func TestAnUpgradeRestartsOnePodAtATime(t *testing.T) {
+	c := render(t, "-f", "testdata/everything.yaml")
+	for _, set := range each[*apps.StatefulSet](c) {
+		if set.Spec.UpdateStrategy.Type != apps.OnDeleteStatefulSetStrategyType || set.Spec.Template.Spec.Containers[0].ReadinessProbe == nil {
+			t.Errorf("%s is updated whatever the others are doing, or is ready as soon as it starts", set.Name)
+		}
+	}
+	_, loop, _ := strings.Cut(c.notes, "every one is ready:")
+	run := func(wait string) string {
+		const stubs = `sleep() { :; }; kubectl() { if [ "$3" = wait ]; then %s; else echo "$4"; fi; }; `
+		out, err := exec.Command("sh", "-c", fmt.Sprintf(stubs, wait)+strings.TrimSpace(loop)).Output()
+		must(t, err)
+		return string(out)
+	}
+	deleted := strings.Fields(run("true"))
+	for _, p := range podsOf(c) {
+		if !slices.Contains(deleted, "pod/"+p.name) {
+			t.Errorf("the notes do not restart %s", p.name)
+		}
+	}
+	if deleted := run("false"); deleted != "" {
+		t.Errorf("while a pod is not ready, the notes delete %s", deleted)
 	}
 }
 

@@ -346,7 +346,7 @@ func (k *cluster) exec(name, container string, words ...string) string {
 // awaitReady probes a pod as a kubelet does: by its own address, with no name, and trusting any certificate.
 func (k *cluster) awaitReady(name string) {
 	p := k.pods[name]
-	if probe := p.spec.Containers[0].ReadinessProbe; probe != nil {
+	if probe := p.spec.Containers[0].ReadinessProbe; probe != nil && probe.HTTPGet != nil {
 		client := http.Client{Timeout: time.Duration(probe.TimeoutSeconds) * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 		await(k.t, name+" is ready", func() bool {
 			answer, err := client.Get(fmt.Sprintf("%s://%s:%s%s", probe.HTTPGet.Scheme, p.ip, &probe.HTTPGet.Port, probe.HTTPGet.Path))

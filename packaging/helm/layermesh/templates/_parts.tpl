@@ -42,6 +42,11 @@ affinity:
       {{- end }}
 {{- end }}
 
+{{/* Kubernetes would update every set at once, and a member while another is down. The notes restart one pod at a time. */}}
+{{- define "layermesh.updates" -}}
+updateStrategy: { type: OnDelete }
+{{- end }}
+
 {{- define "layermesh.container" -}}
 image: {{ required "set image to one that you have built from the Dockerfile" .root.Values.image | quote }}
 resources: {{ toJson .values.resources }}
@@ -52,7 +57,7 @@ securityContext:
   capabilities: { drop: [ALL], add: [NET_BIND_SERVICE] }
 {{- end }}
 
-{{/* Readiness paces updates and evictions, and nothing else. There is no liveness probe: /healthz fails for faults that a restart makes worse. */}}
+{{/* Readiness paces restarts and evictions, and nothing else. There is no liveness probe: /healthz fails for faults that a restart makes worse. */}}
 {{- define "layermesh.probe" -}}
 readinessProbe:
   httpGet: { scheme: HTTPS, port: {{ . }}, path: /healthz }

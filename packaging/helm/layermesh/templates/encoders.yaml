@@ -15,6 +15,7 @@ spec:
   serviceName: {{ $name }}
   replicas: 1
   podManagementPolicy: Parallel
+  {{- include "layermesh.updates" . | nindent 2 }}
   selector:
     matchLabels: &labels
       {{- include "layermesh.labels" $e | nindent 6 }}
@@ -46,6 +47,8 @@ spec:
             - {{ quote . }}
             {{- end }}
           {{- include "layermesh.container" $e | nindent 10 }}
+          # An encoder has no port to ask. It counts as a standby once it has run for long enough to have a picture.
+          readinessProbe: { exec: { command: ["true"] }, initialDelaySeconds: 30 }
           {{- with $.Values.encoders.secret }}
           envFrom: [{ secretRef: { name: {{ quote . }} } }]
           {{- end }}

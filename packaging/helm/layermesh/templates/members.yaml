@@ -72,7 +72,7 @@ spec:
   serviceName: {{ $name }}
   replicas: {{ len $members }}
   podManagementPolicy: Parallel # the first is not ready until the last has started
-  minReadySeconds: 10 # for viewers and encoders to come back to one, before the next is updated
+  {{- include "layermesh.updates" . | nindent 2 }}
   selector:
     matchLabels: {{- include "layermesh.labels" $m | nindent 6 }}
   template:

@@ -13,7 +13,8 @@ metadata:
 spec:
   serviceName: {{ $name }}
   replicas: 1
-  podManagementPolicy: Parallel # so that one which is not ready can be updated
+  podManagementPolicy: Parallel
+  {{- include "layermesh.updates" . | nindent 2 }}
   selector:
     matchLabels: &labels
       {{- include "layermesh.labels" $r | nindent 6 }}
