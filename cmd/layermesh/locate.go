@@ -27,13 +27,18 @@ func (l *locator) start(ctx context.Context, link streamlink.Link, role servers.
 		l.own, err = byLink()
 		return err
 	}
+	return l.startAmong(link, list.Addresses(role))
+}
+
+// startAmong goes by the addresses that are known to be listed for its kind of server.
+func (l *locator) startAmong(link streamlink.Link, listed []string) (err error) {
 	if l.own, err = l.port.own(nil, l.plain); err != nil {
 		return err
 	}
 	if mine := l.evident(slices.Concat(link.Trackers, link.Relays)); len(mine) > 0 {
 		l.own, l.found = mine, true
 	}
-	l.locate(list.Addresses(role), false)
+	l.locate(listed, false)
 	return nil
 }
 

@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"layermesh/internal/core/door"
 	"layermesh/internal/core/servers"
@@ -38,7 +40,11 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	limits := httpd.Limits{Upload: upload, Patience: door.UsualPatience}
+	var carrying atomic.Pointer[lineup.Carrier] // which needs the port
+	limits := httpd.Limits{Upload: upload, Patience: door.UsualPatience, Trusts: func(key ed25519.PublicKey) bool {
+		carrier := carrying.Load()
+		return link.Stream.Key.Equal(key) || carrier != nil && carrier.Trusts(key)
+	}}
 	if len(link.Trackers) > 1 {
 		limits.Patience = door.BriskPatience
 	}
@@ -56,7 +62,9 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 	carrier, err := lineup.Carry("tracker", []streamlink.Link{link}, func(name string, own streamlink.Link) (_ lineup.Service, err error) {
 		self, log := first, logOf(log, name)
 		if own.Stream.Tag() != link.Stream.Tag() {
-			self, err = c.locate(ctx, own, log)
+			// An invitation has the present list. To ask for that could take seconds, for each channel in turn.
+			self = &locator{port: &c.Port, plain: trackerPort, log: log}
+			err = self.startAmong(own, own.Trackers[own.Members:])
 		}
 		if err != nil {
 			return nil, err
@@ -67,6 +75,7 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer carrier.Close()
+	carrying.Store(carrier)
 	log.Info("waiting for the origin", "stream", link.Stream.Name, "listen", listener.Addr())
 	return httpd.Serve(ctx, listener, carrier, log)
 }

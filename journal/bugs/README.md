@@ -703,6 +703,10 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [door-relay](door-relay.md) | A relay that restarted in a rush waited behind the crowd. |
+| [door-cdn](door-cdn.md) | An origin that restarted in a rush shut out its CDN. |
+| [door-pages](door-pages.md) | A tracker kept a copy of the page for each rendition. |
+| [door-own-calls](door-own-calls.md) | The origin's calls to its servers were outside `upload_mbps`. |
 
 ## Regressions of the mesh
 

@@ -91,13 +91,13 @@ func (g *Gate) isProxy(ip netip.Addr) bool {
 func attributed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c := connOf(r); c != nil {
-			c.begin(Client(r))
+			c.begin(Client(r), c.gate.showsToken(r))
 		}
 		next.ServeHTTP(w, r)
 	})
 }
 
-func (c *conn) begin(client netip.Addr) {
+func (c *conn) begin(client netip.Addr, own bool) {
 	g := c.gate
 	if !client.IsValid() {
 		g.warning.Do(func() {
@@ -106,8 +106,12 @@ func (c *conn) begin(client netip.Addr) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c.proxied {
+	if c.proxied || own && !c.own {
+		c.own = own
 		c.attribute(client)
+	}
+	if own {
+		c.preferred = max(c.preferred, 2*exchangeLen)
 	}
 	g.lanes.note(node.Now(), c.source, 1)
 }
@@ -117,6 +121,7 @@ func (c *conn) end() {
 	if c.proxied {
 		c.gate.mu.Lock()
 		defer c.gate.mu.Unlock()
+		c.own = false
 		c.attribute(netip.Addr{})
 	}
 }

@@ -75,6 +75,8 @@ type conn struct {
 	// Guarded by gate.mu.
 	state                 connState
 	verdict               door.Verdict
+	unjudged              bool       // the door has not been asked, since its address is a CDN's
+	own                   bool       // its request is from one of the broadcast's servers
 	client                netip.Addr // invalid while a proxy has named nobody
 	source                mesh.Source
 	paid                  int // taken from the upload's bucket
@@ -190,10 +192,7 @@ func (c *conn) await(weight, cost int) bool {
 		return true
 	}
 	t := turn{conn: c, weight: max(weight, leastTurn), cost: cost, granted: make(chan struct{})}
-	l, source := &g.lanes.reserved, c.source
-	if c.preferred == 0 {
-		l = g.lanes.of(node.Now(), source)
-	}
+	l, source := c.lane(), c.source
 	c.preferred = max(c.preferred-t.weight, 0)
 	l.turns.Push(source, t)
 	g.mu.Unlock()
@@ -228,10 +227,18 @@ func (c *conn) Close() error {
 
 // The rest need gate.mu.
 
-// attribute puts the connection down to a client. With none, it is a source by itself.
+// lane returns the one in which its next turn waits. A server's socket always goes first, but not all that it may download.
+func (c *conn) lane() *lane {
+	if c.preferred > 0 || c.own && c.readsPerTurn.Load() > 0 {
+		return &c.gate.lanes.reserved
+	}
+	return c.gate.lanes.of(node.Now(), c.source)
+}
+
+// attribute puts the connection down to a client. With none, it is a source by itself. So is each of a server's, which has some for every channel.
 func (c *conn) attribute(client netip.Addr) {
 	g := c.gate
-	if c.client, c.source = client, fair.SourceOf(client); !client.IsValid() {
+	if c.client, c.source = client, fair.SourceOf(client); !client.IsValid() || c.own {
 		g.serial++
 		c.source = g.serial
 	}

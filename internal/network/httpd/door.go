@@ -12,14 +12,12 @@ import (
 	"layermesh/internal/network/node"
 )
 
-// judge reports whether a new connection may go on. One that has lately had a preferred reply always may. It needs gate.mu.
+// judge reports whether a connection may have a visit. It needs gate.mu.
 func (g *Gate) judge(c *conn) bool {
-	now := node.Now()
-	if g.door == nil || g.lanes.welcome.Debt(now, c.source) > 0 {
-		return true
+	if g.door != nil {
+		c.verdict = g.door.Call(node.Now(), fair.SourceOf(c.client))
 	}
-	c.verdict = g.door.Call(now, fair.SourceOf(c.client))
-	return c.verdict != door.Refuse
+	return c.verdict == door.Enter
 }
 
 // begin tells the door of a connection that has had its wait. A heavy source's says nothing of the rest. It needs gate.mu.
@@ -49,7 +47,7 @@ func (g *Gate) Crowded() bool {
 }
 
 // Postponed returns nil if a request for a visit may have one. Otherwise it returns a function that books a turn for it, and gives the wait.
-// A proxy's connection is judged only now, since only its request says whom it is for.
+// A proxy's connection is judged only now, since only its request says whom it is for. So is one from a CDN's address.
 func Postponed(r *http.Request) func() time.Duration {
 	c := connOf(r)
 	if c == nil || c.gate.door == nil {
@@ -58,9 +56,13 @@ func Postponed(r *http.Request) func() time.Duration {
 	g := c.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c.proxied {
+	if c.own {
+		return nil
+	}
+	if c.proxied || c.unjudged {
 		g.judge(c)
 		g.begin(c)
+		c.unjudged = false
 	}
 	if c.verdict == door.Enter {
 		return nil

@@ -97,7 +97,10 @@ func (ls *lanes) arrive(c *conn) {
 	l := ls.of(c.moved, c.source)
 	if ls.welcome.Debt(c.moved, c.source) > 0 {
 		ls.welcome.Add(c.moved, c.source, -welcomeFor, mostWelcome)
-		l, c.preferred = &ls.reserved, handshakeCost+exchangeLen
+		c.preferred = handshakeCost + exchangeLen
+	}
+	if c.preferred > 0 {
+		l = &ls.reserved
 	}
 	l.arrivals.Push(c.source, c)
 }

@@ -5,8 +5,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"layermesh/internal/network/node"
 )
 
 const (
@@ -121,7 +119,7 @@ func (o *Outbox) queue(bytes int) {
 		o.clear(bytes)
 		return
 	}
-	for l := g.lanes.of(node.Now(), c.source); bytes > 0; bytes -= longestTurn {
+	for l := c.lane(); bytes > 0; bytes -= longestTurn {
 		n := min(bytes, longestTurn)
 		l.turns.Push(c.source, turn{conn: c, weight: max(withHeaders(n), leastTurn), cost: withHeaders(n), posted: n})
 		o.turns++

@@ -64,7 +64,7 @@ func (s *Stack) fetch(ctx context.Context, address, byteRange string, limit int)
 func (s *Stack) clientOf(server netip.Addr) *http.Client {
 	client, ok := s.clients.Load(server)
 	if !ok {
-		client, _ = s.clients.LoadOrStore(server, meteredClient(&s.mux.uplink, s.dialer, server))
+		client, _ = s.clients.LoadOrStore(server, s.newClient(server))
 	}
 	return client.(*http.Client)
 }

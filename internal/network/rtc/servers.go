@@ -2,6 +2,7 @@ package rtc
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/servertoken"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/network/transport"
 )
@@ -69,7 +71,10 @@ func fetchList(ctx context.Context, id stream.Identity, address string) *stream.
 		return nil
 	}
 	r.Close = true // or each would hold one of the tracker's places
-	resp, err := http.DefaultClient.Do(r)
+	// Nobody knows this key, but any token shows a busy door that the call is no visit.
+	_, key, _ := ed25519.GenerateKey(nil)
+	client := http.Client{Transport: servertoken.NewTransport(key, http.DefaultTransport.(*http.Transport).Clone())}
+	resp, err := client.Do(r)
 	if err != nil {
 		return nil
 	}

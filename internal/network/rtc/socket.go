@@ -103,8 +103,8 @@ func (c *called) Close() {
 	c.socket.Close()
 }
 
-// meteredClient is the usual HTTP client, but charges an uplink. If first is one of a name's addresses, it is called before the rest.
-func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
+// meteredTransport is the usual one for HTTP, but charges an uplink. If first is one of a name's addresses, it is called before the rest.
+func meteredTransport(u *uplink, d *dialer, first netip.Addr) *http.Transport {
 	t := http.DefaultTransport.(*http.Transport).Clone()
 	t.MaxIdleConnsPerHost, t.MaxResponseHeaderBytes, t.DisableCompression = idleConns, longestHeader, true
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
@@ -115,7 +115,7 @@ func meteredClient(u *uplink, d *dialer, first netip.Addr) *http.Client {
 		}
 		return u.meterTCP(c), nil
 	}
-	return &http.Client{Transport: t}
+	return t
 }
 
 func (s *socket) run(ws *websocket.Conn, ev transport.Events) {

@@ -4,6 +4,7 @@ package rtc
 
 import (
 	"crypto/ecdsa"
+	"crypto/ed25519"
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/sha256"
@@ -73,8 +74,9 @@ type Stack struct {
 	fingerprint [sha256.Size]byte
 	turn        []*stun.URI
 	dialer      *dialer
-	clients     sync.Map     // see [Stack.clientOf]
-	made        atomic.Int64 // connections
+	key         atomic.Pointer[ed25519.PrivateKey] // see [Stack.Identify]
+	clients     sync.Map                           // see [Stack.clientOf]
+	made        atomic.Int64                       // connections
 	pipes       sync.WaitGroup
 	shares      shares
 }

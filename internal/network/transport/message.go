@@ -31,6 +31,7 @@ const (
 	msgUnknown  // from a tracker: your proof is not for this broadcast
 	msgSecret   // from the origin to a lone tracker: make your certificate from this
 	msgOutdated // from a tracker: your version is below my least
+	msgRelays   // from the origin to a lone tracker: these keys are my relays'
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is two of

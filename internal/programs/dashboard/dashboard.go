@@ -134,6 +134,9 @@ type Dashboard struct {
 	// shows the relays that it visits: see [Invite]. Set them before the first snapshot too.
 	Access     func() Access
 	Invitation string
+	// Client visits the trackers, and Transport returns a new one for each visit to a relay. Replace them before [Dashboard.Run].
+	Client    *http.Client
+	Transport func() *http.Transport
 
 	actions    []Action
 	lookUp     func(ctx context.Context, host string) ([]string, error)
@@ -177,6 +180,7 @@ func Page() http.Handler {
 func New(actions ...Action) *Dashboard {
 	d := &Dashboard{
 		Log: slog.New(slog.DiscardHandler), actions: actions, lookUp: net.DefaultResolver.LookupHost,
+		Client: http.DefaultClient, Transport: http.DefaultTransport.(*http.Transport).Clone,
 		refresh: func(*Snapshot) {}, offAir: time.Now(), logged: map[topic]logged{}, others: map[string]*member{}, trackers: map[string]int{},
 		encoders: encoders{runs: map[string]*encoder{}}, relays: relays{listed: map[string]*listing{}, runs: map[string]*run{}},
 	}

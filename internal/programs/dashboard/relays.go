@@ -241,7 +241,7 @@ func (d *Dashboard) visit(ctx context.Context, address string, asks int, found f
 	for _, ip := range ips[:min(len(ips), mostServers)] {
 		asking.Go(func() {
 			for range asks {
-				found(askRelay(ctx, clientAt(u.Hostname(), ip), u.JoinPath("healthz").String(), d.Invitation))
+				found(askRelay(ctx, clientAt(d.Transport(), u.Hostname(), ip), u.JoinPath("healthz").String(), d.Invitation))
 			}
 		})
 	}
@@ -249,8 +249,7 @@ func (d *Dashboard) visit(ctx context.Context, address string, asks int, found f
 }
 
 // clientAt reaches a host at one of its addresses. It keeps no connection, since that would always lead to the same server.
-func clientAt(host, ip string) *http.Client {
-	t := http.DefaultTransport.(*http.Transport).Clone()
+func clientAt(t *http.Transport, host, ip string) *http.Client {
 	dial := t.DialContext
 	t.DisableKeepAlives = true
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

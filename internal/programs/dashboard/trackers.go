@@ -20,7 +20,7 @@ func (d *Dashboard) visitTrackers(ctx context.Context) {
 	var visits sync.WaitGroup
 	for _, address := range addresses {
 		visits.Go(func() {
-			works := trackerWorks(ctx, address)
+			works := trackerWorks(ctx, d.Client, address)
 			d.mu.Lock()
 			defer d.mu.Unlock()
 			if d.trackers[address]++; works {
@@ -31,13 +31,13 @@ func (d *Dashboard) visitTrackers(ctx context.Context) {
 	visits.Wait()
 }
 
-func trackerWorks(ctx context.Context, address string) bool {
+func trackerWorks(ctx context.Context, client *http.Client, address string) bool {
 	health, _ := url.JoinPath(address, "healthz") // a link's addresses have been parsed before
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, health, nil)
 	if err != nil {
 		return false
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := client.Do(request)
 	if err != nil {
 		return false
 	}

@@ -38,6 +38,11 @@ type Service interface {
 	Close()
 }
 
+// Truster is a [Service] that knows the keys of its channel's relays.
+type Truster interface {
+	Trusts(ed25519.PublicKey) bool
+}
+
 // Carrier serves the channels of the links that it is given, and all others that their broadcaster invites it to.
 type Carrier struct {
 	kind    string
@@ -128,6 +133,14 @@ func (c *Carrier) find(is func(*carried) bool) *carried {
 
 func (c *Carrier) named(name string) *carried {
 	return c.find(func(ch *carried) bool { return ch.name == name })
+}
+
+// Trusts reports whether any service does a key.
+func (c *Carrier) Trusts(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(c.all(), func(ch *carried) bool {
+		service, ok := ch.Service.(Truster)
+		return ok && service.Trusts(key)
+	})
 }
 
 // accept takes up a channel, or notes that it goes on. An invitation that is played again changes nothing.

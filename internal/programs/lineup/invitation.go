@@ -52,9 +52,7 @@ func open(key ed25519.PublicKey, body []byte) (streamlink.Link, time.Time, error
 }
 
 // Invite keeps the servers that a channel lists told of it, until the context ends. The function returns its link, and their addresses.
-func Invite(ctx context.Context, key ed25519.PrivateKey, current func() (streamlink.Link, []string)) {
-	client := &http.Client{Transport: http.DefaultTransport.(*http.Transport).Clone(), Timeout: inviteEvery}
-	defer client.CloseIdleConnections()
+func Invite(ctx context.Context, client *http.Client, key ed25519.PrivateKey, current func() (streamlink.Link, []string)) {
 	chore.Every(ctx, inviteEvery, func() {
 		link, servers := current()
 		var posts sync.WaitGroup
@@ -67,6 +65,8 @@ func Invite(ctx context.Context, key ed25519.PrivateKey, current func() (streaml
 
 // post leaves it to the dashboard to find a server that does not carry the channel.
 func post(ctx context.Context, client *http.Client, server string, body []byte) {
+	ctx, cancel := context.WithTimeout(ctx, inviteEvery)
+	defer cancel()
 	address, _ := url.JoinPath(server, InvitationPath) // a link's addresses have been parsed before
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {

@@ -72,6 +72,7 @@ type Channel struct {
 	secrecy       folder.Secrecy
 
 	ingestToken, adminToken string
+	client                  *http.Client // for its trackers and relays
 
 	seat      *seat.Seat
 	roster    *roster.Roster
@@ -119,6 +120,10 @@ func (c *Channel) openLedger(o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	c.house.stack.Identify(c.broadcast.Key)
+	c.client = c.house.stack.NewClient()
+	c.onClose(c.client.CloseIdleConnections)
+	c.roster.Client = c.client
 	c.roster.Publish(c.house.udp)
 	c.ingestToken, c.adminToken, err = c.house.home.Tokens()
 	if err != nil {
@@ -234,6 +239,8 @@ func (c *Channel) start() error {
 	policy := allowance.Policy{Cap: c.cfg.CDNMbps * mesh.Mbps, Upper: c.cfg.CDNFill == settings.FillAll}
 	c.tasks.Go(func() { allowance.Steer(c.ctx, policy, c.seat, c.seeding, c.log) })
 	c.tasks.Go(func() { c.shelf.KeepMarks(c.ctx, c.seat, c.log) })
+	c.prober.Client = &http.Client{Transport: c.house.stack.NewTransport()}
+	c.onClose(c.prober.Client.CloseIdleConnections)
 	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
 	c.tasks.Go(func() { c.swarms.Run(c.ctx) })
 	c.openDashboard()
@@ -251,7 +258,7 @@ func (c *Channel) invite() {
 	case <-c.ctx.Done():
 		return
 	}
-	lineup.Invite(c.ctx, c.broadcast.Key, func() (streamlink.Link, []string) {
+	lineup.Invite(c.ctx, c.client, c.broadcast.Key, func() (streamlink.Link, []string) {
 		return c.tender.Link(), c.roster.Wanted(c.seat.Status()).Addresses(servers.Tracker, servers.Relay)
 	})
 }

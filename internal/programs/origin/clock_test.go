@@ -178,7 +178,9 @@ func testARealLoneTrackerKeepsTheTimeForAnOriginThatHasGone(t *testing.T) {
 	first := start(t, cfg, true)
 	must(first.put(t, 0))
 	begin(first)
-	await(t, "the tracker has the time", func() bool { return roster.AskTime(t.Context(), first.broadcast.Identity(), cfg.Trackers[0]) != nil })
+	await(t, "the tracker has the time", func() bool {
+		return roster.AskTime(t.Context(), http.DefaultClient, first.broadcast.Identity(), cfg.Trackers[0]) != nil
+	})
 	first.stop()
 	if by, name := onMachine(t, cfg, "second", time.Minute).moved(t); by.Abs() > nearly || name != first.seat.Status().Clock {
 		t.Fatalf("the broadcast has moved by %v, to clock %x", by, name)

@@ -38,6 +38,7 @@ func (c *Channel) openDashboard() {
 		d.Log = slog.New(slog.DiscardHandler)
 	}
 	d.Invitation = dashboard.Invite(c.broadcast.Key, c.roster.Bare().TagText(), c.roster.URL())
+	d.Client, d.Transport = c.client, c.house.stack.NewTransport
 	d.OnRelay(c.tally.Relayed)
 	d.Refresh(func(snap *dashboard.Snapshot) {
 		now := c.condition()

@@ -5,6 +5,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -29,6 +30,7 @@ import (
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/shelf"
 	"layermesh/internal/programs/web"
 )
 
@@ -254,13 +256,18 @@ func (s *Server) certificate() (*tls.Config, *httpd.Manager, error) {
 func (s *Server) openPorts(secure *tls.Config) (err error) {
 	cfg := s.cfg
 	limits := &httpd.Limits{Upload: cfg.Spare(cfg.Format()), Proxies: cfg.Proxies, Spent: s.lent.Spent, Elsewhere: s.spentByUDP, Patience: door.UsualPatience}
+	limits.Trusts = s.trusts
+	if s.find(func(sl *slot) bool { return sl.cfg.CDN != "" }) != nil {
+		limits.PullPath = shelf.PullFolder
+	}
 	limits.Fronted = secure == nil && strings.HasPrefix(cfg.URL, "https:")
 	s.public, err = port.Listen("listen", cfg.Listen, limits, secure, s.log)
 	if err != nil {
 		return err
 	}
 	s.onClose(func() { s.public.Close() })
-	s.onClose(s.public.KeepQueue(filepath.Join(cfg.Data, folder.QueueFile)))
+	s.onClose(port.KeepQueue(s.public.Gate, filepath.Join(cfg.Data, folder.QueueFile)))
+	s.onClose(port.KeepPullers(s.public.Gate, filepath.Join(cfg.Data, folder.PullersFile)))
 	s.lent.Limit = s.public.Gate.SetUpload
 	s.admin, err = port.Listen("admin", cfg.Admin, nil, secure, s.log)
 	if err != nil {
@@ -282,6 +289,14 @@ func (s *Server) openPorts(secure *tls.Config) (err error) {
 	s.members = group.NewPort(l, s.log)
 	s.onClose(s.members.Close)
 	return nil
+}
+
+// trusts reports whether a key is the broadcaster's, or that of any channel's relay.
+func (s *Server) trusts(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(s.slots, func(sl *slot) bool {
+		c := sl.channel.Load()
+		return c != nil && slices.ContainsFunc(append(c.relayKeys(), c.broadcast.Identity().Key), func(known ed25519.PublicKey) bool { return known.Equal(key) })
+	})
 }
 
 func (s *Server) spentByUDP() (bytes int) {

@@ -155,7 +155,9 @@ func testATrackerThatReturnsInAPauseCanShowTheNewestManifest(t *testing.T) {
 	first := start(t, cfg, true)
 	last := must(first.put(t, 0))
 	begin(first)
-	await(t, "the tracker has the time", func() bool { return roster.AskTime(t.Context(), first.broadcast.Identity(), cfg.Trackers[0]) != nil })
+	await(t, "the tracker has the time", func() bool {
+		return roster.AskTime(t.Context(), http.DefaultClient, first.broadcast.Identity(), cfg.Trackers[0]) != nil
+	})
 	first.stop()
 	cfg.Data = t.TempDir()
 	second := start(t, cfg, false)

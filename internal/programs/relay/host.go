@@ -3,6 +3,7 @@ package relay
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"net/http"
 	"runtime"
 
 	"layermesh/internal/core/mesh"
@@ -25,6 +26,7 @@ type Host struct {
 	name   string
 	upload float64
 	stack  *rtc.Stack
+	client *http.Client // for the origin
 	budget *budget.Budget
 	memory int
 }
@@ -43,7 +45,8 @@ func NewHost(cfg Config, log *slog.Logger) (*Host, error) {
 	if cfg.Key == nil {
 		_, cfg.Key, _ = ed25519.GenerateKey(nil) // the system's randomness cannot fail
 	}
-	return &Host{key: cfg.Key, name: cfg.Name, upload: cfg.Upload, stack: stack, budget: budget.New(cfg.Upload), memory: cfg.Memory}, nil
+	stack.Identify(cfg.Key)
+	return &Host{client: stack.NewClient(), key: cfg.Key, name: cfg.Name, upload: cfg.Upload, stack: stack, budget: budget.New(cfg.Upload), memory: cfg.Memory}, nil
 }
 
 // Key returns the public one, as the settings have it.
@@ -60,7 +63,10 @@ func (h *Host) Limits() httpd.Limits {
 }
 
 // Close frees the UDP port. Close its relays first.
-func (h *Host) Close() { h.stack.Close() }
+func (h *Host) Close() {
+	h.client.CloseIdleConnections()
+	h.stack.Close()
+}
 
 // claim returns the stream's share of the upload, given its demand and the bytes a second that it sends to the mesh.
 func (r *Relay) claim(d demand, toMesh float64) float64 {

@@ -137,7 +137,7 @@ func (h *Host) Carry(cfg Stream, log *slog.Logger) *Relay {
 		objects: objectserver.New(objectserver.Config{Names: names, Rule: ticket.RuleOf(link), Clock: r.clock, Allow: r.allow}),
 	}
 	r.visitors.came = map[string]time.Time{}
-	r.memory = &memory{id: link.Stream, limit: h.memory, allow: r.ration.allowReplay}
+	r.memory = &memory{id: link.Stream, limit: h.memory, allow: r.ration.allowReplay, transport: h.client.Transport}
 	r.hls.Allow, r.hls.Refund = r.televisions.counting(r.hls.Names, r.ration.allow), r.ration.refund
 	own := peer.Config{
 		RelayKey: h.key, Upload: upload, Meter: stack.Sent, Verifier: r.source, Noticed: r.noticed, Posted: r.posted, Clock: &r.source.clock,

@@ -120,7 +120,7 @@ func (r *Relay) post(ctx context.Context, member string) error {
 	if err != nil {
 		return err
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := r.client.Do(request)
 	if err != nil {
 		return err
 	}

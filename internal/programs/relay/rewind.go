@@ -33,10 +33,11 @@ var errNoOrigin = errors.New("no origin has room, or answers")
 // memory serves viewers who rewind. It keeps what the relay has carried, asks the origin once for anything else, and
 // forgets what has gone longest unused. It implements [objectserver.Past].
 type memory struct {
-	id      stream.Identity
-	limit   int
-	allow   func(r *http.Request, layer, bytes int) bool
-	flights singleflight.Group
+	id        stream.Identity
+	limit     int
+	allow     func(r *http.Request, layer, bytes int) bool
+	transport http.RoundTripper
+	flights   singleflight.Group
 
 	mu      sync.Mutex
 	origins []string // their pull addresses; the one that last answered is first
@@ -225,7 +226,7 @@ func (m *memory) pull(name string, sound func([]byte) bool) ([]byte, error) {
 	m.mu.Unlock()
 	denied, unsure := false, false
 	for i, origin := range origins {
-		status, body := get(origin + path)
+		status, body := m.get(origin + path)
 		denied, unsure = denied || status == http.StatusNotFound, unsure || status == objectserver.StatusLater || status == http.StatusOK
 		if status == http.StatusOK && sound(body) {
 			m.mu.Lock()
@@ -241,8 +242,8 @@ func (m *memory) pull(name string, sound func([]byte) bool) ([]byte, error) {
 }
 
 // get returns the status 0 if no whole answer comes. Many viewers may be waiting for it, so none of them can cancel it.
-func get(address string) (status int, body []byte) {
-	reply, err := (&http.Client{Timeout: pullWithin}).Get(address)
+func (m *memory) get(address string) (status int, body []byte) {
+	reply, err := (&http.Client{Transport: m.transport, Timeout: pullWithin}).Get(address)
 	if err != nil {
 		return 0, nil
 	}

@@ -3,6 +3,7 @@ package replica
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -25,6 +26,9 @@ import (
 
 // originSilence is how long without a ping counts as the origin's absence. It sends one every second.
 const originSilence = 5 * time.Second
+
+// page is the same for every stream, and takes megabytes.
+var page = sync.OnceValue(web.Handler)
 
 // Replica is a tracker's web service: its sockets, the player page, /healthz and /metrics.
 type Replica struct {
@@ -93,7 +97,7 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board.Serve(r.machine)
 	})
 	mux.Handle(streamlink.TrackerPath, rtc.Handler(r.board))
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", page())
 	mux.HandleFunc("GET /healthz", r.health)
 	mux.Handle("GET /metrics", metrics.Handler("tracker", r.Figures))
 	mux.HandleFunc("GET "+readings.Folder()+objects.NowName, readings.ServeNow)
@@ -104,6 +108,9 @@ func Start(c Config, log *slog.Logger) *Replica {
 	}
 	return r
 }
+
+// Trusts implements [lineup.Truster].
+func (r *Replica) Trusts(key ed25519.PublicKey) bool { return r.board.IsRelay(key) }
 
 // readClock returns the name of the origin's clock, and bounds on what it shows.
 func (r *Replica) readClock() (name uint32, earliest, latest mesh.Time, known bool) {

@@ -25,6 +25,8 @@ const (
 // Prober fetches the origin's own newest manifest through the CDN, as a viewer would.
 // A safety net that is broken would otherwise show only when it was needed.
 type Prober struct {
+	Client *http.Client
+
 	found atomic.Value // a string, once the CDN has been tried
 }
 
@@ -46,7 +48,7 @@ type Probe struct {
 func (p *Prober) Run(ctx context.Context, next func() Probe) {
 	failures := 0
 	chore.After(ctx, probeEvery, func() {
-		err := next().try(ctx)
+		err := next().try(ctx, p.Client)
 		failures++
 		if err == nil {
 			failures = 0
@@ -57,7 +59,7 @@ func (p *Prober) Run(ctx context.Context, next func() Probe) {
 	})
 }
 
-func (p Probe) try(ctx context.Context) error {
+func (p Probe) try(ctx context.Context, client *http.Client) error {
 	if p.CDN == "" {
 		return nil
 	}
@@ -69,7 +71,7 @@ func (p Probe) try(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reply, err := http.DefaultClient.Do(request)
+	reply, err := client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return failure.Err // without the address, which may hold a code
 	}

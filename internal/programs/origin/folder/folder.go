@@ -37,6 +37,7 @@ const (
 	CommandedFile    = "commanded"          // what commands have done to the trackers and relays, for the next broadcast
 	PlannedFile      = "planned"            // is there if the last broadcast had a programme, so that the next begins off air
 	QueueFile        = "queue"              // how far the door has booked, while it has a crowd
+	PullersFile      = "pullers"            // the addresses from which a CDN has fetched
 	UnlistedFile     = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
 	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )

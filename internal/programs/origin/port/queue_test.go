@@ -21,7 +21,7 @@ func TestADoorCarriesOnFromTheLastOnesQueue(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			stop := p.KeepQueue(path)
+			stop := KeepQueue(p.Gate, path)
 			wait, _ := p.Gate.Queue()
 			p.Gate.Resume(booked, time.Millisecond)
 			time.Sleep(length + noteEvery/2)

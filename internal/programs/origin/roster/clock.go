@@ -40,7 +40,7 @@ func (r *Roster) TrackersTime(ctx context.Context) (ahead bounds.Interval, known
 	readings := make([]*bounds.Interval, len(trackers))
 	var asking sync.WaitGroup
 	for i, address := range trackers {
-		asking.Go(func() { readings[i] = AskTime(ctx, r.template.Stream, address) })
+		asking.Go(func() { readings[i] = AskTime(ctx, r.Client, r.template.Stream, address) })
 	}
 	asking.Wait()
 	var likely []bounds.Interval
@@ -56,9 +56,9 @@ func (r *Roster) TrackersTime(ctx context.Context) (ahead bounds.Interval, known
 }
 
 // AskTime returns how far a lone tracker takes the broadcast's clock to be ahead of [node.Now], or nil.
-func AskTime(ctx context.Context, id stream.Identity, address string) *bounds.Interval {
+func AskTime(ctx context.Context, client *http.Client, id stream.Identity, address string) *bounds.Interval {
 	asked := node.Now()
-	reading := askNow(ctx, id, address)
+	reading := askNow(ctx, client, id, address)
 	if reading == nil {
 		return nil
 	}
@@ -66,13 +66,13 @@ func AskTime(ctx context.Context, id stream.Identity, address string) *bounds.In
 }
 
 // askNow returns what a lone tracker or a relay knows of the broadcast, or nil.
-func askNow(ctx context.Context, id stream.Identity, address string) *cdn.Reading {
+func askNow(ctx context.Context, client *http.Client, id stream.Identity, address string) *cdn.Reading {
 	folder := objects.Names{Tag: id.Tag()}.Folder(objects.Manifest)
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(address, "/")+folder+objects.NowName, nil)
 	if err != nil {
 		return nil
 	}
-	resp, err := http.DefaultClient.Do(r)
+	resp, err := client.Do(r)
 	if err != nil {
 		return nil
 	}

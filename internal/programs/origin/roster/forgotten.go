@@ -45,7 +45,7 @@ func (r *Roster) Relearn(server context.Context, b ledger.Config, log *slog.Logg
 	named.Servers = slices.Concat(named.Servers, r.settings.Servers, r.carried.Added.Servers)
 	addresses, readings := named.Addresses(servers.Tracker, servers.Relay), make(chan *cdn.Reading)
 	for _, address := range addresses {
-		go func() { readings <- askNow(ctx, id, address) }()
+		go func() { readings <- askNow(ctx, r.Client, id, address) }()
 	}
 	var latest stream.Bulletin
 	for range addresses {

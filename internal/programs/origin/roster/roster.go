@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -39,6 +40,9 @@ type Ledger interface {
 // Each member lists itself, and strikes out those who are no longer members. The operator changes the other servers by command, or in
 // the settings. Only what has changed in the settings is applied, and never to a server that a command has named.
 type Roster struct {
+	// Client calls the trackers and relays.
+	Client *http.Client
+
 	key      ed25519.PrivateKey
 	url      string // of this origin, for viewers
 	own      servers.Server
@@ -84,7 +88,7 @@ func (c *commanded) readdress(cfg settings.Config) {
 
 // New checks all that goes into the link. The address is that of this origin's own page and tracker.
 func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*Roster, error) {
-	r := &Roster{key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
+	r := &Roster{Client: http.DefaultClient, key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
 	var bad error
 	parse := func(setting, text string) string {
 		parsed, err := streamlink.ParseAddress(text)

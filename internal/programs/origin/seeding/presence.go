@@ -89,6 +89,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		g.Member = member.New(now, parts, g.limiter, trackerNet, node.Rand())
 		g.Lent = cfg.Share.Part() / share
 		g.Vouch(relays)
+		g.endpoint.NameRelays(relays)
 		g.Tracker.Listen(cfg.Testify)
 		g.upload = func() float64 { return g.Seeder.Stats().Upload }
 		if g.board != nil {

@@ -145,6 +145,7 @@ func (s *Seeding) Measure() Figures {
 	f, relays := Figures{Sent: s.cfg.Stack.Sent() + s.sentByTCP.Load(), Upload: s.cfg.Share.Part()}, s.cfg.RelayKeys()
 	s.do(func(g *presence, now mesh.Time) {
 		g.Vouch(relays)
+		g.endpoint.NameRelays(relays)
 		f.Upload, f.Children, f.Census = math.Round(g.upload()/paced), g.Seeder.Stats().Children, g.Tracker.Census(now)
 	})
 	s.cfg.Port.Visited(int(max(int64(f.Census.Joins)-s.joins.Swap(int64(f.Census.Joins)), 0)))

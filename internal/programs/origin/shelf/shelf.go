@@ -25,15 +25,15 @@ import (
 )
 
 const (
-	// pullFolder is where the public port serves the objects, under a secret name.
-	pullFolder = "/pull/"
+	// PullFolder is where the public port serves the objects, under a secret name.
+	PullFolder = "/pull/"
 	// relayPrefix begins the name that relays are given in its place.
-	relayPrefix = pullFolder + "relays-"
+	relayPrefix = PullFolder + "relays-"
 )
 
 // CDNPath returns where the operator's CDN fetches objects. It outlasts the broadcast, as a CDN's settings do.
 func CDNPath(key ed25519.PrivateKey) string {
-	return fmt.Sprintf("%s%.16x", pullFolder, folder.Derive(key, "pull"))
+	return fmt.Sprintf("%s%.16x", PullFolder, folder.Derive(key, "pull"))
 }
 
 // Config describes a shelf.
@@ -104,7 +104,7 @@ func (s *Shelf) Mount(rt *fresh.Router, older objectserver.Past, unfit func() er
 		})
 	}
 	serve := whileServing(func(w http.ResponseWriter, r *http.Request) {
-		if path := pullFolder + r.PathValue("secret"); strings.HasPrefix(r.URL.Path, path+s.PastFolder()) {
+		if path := PullFolder + r.PathValue("secret"); strings.HasPrefix(r.URL.Path, path+s.PastFolder()) {
 			http.StripPrefix(path, past).ServeHTTP(w, r)
 		} else {
 			if !strings.HasSuffix(r.URL.Path, string(objects.Sound)) { // a commentary must not hold up a base
@@ -115,11 +115,15 @@ func (s *Shelf) Mount(rt *fresh.Router, older objectserver.Past, unfit func() er
 	})
 	door := func(confirmed http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			path := pullFolder + r.PathValue("secret")
+			path := PullFolder + r.PathValue("secret")
+			byCDN := hmac.Equal([]byte(path), []byte(cdn))
+			if byCDN {
+				httpd.NotePuller(r)
+			}
 			switch byRelay := strings.HasPrefix(path, relayPrefix); {
 			case byRelay && !hmac.Equal([]byte(path), []byte(s.Access().Pull)): // a relay would take a 404 to mean that the video is gone
 				objectserver.Later(w, "that address is out of date")
-			case !byRelay && !hmac.Equal([]byte(path), []byte(cdn)):
+			case !byRelay && !byCDN:
 				http.NotFound(w, r)
 			case s.Holds(strings.TrimPrefix(r.URL.Path, path)): // it is signed, and never changes
 				serve.ServeHTTP(w, r)
@@ -129,13 +133,13 @@ func (s *Shelf) Mount(rt *fresh.Router, older objectserver.Past, unfit func() er
 		})
 	}
 	rt.Handle("GET "+s.Folder()+objects.NowName, fresh.Anyone, fresh.Current, whileServing(s.ServeNow))
-	rt.Handle("GET "+pullFolder+"{secret}/", door, fresh.Current, serve)
+	rt.Handle("GET "+PullFolder+"{secret}/", door, fresh.Current, serve)
 }
 
 // Discreet refuses the addresses that a router would redirect to a secret path. A CDN would pass that on to whoever asked.
 func Discreet(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if rest, secret := strings.CutPrefix(r.URL.Path, pullFolder); secret && (path.Clean(r.URL.Path) != r.URL.Path || !strings.Contains(rest, "/")) {
+		if rest, secret := strings.CutPrefix(r.URL.Path, PullFolder); secret && (path.Clean(r.URL.Path) != r.URL.Path || !strings.Contains(rest, "/")) {
 			http.NotFound(w, r)
 		} else {
 			next.ServeHTTP(w, r)
