@@ -4,6 +4,6 @@
 
 **Cause.** Whose a broadcast was, was read from the start of its name, which a rename does not change.
 
-**Fix.** The settings are refused only if two channels name one broadcast. `origin --new --channel south --name X`, which gave the name to `main`, is refused as `group new` refuses it.
+**Fix.** The settings are refused only if two channels name one broadcast. Secrets from before a rename gave the old name's folder the broadcast again, and the renamed channel was refused as a copy, so a folder that has run now outranks one that has not. `origin --new --channel south --name X`, which gave the name to `main`, is refused as `group new` refuses it.
 
-**Test:** `TestARenamedChannelOutlivesItsDisk`, `TestANameIsNotGivenToAnotherChannelThanTheOneThatIsBegun`.
+**Test:** `TestARenamedChannelOutlivesItsDisk`, `TestSecretsFromBeforeARenameDoNotDisplaceTheChannel`, `TestANameIsNotGivenToAnotherChannelThanTheOneThatIsBegun`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -63,6 +65,8 @@ type carried struct {
 	Service
 	name string
 	link streamlink.Link
+	// listed is set once an invitation has said that anyone may know of it.
+	listed atomic.Bool
 
 	// Guarded by changing.
 	given   bool      // on the command line
@@ -144,10 +148,12 @@ func (c *Carrier) Trusts(key ed25519.PublicKey) bool {
 }
 
 // accept takes up a channel, or notes that it goes on. An invitation that is played again changes nothing.
-func (c *Carrier) accept(link streamlink.Link, signed time.Time) error {
+func (c *Carrier) accept(link streamlink.Link, in invitation) error {
+	signed := in.At
 	c.changing.Lock()
 	defer c.changing.Unlock()
 	next := &carried{name: NameOf(link), link: link, signed: signed, invited: time.Now()}
+	next.listed.Store(!in.Unlisted)
 	// A channel that has been renamed is the same broadcast, whose requests must not go to its old self.
 	former := c.find(func(ch *carried) bool { return ch.name != next.name && ch.link.Stream.Tag() == link.Stream.Tag() })
 	if former != nil && !signed.After(former.signed) {
@@ -163,6 +169,7 @@ func (c *Carrier) accept(link streamlink.Link, signed time.Time) error {
 		return nil
 	case was.link.Stream.Tag() == link.Stream.Tag() && (was.given || was.link.Issuer.Equal(link.Issuer)):
 		was.signed, was.invited = signed, next.invited
+		was.listed.Store(!in.Unlisted)
 		return nil
 	case time.Since(was.invited) < replaceAfter:
 		return errors.New("another broadcast has that channel's name")
@@ -235,12 +242,12 @@ func (c *Carrier) choose(name string, r *http.Request) *carried {
 
 func (c *Carrier) serveInvitation(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(http.MaxBytesReader(w, r.Body, longestInvitation)) // one that is cut short has no signature
-	link, signed, err := open(c.key, body)
+	link, in, err := open(c.key, body)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusForbidden)
 		return
 	}
-	if err := c.accept(link, signed); err != nil {
+	if err := c.accept(link, in); err != nil {
 		c.refused.Do(func() { c.log.Warn("cannot carry a channel", "channel", NameOf(link), "error", err) })
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
@@ -249,7 +256,15 @@ func (c *Carrier) serveInvitation(w http.ResponseWriter, r *http.Request) {
 func (c *Carrier) figures() map[string][]metrics.Figure {
 	all := map[string][]metrics.Figure{}
 	for _, ch := range c.all() {
-		all[ch.name] = ch.Figures()
+		all[ch.label()] = ch.Figures()
 	}
 	return all
+}
+
+// label returns what stands for it in the metrics, which anyone can read.
+func (ch *carried) label() string {
+	if ch.name == Main || IsTrack(ch.name) || ch.listed.Load() {
+		return ch.name
+	}
+	return fmt.Sprintf("unlisted_%.4x", sha256.Sum256([]byte("layermesh label\x00"+ch.link.TagText())))
 }

@@ -29,35 +29,38 @@ const (
 type invitation struct {
 	Link string
 	At   time.Time
+	// Unlisted keeps its name off the server's public pages.
+	Unlisted bool `json:",omitempty"`
 }
 
 var errInvitation = errors.New("this is not the broadcaster's invitation")
 
-func sign(key ed25519.PrivateKey, link streamlink.Link, at time.Time) []byte {
-	text, _ := json.Marshal(invitation{link.String(), at}) // it has nothing that can fail
+func (in invitation) sign(key ed25519.PrivateKey) []byte {
+	text, _ := json.Marshal(in) // it has nothing that can fail
 	return append(ed25519.Sign(key, append([]byte(invitationContext), text...)), text...)
 }
 
-func open(key ed25519.PublicKey, body []byte) (streamlink.Link, time.Time, error) {
+func open(key ed25519.PublicKey, body []byte) (streamlink.Link, invitation, error) {
 	var in invitation
 	if len(body) < ed25519.SignatureSize {
-		return streamlink.Link{}, in.At, errInvitation
+		return streamlink.Link{}, in, errInvitation
 	}
 	signature, text := body[:ed25519.SignatureSize], body[ed25519.SignatureSize:]
 	if !ed25519.Verify(key, append([]byte(invitationContext), text...), signature) || json.Unmarshal(text, &in) != nil {
-		return streamlink.Link{}, in.At, errInvitation
+		return streamlink.Link{}, in, errInvitation
 	}
 	link, err := streamlink.Parse(in.Link)
-	return link, in.At, err
+	return link, in, err
 }
 
 // Invite keeps the servers that a channel lists told of it, until the context ends. The function returns its link, and their addresses.
-func Invite(ctx context.Context, client *http.Client, key ed25519.PrivateKey, current func() (streamlink.Link, []string)) {
+func Invite(ctx context.Context, client *http.Client, key ed25519.PrivateKey, unlisted func() bool, current func() (streamlink.Link, []string)) {
 	chore.Every(ctx, inviteEvery, func() {
 		link, servers := current()
+		body := invitation{link.String(), time.Now(), unlisted()}.sign(key)
 		var posts sync.WaitGroup
 		for _, server := range servers {
-			posts.Go(func() { post(ctx, client, Address(server, Main), sign(key, link, time.Now())) })
+			posts.Go(func() { post(ctx, client, Address(server, Main), body) })
 		}
 		posts.Wait()
 	})

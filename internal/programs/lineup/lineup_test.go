@@ -48,6 +48,10 @@ func linkOf(channel, broadcast string) streamlink.Link {
 	return streamlink.Link{Stream: stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: broadcast}, Trackers: []string{Address("https://a.example", channel)}}
 }
 
+func sign(key ed25519.PrivateKey, link streamlink.Link, at time.Time) []byte {
+	return invitation{Link: link.String(), At: at}.sign(key)
+}
+
 func carry(t testing.TB, links ...streamlink.Link) (*Carrier, error) {
 	c, err := Carry("relay", links, func(_ string, link streamlink.Link) (Service, error) { return echo{link.Stream.Name}, nil }, slog.New(slog.DiscardHandler))
 	if err == nil {

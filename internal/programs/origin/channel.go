@@ -148,6 +148,9 @@ func (c *Channel) openSecrecy() error {
 	return nil
 }
 
+// isSecret reports whether it is, as of now.
+func (c *Channel) isSecret() bool { return c.cfg.Unlisted || c.secrecy.IsKept() }
+
 // assemble makes the other parts, and hands each what it needs of the rest.
 func (c *Channel) assemble(o Options) {
 	cfg, id := c.cfg, c.broadcast.Identity()
@@ -258,7 +261,7 @@ func (c *Channel) invite() {
 	case <-c.ctx.Done():
 		return
 	}
-	lineup.Invite(c.ctx, c.client, c.broadcast.Key, func() (streamlink.Link, []string) {
+	lineup.Invite(c.ctx, c.client, c.broadcast.Key, c.isSecret, func() (streamlink.Link, []string) {
 		return c.tender.Link(), c.roster.Wanted(c.seat.Status()).Addresses(servers.Tracker, servers.Relay)
 	})
 }

@@ -95,6 +95,25 @@ func TestARenamedChannelOutlivesItsDisk(t *testing.T) {
 	})
 }
 
+// The chart imports the same secrets at every start.
+func TestSecretsFromBeforeARenameDoNotDisplaceTheChannel(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := withChannels(t, "south")
+		_, name := fedOnce(t, cfg, "south")
+		var secrets bytes.Buffer
+		must(0, folder.Export(cfg, &secrets))
+		must(0, os.Rename(folderOf(cfg, "south"), folderOf(cfg, "east")))
+		must(folder.Import(cfg, &secrets))
+		for _, cfg.Tables = range [][]table{{{"name": "east"}}, {{"name": "east"}, {"name": "south"}}} {
+			s := start(t, cfg, false)
+			if south := s.named("south"); s.broadcast.Name != name || south != nil && south.failure() == nil || len(s.resting()) > 0 {
+				t.Errorf("with %v, east has %s, and %v are resting", cfg.Tables, s.broadcast.Name, s.resting())
+			}
+			s.stop()
+		}
+	})
+}
+
 // serveAll starts a tracker and a relay with one link, and returns how to stop them.
 func serveAll(t *testing.T, tracker, relayAt string, link streamlink.Link) (stop func()) {
 	stopTracker := carry(t, tracker, link, func(_ string, link streamlink.Link) (lineup.Service, error) {
@@ -142,7 +161,7 @@ func TestNoPublicPageGivesAwayAnUnlistedLink(t *testing.T) {
 			for _, name := range names {
 				awaitCarried(t, name, cfg.Trackers[0], cfg.Relays[0])
 			}
-			secrets := []string{s.broadcast.Name, s.Link().TagText()}
+			secrets := []string{s.broadcast.Name, s.Link().TagText(), "rehearsal"}
 			for _, server := range []string{s.public.URL, cfg.Trackers[0], cfg.Relays[0]} {
 				for _, under := range []string{"", lineup.Path(names[0]), lineup.Path("south")} {
 					for _, path := range strings.Fields("/ /healthz /metrics /link /tracks /lineup /tracker /objects/ /hls/ /report /invitation") {
@@ -162,7 +181,7 @@ func TestAChangeOfMembersIsRefusedWhileAChannelWithDataIsNotRunning(t *testing.T
 		g, base := &team{T: t}, withChannels(t, "main", "south")
 		base.Tables[1]["off"] = true
 		g.begin(base, 3, nil)
-		must(folder.NewGroup(g.cfgs[2], "south")) // of which the member that is asked knows nothing
+		must(0, os.MkdirAll(filepath.Join(folderOf(g.cfgs[2], "south"), folder.BroadcastsDir), 0o700)) // the member that is asked has none
 		change := control.Change{Role: control.RoleMember, Retire: g.cfgs[2].Member, Add: g.cfgs[g.recruit()].Member}
 		if _, err := g.client(0).Change(t.Context(), change); err == nil || !strings.Contains(err.Error(), "--without south") {
 			t.Fatalf("got %v", err)

@@ -120,7 +120,7 @@ func anySite(next http.Handler) http.Handler {
 // unlessSecret refuses those who know only the server's name, if the link is kept from them.
 func (c *Channel) unlessSecret(next http.Handler) http.Handler {
 	return anySite(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c.cfg.Unlisted || c.secrecy.IsKept() {
+		if c.isSecret() {
 			http.Error(w, onlyByLink, http.StatusNotFound)
 		} else {
 			next.ServeHTTP(w, r)
@@ -139,7 +139,7 @@ func (c *Channel) serveLink(w http.ResponseWriter, r *http.Request) {
 	switch link := c.tender.Text(); {
 	case c.secrecy.IsUnknown() && !c.cfg.Unlisted && !c.seat.Status().Serving:
 		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)
-	case c.cfg.Unlisted || c.secrecy.IsKept():
+	case c.isSecret():
 		http.Error(w, onlyByLink, http.StatusNotFound)
 	case link == "":
 		http.Error(w, seeding.ErrNotServing.Error(), http.StatusServiceUnavailable)

@@ -27,9 +27,12 @@ func (f Folder) Channels() (names []string) {
 
 // Stored returns the channels that have had a broadcast here, the main one included.
 func (f Folder) Stored() []string {
-	return slices.DeleteFunc(append(f.Channels(), lineup.Main), func(name string) bool {
-		return !slices.ContainsFunc([]string{CurrentFile, BroadcastsDir}, f.ofChannel(name).Has)
-	})
+	return slices.DeleteFunc(append(f.Channels(), lineup.Main), func(name string) bool { return !f.ofChannel(name).hasRun() })
+}
+
+// hasRun reports whether a channel's folder has more than a name, which is all that an import gives it.
+func (f Folder) hasRun() bool {
+	return f.Has(BroadcastsDir) || f.Has(CurrentFile) && f.Has(settings.ArchiveDir)
 }
 
 // NoteMain keeps the [settings.MainFile] true.
@@ -96,18 +99,28 @@ func CheckSole(own settings.Config, b ledger.Config) error {
 	origin, channel := own.Origin(), own.ChannelName()
 	home := Peek(origin.Data)
 	all := slices.Concat(origin.ChannelNames(), home.Channels(), []string{lineup.Main})
-	if settings.Owner(b.Name, all) == channel {
-		return nil
-	}
 	for _, other := range all {
 		cfg, _ := origin.Channel(other) // a table that is off may be wrong
 		current, _ := home.ofChannel(other).Broadcast(cfg)
 		used, _ := home.ofChannel(other).usedLines() // that channel reports either
-		if other != channel && (current == b.Name || slices.Contains(used, UsedLine(b))) {
-			return fmt.Errorf("the channel %q has the broadcast %q too, so one folder is a copy; give this channel its own with --new --channel %s", other, b.Name, channel)
+		isRival := other != channel && (current == b.Name || slices.Contains(used, UsedLine(b)))
+		if isRival && !home.outranks(origin, channel, other, settings.Owner(b.Name, all)) {
+			return fmt.Errorf("the channel %q has the broadcast %q too, so one folder is a copy; move that away, "+
+				"or give this channel its own with --new --channel %s", other, b.Name, channel)
 		}
 	}
 	return nil
+}
+
+// outranks reports whether a channel keeps a broadcast that another has too. It is never true both ways.
+// The owner is the one that drew the broadcast's name, which may since have been renamed, and given that name again by old secrets.
+func (f Folder) outranks(origin settings.Config, channel, other, owner string) bool {
+	if ran, otherRan := f.ofChannel(channel).hasRun(), f.ofChannel(other).hasRun(); ran != otherRan {
+		return ran
+	} else if !ran && !slices.Contains(origin.ChannelNames(), other) {
+		return true
+	}
+	return channel == owner
 }
 
 // Guess returns the settings for a command that has not been given the origin's file. Every channel that has a folder may be running.

@@ -322,8 +322,11 @@ func (c Config) Logger(w io.Writer) *slog.Logger {
 	return slog.New(slog.NewTextHandler(w, options))
 }
 
+// ArchiveDir is in a channel's data folder.
+const ArchiveDir = "archive"
+
 // ArchiveRoot returns the folder that has one for each broadcast that has been kept.
-func (c Config) ArchiveRoot() string { return filepath.Join(c.Data, "archive") }
+func (c Config) ArchiveRoot() string { return filepath.Join(c.Data, ArchiveDir) }
 
 // Validate says what, if anything, makes the settings unusable.
 func (c Config) Validate() error {
