@@ -108,7 +108,7 @@ func (b *book) open(keep int, videos map[string][]byte) {
 			p.raw.Data = pack(nil, p.Entry)
 		}
 	}
-	b.Base.Programme = b.Base.Programme.Reaching(b.Base.air(0))
+	b.Base = b.Base.converted()
 	b.now, b.at = b.Base, b.BaseIndex
 	for b.at < b.Commit {
 		b.advance()

@@ -248,7 +248,7 @@ func (m *member) store(now mesh.Time, ready raft.Ready, responses []*pb.Message)
 	if snap := ready.Snapshot; !raft.IsEmptySnap(snap) {
 		var s state
 		_, _ = unpack(snap.GetData(), &s) // it was checked on its way in
-		b.restart(s, snap.GetMetadata().GetIndex(), snap.GetMetadata().GetTerm())
+		b.restart(s.converted(), snap.GetMetadata().GetIndex(), snap.GetMetadata().GetTerm())
 		m.dirty = true
 	}
 	if b.write(ready.Entries); len(ready.Entries) > 0 {

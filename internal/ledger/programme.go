@@ -46,6 +46,12 @@ func (s *state) obey(t mesh.Time, order programme.Order) (*entry, error) {
 	return &entry{Order: o, Bulletin: s.bill(t, next)}, nil
 }
 
+// converted returns a state that may have been written by release 0.3 or 0.4, on this disk or by a leader, with all that a programme now has.
+func (s state) converted() state {
+	s.Programme = s.Programme.Reaching(s.air(s.At))
+	return s
+}
+
 // bill returns the bulletin of a programme.
 func (s *state) bill(t mesh.Time, p programme.Programme) *Bulletin {
 	return s.bulletin(stream.Programme).replaced(t, p.Bill().Encode(), nil)

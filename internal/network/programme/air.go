@@ -78,12 +78,28 @@ func (p Programme) Close(short time.Duration) Programme {
 	return p.withOpen(func(m *Match) { m.Closing, m.Short = false, short })
 }
 
-// Reaching returns a programme of release 0.3 or 0.4, which did not say how far its live match had got, with that.
+// Reaching returns a programme of release 0.3 or 0.4 with what those did not keep: its dates, and how far its live match had got.
 func (p Programme) Reaching(air Air) Programme {
+	p = p.asOf(air.Now)
 	if m, _ := p.Open(); m.First == 0 || m.Last != 0 {
 		return p
 	}
 	return p.withOpen(func(m *Match) { m.Last, m.End, m.Restored = air.Last, air.Until, p.Held })
+}
+
+// asOf gives whatever has no date the time at which it is known to have been true.
+// It then outranks the record of a member that had stopped sooner, and yields to any later order.
+func (p Programme) asOf(t mesh.Time) Programme {
+	if p.Count > 0 && p.Changed == 0 {
+		p.Changed = t
+	}
+	p.Matches = slices.Clone(p.Matches)
+	for i, m := range p.Matches {
+		if m.Changed == 0 && !m.Found {
+			p.Matches[i].Changed = t
+		}
+	}
+	return p
 }
 
 func (p Programme) withOpen(change func(*Match)) Programme {

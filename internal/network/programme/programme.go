@@ -85,7 +85,7 @@ type Programme struct {
 	Count uint32
 	// Held keeps the live match, or a channel that has had none, off air, since it may have been ended in a part of the log that was lost. Viewers are not told.
 	Held bool `json:",omitzero"`
-	// Changed is when the last order was given. Viewers are not told.
+	// Changed is when the last order was given, or if that is not known, a time by which it had been. Viewers are not told.
 	Changed mesh.Time `json:",omitzero"`
 }
 

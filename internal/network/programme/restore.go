@@ -44,6 +44,9 @@ func (p Programme) Recall(archived Programme) Programme {
 	}
 	next := p.Merge(archived)
 	next.tidy()
+	if next.Count == p.Count && slices.EqualFunc(next.Matches, p.Matches, Match.isButForDate) {
+		return p
+	}
 	for i, m := range next.Matches {
 		if m.unfinished() && p.isBehind(m) {
 			next.Matches[i] = m.restored()
@@ -57,7 +60,13 @@ func (p Programme) Recall(archived Programme) Programme {
 
 func (p Programme) isBehind(m Match) bool {
 	o, _ := p.Find(m.ID)
-	return m.State != o.State || m.First != o.First || m.Last != o.Last || m.Changed != o.Changed
+	return m.State != o.State || m.First != o.First || m.Last != o.Last || m.Title != o.Title || m.Planned != o.Planned
+}
+
+// isButForDate reports whether two records say the same. Members that were upgraded at different moments date them differently.
+func (m Match) isButForDate(o Match) bool {
+	m.Changed = o.Changed
+	return m == o
 }
 
 // Equal reports whether two programmes are the same.
@@ -85,8 +94,10 @@ func (p Programme) Merge(o Programme) Programme {
 	return both
 }
 
+// hasCancelled reports whether the later of two programmes has done away with a match. It cannot have with one that it never knew.
 func (p Programme) hasCancelled(m Match) bool {
-	return m.State == Scheduled && !slices.ContainsFunc(p.Matches, func(own Match) bool { return own.ID == m.ID })
+	_, listed := p.Find(m.ID)
+	return m.State == Scheduled && m.ID <= p.Count && !listed
 }
 
 // endOvertaken leaves live only the match that was put on air last. The others were ended in a part of the log that was lost.
