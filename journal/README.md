@@ -209,6 +209,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
+| [the-latest-decision-stands](the-latest-decision-stands.md) | An edit of the settings counts only if it is shown to be later than the last decision. |
 | [green-means-watching](green-means-watching.md) | The dashboard, the metrics and the log give one verdict. Relays report under their own keys. |
 | [certificates](certificates.md) | One ECDSA certificate by ACME, ordered in the background and proved through the gate. |
 | [packaging](packaging.md) | nfpm makes the package, and the guide's first screen is its test. |

@@ -76,7 +76,7 @@ func (c *originCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return namesItself(c.Channel)
 	}
 	log := cfg.Logger(serverLog)
-	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: log, Rollout: settings.WatchRollout(cfg, c.Config, os.Environ(), log)})
+	s, err := origin.Start(ctx, cfg, origin.Options{New: c.New, Channel: c.Channel, Log: log, Settings: settings.Watch(cfg, c.Config, os.Environ(), log)})
 	if err != nil {
 		return err
 	}

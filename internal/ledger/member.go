@@ -106,6 +106,7 @@ func (m *member) beacon(now mesh.Time) beacon {
 		Term: m.book.Term, Log: m.book.position(), Members: m.book.now.Members, TimeSet: m.clock.sure(), Clock: m.clock.of,
 		Failing: m.diskFault(now) != nil, Behind: m.behind(now), Wants: m.wants, Fixed: timingOf(m.book.now.Format), Parting: m.parting.Number, Stopped: m.stopped,
 	}
+	b.Release = thisRelease
 	if _, b.Pace = m.pace(now); m.raft != nil {
 		b.grievance = m.raft.said
 	}

@@ -13,6 +13,9 @@ import (
 // If that would be unsafe, the entry and the state have a Least above the member's version, and it takes neither.
 const version = 0
 
+// thisRelease is the minor number of the one in which members last learnt something that the others must know of.
+const thisRelease = 6
+
 // A message between members is a kind, and then one of these. Members have proved themselves to each other.
 const (
 	kindRaft    byte = iota + 1 // the epoch, two tokens, and a message of raft's; see [consensus.send]
@@ -41,6 +44,7 @@ type beacon struct {
 	OffAir  bool `json:",omitzero"`
 	Suspect bool `json:",omitzero"` // as in [member]
 	Least   int  `json:",omitzero"` // as in [state]
+	Release int  `json:",omitzero"` // the sender's, from 0.6 on
 	Term    uint64
 	Log     position
 	Members []string `json:",omitzero"` // as far as it has applied the log

@@ -59,6 +59,10 @@ func (ps peers) inTouch(now mesh.Time, address string) bool {
 	return p != nil && now < p.heard+outOfTouch
 }
 
+func (ps peers) isUpgraded(now mesh.Time, address string) bool {
+	return ps.inTouch(now, address) && ps[address].Release >= thisRelease
+}
+
 // makeMajority reports whether enough of the members are in touch, with this one, to commit anything.
 func (ps peers) makeMajority(now mesh.Time, members []string) bool {
 	n := 1

@@ -48,6 +48,34 @@ func (h History) find(seq uint32) (_ slip, recent bool) {
 	return slip{}, false
 }
 
+// Remains is what a ledger's folder says of its bulletins.
+type Remains struct {
+	Doubts   uint32 // as in [Status]
+	Original bool   // the folder is not seen to be a copy
+
+	tip state
+}
+
+// Bulletin returns the last on a topic. It need not have been committed, since no disk need know of that when a change is confirmed.
+func (r Remains) Bulletin(topic stream.Topic) Bulletin { return r.tip.bulletin(topic) }
+
+// PeekRemains returns those of a folder that no ledger is using, whatever its broadcast and its key.
+func PeekRemains(fs store.FS) (Remains, error) {
+	data, err := fs.Read(HeadFile)
+	if err != nil {
+		return Remains{}, err
+	}
+	c := contents{disk: disk{files: map[string]bool{}}}
+	if intact, err := unseal(data, &c.head); !intact || err != nil || !c.Book.valid() {
+		return Remains{}, fmt.Errorf("the file %q is damaged", HeadFile)
+	}
+	names, err := fs.List()
+	c.findFiles(fs, names)
+	c.Book.open(0, nil)
+	tip := c.Book.tip()
+	return Remains{tip.Doubts, c.original, tip}, err
+}
+
 // PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, only segments whose manifests were saved can be read.
 func PeekHistory(fs store.FS, id stream.Identity, key ed25519.PrivateKey) (History, error) {
 	var c contents

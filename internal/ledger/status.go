@@ -61,6 +61,7 @@ type Member struct {
 	Running   bool  // it has caught up, and votes
 	Unfit     error // why it is of no use to the group although it is in touch, or nil
 	Leads     bool
+	Earlier   bool          // it is not known to run release 0.6 or later
 	Behind    uint64        // entries that this member has, and that one has not applied
 	RoundTrip time.Duration // or 0
 }
@@ -90,6 +91,7 @@ func (l *Ledger) Status(now mesh.Time) Status {
 		if address != m.self {
 			one.InTouch = m.peers.inTouch(now, address)
 			one.Running = one.InTouch && m.peers[address].Running
+			one.Earlier = !m.peers.isUpgraded(now, address)
 		}
 		if p := m.peers[address]; p != nil {
 			one.Behind, one.RoundTrip = m.book.at-min(p.Log.Applied, m.book.at), p.roundTrip

@@ -717,3 +717,12 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+
+## Upgrades and orders
+
+| bug | in short |
+| --- | --- |
+| [orders-undated](orders-undated.md) | The upgrade from 0.4 deleted scheduled matches. |
+| [orders-emptied-list](orders-emptied-list.md) | A rolling upgrade from 0.4 dropped the CDN, relays and trackers. |
+| [orders-undone](orders-undone.md) | An old file undid `rollout 0`, or brought back a relay. |
+| [orders-renamed-relay](orders-renamed-relay.md) | A renamed channel kept a relay's dead address. |

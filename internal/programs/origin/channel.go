@@ -70,6 +70,8 @@ type Channel struct {
 	folder, saved folder.Folder // the channel's, and the broadcast's in it
 	broadcast     ledger.Config
 	secrecy       folder.Secrecy
+	settings      func() settings.Current
+	lastPlan      ledger.Bulletin // as in [swarms.Config]
 
 	ingestToken, adminToken string
 	client                  *http.Client // for its trackers and relays
@@ -124,6 +126,7 @@ func (c *Channel) openLedger(o Options) (err error) {
 	c.client = c.house.stack.NewClient()
 	c.onClose(c.client.CloseIdleConnections)
 	c.roster.Client = c.client
+	c.openDecisions(o)
 	c.roster.Publish(c.house.udp)
 	c.ingestToken, c.adminToken, err = c.house.home.Tokens()
 	if err != nil {
@@ -245,7 +248,9 @@ func (c *Channel) start() error {
 	c.prober.Client = &http.Client{Transport: c.house.stack.NewTransport()}
 	c.onClose(c.prober.Client.CloseIdleConnections)
 	c.tasks.Go(func() { c.prober.Run(c.ctx, c.probe) })
-	c.tasks.Go(func() { c.swarms.Run(c.ctx) })
+	if !c.cfg.IsTrack() {
+		c.tasks.Go(func() { c.swarms.Run(c.ctx) })
+	}
 	c.openDashboard()
 	c.tasks.Go(c.invite)
 	if c.cfg.Synthetic {

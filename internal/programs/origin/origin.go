@@ -43,8 +43,8 @@ type Options struct {
 	New     bool
 	Channel string
 	Log     *slog.Logger
-	// Rollout, if set, returns a channel's rollout_percent as it is now, and not as it was at the start.
-	Rollout func(channel string) int
+	// Settings, if set, returns a channel's as their file has them now, and not as they were at the start.
+	Settings func(channel string) settings.Current
 
 	alone   bool                 // the start follows [control.ErrGoAlone]
 	newKey  bool                 // the key has been made for this start

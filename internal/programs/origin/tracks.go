@@ -59,13 +59,9 @@ type swarm struct {
 
 // openSwarms makes the channel's keeper of them.
 func (c *Channel) openSwarms(o Options) {
-	rollout := func() int { return c.cfg.RolloutPercent }
-	if o.Rollout != nil {
-		rollout = func() int { return o.Rollout(c.cfg.ChannelName()) }
-	}
 	c.swarms = swarms.New(swarms.Config{
 		Key: c.broadcast.Key, Name: c.broadcast.Name, Folder: filepath.Join(c.cfg.Data, settings.TracksDir), Seat: c.seat, Roster: c.roster, Log: c.log,
-		Rollout: rollout, Delay: c.cfg.FileDelay,
+		Last: c.lastPlan, Settings: c.settings, Delay: c.cfg.FileDelay,
 		Start: func(t swarms.Track, isNew bool) swarms.Swarm {
 			return c.startSwarm(t, Options{New: isNew, machine: o.machine, line: o.line})
 		},

@@ -26,6 +26,7 @@ type Swarms interface {
 	IsFed() bool
 	Rollout() int
 	Roll(percent int) ledger.Amendment
+	Witness()
 }
 
 var errNoMatches = seat.Invalid("this channel carries a stream as it is, which your own player starts and ends, so it has no matches; use `layermesh rollout` to turn the mesh on and off")
@@ -45,6 +46,7 @@ func (d *Desk) Roll(ctx context.Context, r Rollout) error {
 		err = e.amend(func() (ledger.Amendment, error) { return d.Swarms.Roll(*r.Percent), nil })
 	}
 	if err == nil {
+		d.Swarms.Witness()
 		d.Log.Info("the operator has changed the rollout", "percent", *r.Percent)
 	}
 	return err

@@ -14,17 +14,36 @@ func (r *Roster) Knows(s servers.Server) bool {
 
 // Replace drafts the operator's command to retire one tracker or relay, and to add another. Either may have no address.
 func (r *Roster) Replace(retired, added servers.Server) (ledger.Amendment, error) {
+	return r.replace(retired, added, false)
+}
+
+// ReplaceEverywhere is [Roster.Replace] for a command that the origin's other channels are to follow.
+func (r *Roster) ReplaceEverywhere(retired, added servers.Server) (ledger.Amendment, error) {
+	return r.replace(retired, added, true)
+}
+
+func (r *Roster) replace(retired, added servers.Server, whole bool) (ledger.Amendment, error) {
 	d := r.draft()
 	if retired.Address != "" {
-		d.list, d.memo.Commanded = without(d.list, same(retired)), with(d.memo.Commanded, retired)
+		d.command(retired, false, r.after(&d, retired, whole))
 	}
 	if added.Address != "" {
-		d.list, d.memo.Commanded = with(d.list, added), with(d.memo.Commanded, added)
+		d.command(added, true, r.after(&d, added, whole))
 	}
-	d.memo.Withheld = without(without(d.memo.Withheld, same(retired)), same(added))
 	if _, err := r.Link(d.list); err != nil {
 		return ledger.Amendment{}, seat.Invalid("%v", err)
 	}
 	r.fillPorts(&d, false)
 	return d.amendment()
+}
+
+// after returns a stamp that is later than any channel's for a server, whatever their clocks say.
+func (r *Roster) after(d *draft, s servers.Server, whole bool) stamp {
+	when := d.next(subject(s), whole)
+	for _, c := range r.ofOrigin() {
+		if same(s)(r.server(c)) {
+			when.At = max(when.At, c.At+1)
+		}
+	}
+	return when
 }

@@ -83,31 +83,31 @@ func (d *draft) recover(f *forgotten, settings servers.List) {
 		switch {
 		case s.Role == servers.Member:
 		case !has(f.List, s) && (s.Role == servers.Relay || has(d.list, s)):
-			d.list, d.memo.Commanded = without(d.list, same(s)), with(d.memo.Commanded, s)
-			d.memo.Withheld = without(d.memo.Withheld, same(s))
+			d.command(s, false, d.next(subject(s), true))
 		case has(d.list, s), has(settings, s):
 		case s.Role == servers.Relay:
 			d.memo.Withheld = with(d.memo.Withheld, s)
 		default:
-			d.list, d.memo.Commanded = with(d.list, s), with(d.memo.Commanded, s)
+			d.command(s, true, d.next(subject(s), true))
 		}
 	}
 }
 
-// withhold takes every relay off the list, once for each time that the log has been put in doubt. A relay is trusted with secrets and with the base,
-// and no witness can prove that one has not been retired since it last heard. So each stays off until a command adds it again.
-func (d *draft) withhold(doubts uint32) {
-	if d.memo.Doubts >= doubts {
-		return
-	}
-	d.memo.Doubts = doubts
+// doubt withholds every relay, if decisions have just been found to be in doubt. A relay is trusted with secrets and with the base,
+// and no witness can prove that one has not been retired since it last heard.
+func (d *draft) doubt(isNews bool, doubts uint32) {
+	d.memo.Doubts = max(d.memo.Doubts, doubts)
 	for _, s := range d.list.Servers {
-		if s.Role == servers.Relay {
-			d.list = without(d.list, same(s))
-			d.memo.Commanded = with(d.memo.Commanded, s)
-			d.memo.Withheld = with(d.memo.Withheld, s)
+		if isNews && s.Role == servers.Relay {
+			d.withhold(s)
 		}
 	}
+}
+
+// withhold keeps a relay off the list until a command adds it again.
+func (d *draft) withhold(s servers.Server) {
+	d.command(s, false, d.next(subject(s), true))
+	d.memo.Withheld = with(d.memo.Withheld, s)
 }
 
 // Withheld returns the relays that wait for a command.

@@ -13,12 +13,15 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/origin/decision"
 	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
@@ -27,6 +30,9 @@ import (
 
 // listedFile is where, in a broadcast's folder, release 0.3 kept a member's entry of [memo.Settings].
 const listedFile = "listed"
+
+// noteFile, in the channel's folder, is this member's [decision.Witness].
+const noteFile = "seen-servers"
 
 // Ledger is where the list is kept.
 type Ledger interface {
@@ -38,22 +44,31 @@ type Ledger interface {
 // Roster keeps this member's part of the signed list of servers true, and makes the link from that list.
 //
 // Each member lists itself, and strikes out those who are no longer members. The operator changes the other servers by command, or in
-// the settings. Only what has changed in the settings is applied, and never to a server that a command has named.
+// the settings, by the rule of package decision. No setting changes a server that a command has named.
 type Roster struct {
 	// Client calls the trackers and relays.
 	Client *http.Client
+	// Origin, if set, returns the commands that the origin's channels have been given. It must be set before [Roster.Follow].
+	Origin func() []Decision
+	// Notes is where this member keeps its own.
+	Notes decision.Place
 
 	key      ed25519.PrivateKey
+	channel  string
+	alone    bool   // by its settings
 	url      string // of this origin, for viewers
 	own      servers.Server
 	template streamlink.Link // with no servers
 	settings servers.List
 	keys     []string          // as in [settings.Config.RelayKeys]
 	listed   *servers.List     // as in the listedFile, if there is one
-	blank    bool              // the folder had no ledger at the start
 	carried  commanded         // from the last broadcast
 	ledger   Ledger            // set once that is running
 	direct   *direct.Publisher // or nil
+
+	witness *decision.Witness
+	written time.Time   // when the settings' file was
+	edited  func() bool // it now has other servers
 
 	forgotten atomic.Pointer[forgotten]
 }
@@ -61,34 +76,24 @@ type Roster struct {
 // memo is how the list came to be. It is in the log beside the list, so no member's restart or old disk can undo a change.
 type memo struct {
 	Commanded   servers.List            // the servers that a command has added or retired
-	Settings    map[uint64]servers.List // each member's, by its ID, as they were last applied
-	Dropped     servers.List            `json:",omitzero"` // the servers and the CDN that an edit of one member's settings has taken out, while another's have them
+	Settings    map[uint64]servers.List // each member's, by its ID
+	Dropped     servers.List            `json:",omitzero"` // the servers, and the last CDN, that an edit has taken out
 	Unexplained servers.List            `json:",omitzero"` // see [draft.recallCommands]
 	Withheld    servers.List            `json:",omitzero"` // see [draft.withhold]
 	Doubts      uint32                  `json:",omitzero"` // the ledger's count of them, when that was last done
 	Lease       lease
-	Carried     *commanded `json:",omitzero"` // the latest that any member has brought from the last broadcast, until all have had their say
-}
+	Carried     *commanded `json:",omitzero"` // from the last broadcast, until every member has had its say
 
-// commanded is the contents of the commandedFile. It counts only for a log's first list.
-type commanded struct {
-	Named, Added servers.List
-	Dropped      servers.List `json:",omitzero"` // of this member's settings
-	Version      uint64       // of the list that it was taken from
-}
+	// A member of release 0.5 drops the rest at once. So they are written only with a decision, and never put back.
 
-// readdress makes them a channel's own, if they were another's.
-func (c *commanded) readdress(cfg settings.Config) {
-	for _, list := range []servers.List{c.Named, c.Added, c.Dropped} {
-		for i, s := range list.Servers {
-			list.Servers[i].Address = cfg.Address(s.Address)
-		}
-	}
+	Decided   map[string]stamp `json:",omitzero"` // by subject
+	Inherited decision.Set     `json:",omitzero"` // see [Roster.Inherited]
 }
 
 // New checks all that goes into the link. The address is that of this origin's own page and tracker.
 func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*Roster, error) {
 	r := &Roster{Client: http.DefaultClient, key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
+	r.channel, r.alone = cfg.ChannelName(), len(cfg.Members) < 2
 	var bad error
 	parse := func(setting, text string) string {
 		parsed, err := streamlink.ParseAddress(text)
@@ -121,19 +126,35 @@ func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*
 	if _, err := (servers.List{}).Revise(with(r.settings, r.own)); err != nil {
 		return nil, fmt.Errorf("check trackers and relays: %w", err)
 	}
+	r.recall(cfg, b.Name, disk)
+	return r, nil
+}
+
+// recall reads what the channel's folder, and the broadcast's, have kept.
+func (r *Roster) recall(cfg settings.Config, broadcast string, disk store.FS) {
+	own := folder.Peek(cfg.Data)
+	remains, err := ledger.PeekRemains(disk)
+	r.Notes = decision.Place{Folder: own, Broadcast: broadcast, Blank: err != nil}
+	r.witness, r.edited = decision.Open(r.Notes, noteFile), func() bool { return false }
 	if text, err := folder.Commanded(cfg); err == nil {
 		_ = json.Unmarshal(text, &r.carried) // one that is damaged is made again
-		r.carried.readdress(cfg)
+		r.readdress(&r.carried.Named, &r.carried.Added, &r.carried.Dropped)
 	}
-	_, err := disk.Read(ledger.HeadFile)
-	r.blank = err != nil
+	if own.Has(noteFile) {
+		r.carried.Had = 1
+	}
 	if text, err := disk.Read(listedFile); err == nil {
 		if was, err := servers.Decode(text); err == nil {
 			r.listed = &was
 		}
 	}
-	return r, nil
+	if hasList(remains) {
+		r.assume(r.read(remains.Bulletin(stream.Servers)))
+	}
 }
+
+// Watch says when the settings' file was written, and how to tell that it has been given other servers since.
+func (r *Roster) Watch(written time.Time, edited func() bool) { r.written, r.edited = written, edited }
 
 // Follow names the ledger. It must be called before any other method.
 func (r *Roster) Follow(l Ledger) { r.ledger = l }
@@ -161,8 +182,9 @@ func (r *Roster) Find(list servers.List, member string) (servers.Server, bool) {
 
 // IsSettled reports whether the signed list has taken in this member's settings.
 func (r *Roster) IsSettled() bool {
-	noted, is := readDraft(r.ledger.Bulletin(stream.Servers)).memo.Settings[r.own.ID]
-	return is && bytes.Equal(noted.Encode(), r.settings.Encode())
+	d := r.signed()
+	noted, is := d.memo.Settings[r.own.ID]
+	return is && d.memo.Carried == nil && bytes.Equal(noted.Encode(), r.settings.Encode())
 }
 
 // member returns what stands for one in the list, which is public. Its ID gives away nothing of the address.
@@ -214,7 +236,11 @@ type draft struct {
 	from      ledger.Bulletin
 	list      servers.List
 	memo      memo
-	overruled []string // the servers for which a change in the settings has yielded to a command
+	overruled []string // the subjects on which the settings have yielded to a decision
+
+	now    mesh.Time
+	doubts decision.Set
+	direct bool // every member can read a [servers.Direct]
 }
 
 // readDraft returns one that changes nothing. What cannot be read is made again.
@@ -223,6 +249,29 @@ func readDraft(b ledger.Bulletin) draft {
 	d.list, _ = servers.Decode(b.Body)
 	_ = json.Unmarshal(b.Memo, &d.memo)
 	return d
+}
+
+// read returns one with this channel's addresses, since it may have been renamed.
+func (r *Roster) read(b ledger.Bulletin) draft {
+	d := readDraft(b)
+	r.readdress(&d.list, &d.memo.Commanded, &d.memo.Dropped, &d.memo.Withheld)
+	for id, own := range d.memo.Settings {
+		r.readdress(&own)
+		d.memo.Settings[id] = own
+	}
+	return d
+}
+
+func (r *Roster) signed() draft { return r.read(r.ledger.Bulletin(stream.Servers)) }
+
+func (r *Roster) readdress(lists ...*servers.List) {
+	for _, l := range lists {
+		for _, s := range without(*l, isMember).Servers {
+			if own := r.address(s.Address); own != s.Address {
+				*l = with(without(*l, same(s)), servers.Server{Role: s.Role, Address: own})
+			}
+		}
+	}
 }
 
 // Wanted returns the list as this member would have it.
@@ -234,37 +283,55 @@ func (r *Roster) Wanted(st ledger.Status) servers.List {
 func (r *Roster) draft() draft { return r.revise(r.ledger.Bulletin(stream.Servers), r.ledger.Status()) }
 
 func (r *Roster) revise(b ledger.Bulletin, st ledger.Status) draft {
-	d := readDraft(b)
+	d := r.read(b)
+	d.now, d.doubts, d.direct = st.Time, doubtsOf(st), takesDirect(d.list, st)
 	var members servers.List
 	for _, m := range st.Members {
 		members = with(members, r.member(m.Address))
 	}
-	d.list = without(d.list, func(s servers.Server) bool { return s.Role == servers.Member && !has(members, s) })
+	d.list = without(d.list, func(s servers.Server) bool { return isMember(s) && !has(members, s) })
 	if !has(members, r.own) {
 		return d
 	}
-	d.list = with(d.list, r.own)
-	if _, known := d.memo.Settings[r.own.ID]; b.Version != 0 && !known && r.listed != nil && (b.Memo == nil || len(st.Members) > 1) {
-		d.recallCommands(*r.listed)
-	}
-	if b.Version == 0 || d.memo.Carried != nil && r.carried.Version > d.memo.Carried.Version {
-		d.memo.Carried = &r.carried
-	}
-	if d.memo.Carried != nil && r.Complete(d.list, st) { // any one member may have missed a command
-		d.inherit()
+	r.enter(&d, members)
+	inDoubt := d.memo.Doubts < st.Doubts
+	if d.memo.Carried != nil && r.Complete(d.list, st) { // any one member may have missed a decision
+		inDoubt = d.inherit(len(st.Members)) || inDoubt
 	}
 	d.recover(r.forgotten.Load(), r.settings)
-	d.apply(r.applied(d, st), r.settings)
-	d.withhold(st.Doubts)
-	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
-		return !has(members, servers.Server{Role: servers.Member, ID: id})
-	})
-	if d.memo.Settings[r.own.ID] = r.settings; len(d.memo.Settings) == len(members.Servers) {
-		d.conclude()
+	if d.memo.Carried == nil {
+		r.takeOrigins(&d)
+		r.takeEdits(&d, st)
+		d.takeUndecided(st)
+		d.doubt(inDoubt, st.Doubts)
 	}
 	d.memo.Lease.name(members, r.own.ID, r.keys)
 	r.fillPorts(&d, st.Leads)
 	return d
+}
+
+// enter puts this member in the list, and its settings in the memo.
+func (r *Roster) enter(d *draft, members servers.List) {
+	d.list = with(d.list, r.own)
+	_, known := d.memo.Settings[r.own.ID]
+	switch {
+	case d.from.Version == 0:
+		d.memo.Carried = new(r.carried)
+	case known:
+	case d.memo.Carried != nil:
+		d.bring(r.carried)
+	case r.listed != nil && (d.from.Memo == nil || len(members.Servers) > 1):
+		d.recallCommands(*r.listed)
+	}
+	maps.DeleteFunc(d.memo.Settings, func(id uint64, _ servers.List) bool {
+		return !has(members, servers.Server{Role: servers.Member, ID: id})
+	})
+	if d.memo.Settings[r.own.ID] = r.settings; len(d.memo.Settings) == len(members.Servers) {
+		for _, s := range d.memo.Unexplained.Servers {
+			d.memo.Commanded = with(d.memo.Commanded, s)
+		}
+		d.memo.Unexplained = servers.List{}
+	}
 }
 
 // recallCommands finds those of release 0.3, which kept no memo. They are the parts of its list that no member's settings explain.
@@ -284,72 +351,6 @@ func (d *draft) recallCommands(settings servers.List) {
 	}
 }
 
-// conclude tidies the memo, once it has every member's settings.
-func (d *draft) conclude() {
-	for _, s := range d.memo.Unexplained.Servers {
-		d.memo.Commanded = with(d.memo.Commanded, s)
-	}
-	var dropped servers.List
-	for _, id := range slices.Sorted(maps.Keys(d.memo.Settings)) {
-		own := among(d.memo.Settings[id], d.memo.Dropped)
-		for _, s := range without(own, func(s servers.Server) bool { return has(d.list, s) }).Servers {
-			dropped = with(dropped, s)
-		}
-		if own.CDN != d.list.CDN {
-			dropped.CDN = cmp.Or(dropped.CDN, own.CDN)
-		}
-	}
-	d.memo.Unexplained, d.memo.Dropped = servers.List{}, dropped
-}
-
-// inherit repeats the last broadcast's commands, except for the servers that one has named since.
-func (d *draft) inherit() {
-	for _, s := range without(d.memo.Carried.Named, func(s servers.Server) bool { return has(d.memo.Commanded, s) }).Servers {
-		if d.memo.Commanded = with(d.memo.Commanded, s); has(d.memo.Carried.Added, s) {
-			d.list = with(d.list, s)
-		} else {
-			d.list = without(d.list, same(s))
-		}
-	}
-	d.memo.Carried = nil
-}
-
-// applied returns this member's settings as they were last applied to a list.
-func (r *Roster) applied(d draft, st ledger.Status) servers.List {
-	was, known := d.memo.Settings[r.own.ID]
-	switch all := slices.Collect(maps.Values(d.memo.Settings)); {
-	case d.from.Version == 0:
-		return among(r.carried.Dropped, r.settings)
-	case known && !r.blank:
-		return was
-	case len(st.Members) == 1 && len(all) == 1: // an origin that is alone may change its address
-		return all[0]
-	case r.listed != nil:
-		return *r.listed
-	case st.Last.Seq == 0 && !known:
-		return among(r.carried.Dropped, r.settings)
-	}
-	return r.settings // once the broadcast has begun, a member that is new to it, or rebuilt, may have old settings, and so changes nothing
-}
-
-// apply makes the changes that lie between two states of a member's settings.
-func (d *draft) apply(was, is servers.List) {
-	for _, s := range slices.Concat(was.Servers, is.Servers) {
-		switch wanted := has(is, s); {
-		case wanted == has(was, s), wanted == has(d.list, s):
-		case has(d.memo.Commanded, s):
-			d.overruled = append(d.overruled, s.Address)
-		case wanted:
-			d.list = with(d.list, s)
-		default:
-			d.list, d.memo.Dropped = without(d.list, same(s)), with(d.memo.Dropped, s)
-		}
-	}
-	if was.CDN != is.CDN && d.list.CDN != is.CDN {
-		d.list.CDN, d.memo.Dropped.CDN = is.CDN, cmp.Or(d.memo.Dropped.CDN, d.list.CDN)
-	}
-}
-
 func (d draft) amendment() (ledger.Amendment, error) {
 	next, err := readDraft(d.from).list.Revise(d.list)
 	if err != nil {
@@ -360,31 +361,22 @@ func (d draft) amendment() (ledger.Amendment, error) {
 	return ledger.Amendment{Topic: stream.Servers, Body: next.Encode(), Memo: memo, Replaces: d.from.Version}, err
 }
 
-// Settle brings the signed list up to date with this member and its settings. Once it has, it returns the servers for which a change in the settings has yielded to a command.
+// Settle brings the signed list up to date with this member and its settings.
+// Once it has, it returns the subjects on which those have yielded to a decision.
 func (r *Roster) Settle() (overruled []string, err error) {
 	d := r.draft()
 	a, err := d.amendment()
-	if err != nil || bytes.Equal(a.Body, d.from.Body) && bytes.Equal(a.Memo, d.from.Memo) {
-		return nil, err
-	} else if err := r.ledger.Amend(a); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return d.overruled, nil
-}
-
-// Carry notes in the data folder what commands, and other members' settings, have done to the signed list.
-func (r *Roster) Carry(f folder.Folder) error {
-	d := readDraft(r.ledger.Bulletin(stream.Servers))
-	c := r.toCarry(d)
-	if d.from.Memo == nil || d.memo.Carried != nil || len(c.Named.Servers)+len(c.Dropped.Servers)+len(c.Dropped.CDN) == 0 && !f.Has(folder.CommandedFile) {
-		return nil
+	understood, _ := json.Marshal(readDraft(d.from).memo) // so that it leaves alone what a later release adds
+	if !bytes.Equal(a.Body, d.from.Body) || !bytes.Equal(a.Memo, understood) {
+		if err := r.ledger.Amend(a); err != nil {
+			return nil, err
+		}
+		overruled = d.overruled
 	}
-	text, err := json.Marshal(c)
-	return cmp.Or(err, f.Note(folder.CommandedFile, string(text)))
-}
-
-func (r *Roster) toCarry(d draft) commanded {
-	return commanded{d.memo.Commanded, among(d.memo.Commanded, d.list), among(d.memo.Dropped, d.memo.Settings[r.own.ID]), d.from.Version}
+	return overruled, r.witnessed(d)
 }
 
 var errNoTracker = errors.New("nobody could join a broadcast with no tracker")

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"log/slog"
 	"slices"
 	"testing"
@@ -9,7 +10,16 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/store"
+	"layermesh/internal/programs/origin/decision"
+	"layermesh/internal/programs/origin/direct"
 )
+
+func newRoster(member string, settings servers.List) *Roster {
+	r := &Roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: settings}
+	r.own, r.witness, r.edited = r.member(member), decision.Open(decision.Place{Folder: new(store.Mem)}, noteFile), func() bool { return false }
+	return r
+}
 
 // listsCarriedRelay reports whether a group's next broadcast lists a relay, once each member in turn has revised the list.
 // Each argument is a member: true if the last command that its folder noted added the relay, and false if that retired it.
@@ -21,8 +31,8 @@ func listsCarriedRelay(added ...bool) bool {
 	}
 	var b ledger.Bulletin
 	for i, m := range st.Members {
-		r := &Roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), blank: true}
-		r.own, r.carried.Named = r.member(m.Address), with(servers.List{}, relay)
+		r := newRoster(m.Address, servers.List{})
+		r.carried.Named = with(servers.List{}, relay)
 		if added[i] {
 			r.carried.Added = r.carried.Named
 		} else {
@@ -61,12 +71,13 @@ func rosters(settings ...servers.List) (all []*Roster, revise func(ledger.Bullet
 	var st ledger.Status
 	for i, own := range settings {
 		st.Members = append(st.Members, ledger.Member{Address: string(rune('a' + i))})
-		r := &Roster{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), settings: own}
-		r.own, all = r.member(st.Members[i].Address), append(all, r)
+		all = append(all, newRoster(st.Members[i].Address, own))
 	}
 	return all, func(b ledger.Bulletin) ledger.Bulletin {
 		for _, r := range all {
-			a := must(r.revise(b, st).amendment())
+			d := r.revise(b, st)
+			a := must(d.amendment())
+			must(0, r.witnessed(d))
 			b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
 		}
 		return b
@@ -91,13 +102,14 @@ func TestWhatOneMembersSettingsTookOutStaysOutOfTheNextBroadcast(t *testing.T) {
 	full := servers.List{Servers: []servers.Server{{Role: servers.Relay, Address: aRelay}}, CDN: aRelay + "/cdn"}
 	for _, undone := range []bool{false, true} {
 		all, revise := rosters(full, full, full)
-		b := revise(ledger.Bulletin{})
+		b := revise(revise(ledger.Bulletin{}))
 		all[1].settings = servers.List{}
 		if b = revise(b); undone {
 			all[1].settings = full
+			b = revise(b)
 		}
 		for _, r := range all {
-			r.carried, r.blank = r.toCarry(readDraft(b)), true
+			r.carried = new(readDraft(b)).toCarry()
 		}
 		if next := readDraft(revise(revise(ledger.Bulletin{}))).list; has(next, full.Servers[0]) != undone || (next.CDN != "") != undone {
 			t.Errorf("if the edit is undone is %v, and the list is %+v", undone, next)
@@ -140,5 +152,39 @@ func TestACommandOutranksAListThatIsShownAfterIt(t *testing.T) {
 	st := r.ledger.Status()
 	if listed := r.Wanted(st).Addresses(servers.Relay); !slices.Equal(listed, []string{added.Address}) || !slices.Equal(r.Withheld(st), []string{lost.Address}) {
 		t.Errorf("it lists %v, and withholds %v", listed, r.Withheld(st))
+	}
+}
+
+// A member of release 0.4 took a list that it could not read for an empty one, and left the memo as it was.
+func TestServersThatAnUpgradeDroppedComeBackFromTheSettings(t *testing.T) {
+	relay := func(name string) servers.Server { return servers.Server{Role: servers.Relay, Address: aRelay + name} }
+	tracker := servers.Server{Role: servers.Tracker, Address: aRelay + "/tracker"}
+	common := servers.List{Servers: []servers.Server{relay("/set"), relay("/retired"), relay("/removed")}}
+	first := with(with(common, tracker), relay("/stale"))
+	first.CDN = aRelay + "/cdn"
+	all, _ := rosters(first, common, common)
+	was := memo{Commanded: with(servers.List{}, relay("/retired")), Dropped: with(servers.List{}, relay("/removed"))}
+	st := ledger.Status{Last: stream.Mark{Seq: 9}}
+	was.Settings = map[uint64]servers.List{}
+	for i, r := range all {
+		was.Settings[r.own.ID], st.Members = r.settings, append(st.Members, ledger.Member{Address: string(rune('a' + i))})
+	}
+	got := all[1].revise(ledger.Bulletin{Version: 5, Memo: must(json.Marshal(was))}, st).list
+	if !slices.Equal(got.Addresses(servers.Relay), []string{aRelay + "/set"}) || !has(got, tracker) || got.CDN != first.CDN {
+		t.Errorf("it lists %+v", got)
+	}
+}
+
+func TestTheListHasNothingThatRelease04CannotReadUntilEveryMemberIsUpgraded(t *testing.T) {
+	r := newRoster("a", servers.List{})
+	r.own.Address, r.template.Stream = "http://127.0.0.1:8080", ledger.Config{Key: r.key, Name: "final"}.Identity()
+	r.Publish(direct.Own{Port: 8080})
+	var b ledger.Bulletin
+	for i, earlier := range []bool{true, false, true} { // a member that is away is not known to have been
+		a := must(r.revise(b, ledger.Status{Members: []ledger.Member{{Address: "a"}, {Address: "b", Earlier: earlier}}}).amendment())
+		b.Version, b.Body, b.Memo = b.Version+1, a.Body, a.Memo
+		if own := readDraft(b).list.Servers[0]; (own.Direct != "") != (i > 0) {
+			t.Errorf("at step %d, it lists %+v", i, own)
+		}
 	}
 }

@@ -14,7 +14,8 @@ func TestAnEditOfTheRolloutCountsOnceTheFileIsSound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tables = "\n[[channel]]\nname = 'a'\n[[channel]]\nname = 'b'\nrollout_percent = 5\n"
 		os.WriteFile(path, []byte("rollout_percent = 0"+tables), 0o600)
-		rollout := WatchRollout(mustLoad(Load(path, nil)), path, nil, slog.New(slog.DiscardHandler))
+		current := Watch(mustLoad(Load(path, nil)), path, nil, slog.New(slog.DiscardHandler))
+		rollout := func(channel string) int { return current(channel).RolloutPercent }
 		for _, c := range []struct {
 			text string
 			want int
@@ -29,4 +30,23 @@ func TestAnEditOfTheRolloutCountsOnceTheFileIsSound(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestEachLineThatSetsTheRolloutIsToldFromThoseThatItHides(t *testing.T) {
+	const top, table = "rollout_percent = 100\n", "[[channel]]\nname = 'a'\n"
+	path, below := filepath.Join(t.TempDir(), "origin.toml"), -1
+	for _, c := range []struct {
+		text    string
+		environ []string
+	}{{table, nil}, {top + table, nil}, {top + table, []string{envPrefix + "ROLLOUT_PERCENT=100"}}, {top + table + top, nil}} {
+		os.WriteFile(path, []byte(c.text), 0o600)
+		watch := Watch(mustLoad(Load(path, c.environ)), path, c.environ, slog.New(slog.DiscardHandler))
+		if now := watch("a"); now.RolloutDepth != below+1 || now.Edited || now.Written.IsZero() {
+			t.Errorf("%q: the depth is %d, and edited is %v", c.text, now.RolloutDepth, now.Edited)
+		}
+		if os.WriteFile(path, []byte(c.text+"#"), 0o600); !watch("a").Edited {
+			t.Errorf("%q: an edit is not noticed at once", c.text)
+		}
+		below++
+	}
 }

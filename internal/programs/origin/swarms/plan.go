@@ -32,10 +32,11 @@ const (
 type plan struct {
 	Edition uint64
 	Rollout int
+	Decided uint64 `json:",omitzero"` // as in [decision.Decision]
 	// Doubts is the ledger's count, as it was last applied. Forgotten says that it has risen since the rollout was set.
 	Doubts    uint32 `json:",omitzero"`
 	Forgotten bool   `json:",omitzero"`
-	// Settings has each member's rollout_percent, as it was last applied. Only a change in that overrules a command.
+	// Settings has each member's rollout_percent, as it was last read. It is empty until there is a rollout.
 	Settings map[string]int
 	Tracks   []Track
 	Note     string    `json:",omitzero"`
@@ -86,29 +87,6 @@ func (p *plan) amendment(from ledger.Bulletin, now mesh.Time) ledger.Amendment {
 	}
 	memo, _ := json.Marshal(p) // it has nothing that can fail
 	return ledger.Amendment{Topic: stream.Tracks, Body: p.head().Encode(), Memo: memo, Replaces: from.Version}
-}
-
-// doubt turns the mesh off if the ledger has been lost or restored, and reports whether that is news. No encoder or viewer need have
-// heard the last rollout, so only the operator can say what it is.
-func (p *plan) doubt(doubts uint32) bool {
-	if doubts <= p.Doubts {
-		return false
-	}
-	p.Rollout, p.Doubts, p.Forgotten = 0, doubts, true
-	return true
-}
-
-func (p *plan) roll(percent int) { p.Rollout, p.Forgotten = percent, false }
-
-// apply takes a member's rollout_percent. One that is new to the plan may have old settings, and changes nothing unless it is the first.
-func (p *plan) apply(member string, percent int, doubts uint32) {
-	if p.doubt(doubts) {
-		clear(p.Settings) // a change since the backup may have been overruled
-	}
-	if was, known := p.Settings[member]; known && was != percent || len(p.Settings) == 0 && !p.Forgotten {
-		p.roll(percent)
-	}
-	p.Settings[member] = percent
 }
 
 func (p *plan) named(name string) *Track {

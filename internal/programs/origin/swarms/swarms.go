@@ -4,7 +4,8 @@
 // The CDN has all that a swarm has. So one that cannot go on, as after a lost disk, is not mended: another takes its place, under a new name.
 //
 //	plan.go    what the ledger keeps
-//	swarms.go  changes to that, by encoders and the operator
+//	swarms.go  changes to that, by encoders
+//	rollout.go and by the operator
 //	tend.go    starting, stopping and replacing the swarms
 //	view.go    what the operator is told
 //	list.go    what viewers are told
@@ -13,6 +14,7 @@ package swarms
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -25,8 +27,10 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/tracks"
+	"layermesh/internal/programs/origin/decision"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/seat"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // A track that an encoder leaves out is dropped once no other has fed it for droppedAfter.
@@ -41,8 +45,9 @@ type Config struct {
 	Roster *roster.Roster
 	Log    *slog.Logger
 
-	Rollout func() int                                // by the settings, as they are now
-	Delay   func(segment time.Duration) time.Duration // likewise
+	Last     ledger.Bulletin // the last plan that this member's disk had at the start, of any broadcast
+	Settings func() settings.Current
+	Delay    func(segment time.Duration) time.Duration
 	// Start runs a track's swarm. It is new if its name has surely never been used.
 	Start func(t Track, isNew bool) Swarm
 }
@@ -53,6 +58,8 @@ type Keeper struct {
 	view  atomic.Pointer[view]
 	nudge chan struct{}
 	turns turns
+
+	witness *decision.Witness
 
 	changing chan struct{} // is full while this member waits for a change
 	drawn    sync.Map      // the names that this process has drawn, and has yet to start
@@ -68,6 +75,8 @@ type view struct {
 // New returns one that runs nothing until [Keeper.Run].
 func New(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, nudge: make(chan struct{}, 1), changing: make(chan struct{}, 1)}
+	k.witness = decision.Open(cfg.Roster.Notes, noteFile)
+	k.assume(cfg.Last)
 	k.view.Store(&view{plan: readPlan(cfg.Seat.Bulletin(stream.Tracks))})
 	return k
 }
@@ -112,45 +121,39 @@ var errCrowded = errors.New("the channel still has an earlier stream's rendition
 // hasLayers reports whether the channel itself is being fed.
 func hasLayers(st ledger.Status) bool { return st.Fed != 0 && st.Last.Due > st.Time }
 
-// Roll drafts the operator's change of the rollout.
-func (k *Keeper) Roll(percent int) ledger.Amendment {
-	p, from, st := k.draft()
-	p.roll(percent)
-	return p.amendment(from, st.Time)
-}
-
-// draft returns the plan with this member's settings applied, and what that was made from.
-func (k *Keeper) draft() (plan, ledger.Bulletin, ledger.Status) {
-	from, st := k.cfg.Seat.Bulletin(stream.Tracks), k.cfg.Seat.Status()
-	p := readPlan(from)
-	p.apply(k.cfg.Seat.Self(), k.cfg.Rollout(), st.Doubts)
-	return p, from, st
-}
-
 // change edits the plan, gives a swarm to each track that then has none, and returns the result once the group has it.
 // An encoder claims a disk that may be a copy, since it shows that to be the one in use.
 func (k *Keeper) change(claims bool, edit func(*plan, ledger.Status) error) (plan, error) {
 	k.changing <- struct{}{}
 	defer func() { <-k.changing }()
-	p, from, st := k.draft()
-	if err := edit(&p, st); err != nil {
-		return p, err
+	d := k.draft()
+	st := d.status
+	if err := edit(&d.plan, st); err != nil {
+		return d.plan, err
 	}
-	for i := range p.Tracks {
-		k.provide(&p.Tracks[i], st)
+	for i := range d.Tracks {
+		k.provide(&d.Tracks[i], st)
 	}
-	a := p.amendment(from, st.Time)
-	if bytes.Equal(a.Memo, from.Memo) && st.Serving {
-		return p, nil
+	a := d.amendment(d.from, st.Time)
+	understood, _ := json.Marshal(readPlan(d.from))       // so that it leaves alone what a later release adds
+	unused := d.from.Version == 0 && !claims && !d.edited // most channels never need a plan
+	if st.Serving && (unused || bytes.Equal(a.Memo, understood)) {
+		k.witnessed(d)
+		return d.plan, nil
 	} else if claims {
 		a.Once = ledger.Once{ID: rand.Uint64(), Until: st.Time + ledger.LongestHold}
+	} else if !st.Serving {
+		return d.plan, ledger.ErrCatchingUp
 	}
 	err := k.cfg.Seat.Amend(a)
 	select {
 	case k.nudge <- struct{}{}:
 	default:
 	}
-	return p, err
+	if err == nil {
+		k.witnessed(d)
+	}
+	return d.plan, err
 }
 
 // provide gives a track a swarm, unless it has one. A swarm cannot begin until all its members answer, so it has only those that are running.

@@ -142,7 +142,7 @@ func (k *Keeper) sweep() {
 // tend applies this member's settings. The channel's leader also looks after the swarms.
 func (k *Keeper) tend(tasks *sync.WaitGroup) {
 	v := k.view.Load()
-	if !v.current || len(v.Settings) == 0 {
+	if !v.current {
 		return
 	}
 	_, _ = k.change(false, func(p *plan, st ledger.Status) error { // it is tried again

@@ -6,12 +6,6 @@ import (
 	"layermesh/internal/video/playlist"
 )
 
-// Rollout returns the percentage of viewers that are to use the mesh.
-func (k *Keeper) Rollout() int {
-	p, _, _ := k.draft()
-	return p.Rollout
-}
-
 // Describe returns the stream as the dashboard shows it, or nil if the channel has none.
 func (k *Keeper) Describe() *dashboard.AsIs {
 	v := k.view.Load()

@@ -91,7 +91,7 @@ func (t *Tender) settle(st ledger.Status, log *slog.Logger) error {
 	if errors.Is(err, ledger.ErrInvalid) {
 		return err
 	} else if len(overruled) > 0 {
-		log.Warn("the settings do not change a server that a command has added or retired; use `layermesh group`", "servers", overruled)
+		log.Warn("these settings may be older than the last change to the servers, or a command has named them; use `layermesh group`", "servers", overruled)
 	}
 	return nil
 }
