@@ -33,7 +33,7 @@ var (
 // rule says how some packages are tested.
 type rule struct {
 	folders *regexp.Regexp
-	lane    kind
+	kind    kind
 	builds  []*build
 }
 
@@ -141,7 +141,7 @@ func (b binary) jobs(file string) (jobs []job, err error) {
 	for _, test := range strings.Fields(names) {
 		jobs = append(jobs, job{
 			name: strings.Join([]string{strings.TrimPrefix(b.folder, "internal/"), b.label, test}, " "),
-			test: test, lane: ruleFor(b.folder).lane, folder: b.folder, env: b.env,
+			test: test, kind: ruleFor(b.folder).kind, folder: b.folder, env: b.env,
 			command: []string{file, "-test.v", "-test.paniconexit0", "-test.timeout=30m", "-test.run=^" + test + "$"},
 		})
 	}

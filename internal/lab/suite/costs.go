@@ -60,7 +60,7 @@ func readCosts() (costs, error) {
 func (all costs) write(results []result) error {
 	for _, r := range results {
 		c := r.took
-		if r.lane == computation { // which goes as fast as the cores that it happens to get
+		if r.kind == computation { // which goes as fast as the cores that it happens to get
 			c = cost{c.seconds * c.cores, 1}
 		}
 		all[r.name] = c

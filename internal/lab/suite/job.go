@@ -19,7 +19,7 @@ const raceOptions = "GORACE=atexit_sleep_ms=50"
 // job is one test of one binary, or another command that must succeed.
 type job struct {
 	name, test   string
-	lane         kind
+	kind         kind
 	folder       string
 	env, command []string
 	cost         cost // as it was recorded
@@ -27,7 +27,7 @@ type job struct {
 
 // need returns how many cores to set aside for it.
 func (j job) need() float64 {
-	return max(j.cost.cores*j.lane.headroom, j.lane.least)
+	return max(j.cost.cores*j.kind.headroom, j.kind.least)
 }
 
 type result struct {
@@ -39,11 +39,11 @@ type result struct {
 	ended   time.Time
 }
 
-// execute runs a job on some cores.
-func execute(j job, cores []int) result {
+// execute runs a job.
+func execute(j job) result {
 	r, began := result{job: j}, time.Now()
 	var cpu time.Duration
-	r.output, cpu, r.err = j.run(cores)
+	r.output, cpu, r.err = j.run()
 	r.ended = time.Now()
 	seconds := r.ended.Sub(began).Seconds()
 	r.took = cost{seconds, cpu.Seconds() / seconds}
@@ -61,15 +61,14 @@ func (r result) says(verdict string) bool {
 	return strings.Contains(r.output, "--- "+verdict+": "+r.test+" (")
 }
 
-func (j job) run(cores []int) (output string, cpu time.Duration, err error) {
+func (j job) run() (output string, cpu time.Duration, err error) {
 	log, err := os.CreateTemp("", "layermesh-test-") // a pipe would be held open by any process that outlives the test
 	if err != nil {
 		return "", 0, err
 	}
 	defer os.Remove(log.Name())
 	defer log.Close()
-	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
-	cmd := exec.Command("nice", slices.Concat([]string{"-n", fmt.Sprint(j.lane.nice), "taskset", "-c", list, "env", raceOptions}, j.env, j.command)...)
+	cmd := exec.Command("nice", slices.Concat([]string{"-n", fmt.Sprint(j.kind.nice), "env", raceOptions}, j.env, j.command)...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = j.folder, log, log
 	if err := cmd.Start(); err != nil {
 		return "", 0, err

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Suite runs the tests of `make test`. It builds each test binary once, and runs each test in a process of its own,
-// the longest first, with pure computation, drivers and browsers side by side on cores of their own.
+// the longest first: pure computation, then drivers, then browsers, each with the cores that it needs.
 //
 // Run it from the root of the repository, after `make build`.
 package main
@@ -50,10 +50,6 @@ func run() (failed int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	cores, err := ownCores()
-	if err != nil {
-		return 0, err
-	}
 	dir, err := os.MkdirTemp("", "layermesh-suite-")
 	if err != nil {
 		return 0, err
@@ -64,16 +60,16 @@ func run() (failed int, err error) {
 		return 0, err
 	}
 	if *lint {
-		jobs = append(jobs, job{name: "make lint", lane: computation, command: []string{"make", "--no-print-directory", "lint"}})
+		jobs = append(jobs, job{name: "make lint", kind: computation, command: []string{"make", "--no-print-directory", "lint"}})
 	}
 	for i := range jobs {
 		jobs[i].cost = costs.of(jobs[i].name)
 	}
 	jobs = slices.Repeat(jobs, *count)
-	fmt.Printf("built in %.0f s; running %d tests on %d cores\n", time.Since(began).Seconds(), len(jobs), len(cores))
+	cores := runtime.GOMAXPROCS(0) // which keeps to a container's quota
+	fmt.Printf("built in %.0f s; running %d tests on %d cores\n", time.Since(began).Seconds(), len(jobs), cores)
 
-	usable := min(float64(runtime.GOMAXPROCS(0))/float64(len(cores)), 1) // a container's quota may be less than its cores
-	results := runAll(jobs, cores, usable, execute)
+	results := runAll(jobs, float64(cores), execute)
 	if *only == "" && *packages == everything {
 		clear(costs) // so that a record forgets the tests that have gone
 	}

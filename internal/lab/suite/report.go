@@ -57,7 +57,7 @@ func reportTimes(w io.Writer, results []result) {
 		var tests int
 		var cpu, end float64
 		for _, r := range results {
-			if r.lane == k {
+			if r.kind == k {
 				tests++
 				cpu += r.took.seconds * r.took.cores
 				end = r.ended.Sub(results[0].ended).Seconds()

@@ -13,57 +13,44 @@ import (
 	"layermesh/internal/lab/bubble"
 )
 
-// Each lane has one long job, and many short ones that come before it.
-func TestEachJobRunsOnceOnItsLanesOwnCores(t *testing.T) {
+func TestEachJobRunsOnceInItsTurnWithTheCoresThatItNeeds(t *testing.T) {
 	var jobs []job
-	for _, k := range kinds {
+	for _, k := range slices.Backward(kinds) {
 		for i := range 40 {
-			jobs = append(jobs, job{name: fmt.Sprint(k.name, i), lane: k, cost: cost{float64(1 + i), 1}})
+			jobs = append(jobs, job{name: fmt.Sprint(k.name, i), kind: k, cost: cost{float64(1 + i), 1}})
 		}
 	}
-	for _, count := range []int{1, 2, 12, 32} {
+	for _, cores := range []float64{1, 2, 12, 32} {
 		bubble.Test(t, func(t *testing.T) {
-			var cores []int
-			for i := range count {
-				cores = append(cores, 100+i)
-			}
 			var mu sync.Mutex
-			running := map[string][]int{}
-			results := runAll(jobs, cores, 1, func(j job, own []int) result {
+			var load float64
+			began := map[string]time.Time{}
+			results := runAll(jobs, cores, func(j job) result {
 				mu.Lock()
-				for other, theirs := range running {
-					if !strings.HasPrefix(other, j.lane.name) && slices.ContainsFunc(own, func(c int) bool { return slices.Contains(theirs, c) }) {
-						t.Errorf("%s shares a core with %s", j.name, other)
-					}
+				if load > 0 && load+j.need() > cores {
+					t.Errorf("%s needs %v of %v cores, and began with %v taken", j.name, j.need(), cores, load)
 				}
-				running[j.name] = own
-				if len(running) > count || slices.Min(own) < 100 || slices.Max(own) >= 100+count {
-					t.Errorf("on %d cores, %d jobs run, and %s has %v", count, len(running), j.name, own)
-				}
+				load += j.need()
+				began[j.name] = time.Now()
 				mu.Unlock()
 				time.Sleep(time.Duration(j.cost.seconds) * time.Second)
 				mu.Lock()
 				defer mu.Unlock()
-				delete(running, j.name)
+				load -= j.need()
 				return result{job: j}
 			})
-			for _, j := range jobs {
-				if !slices.ContainsFunc(results, func(r result) bool { return r.name == j.name }) {
-					t.Errorf("on %d cores, %s did not run", count, j.name)
-				}
+			if len(began) != len(jobs) || len(results) != len(jobs) {
+				t.Errorf("on %v cores, %d of %d jobs began, and %d ended", cores, len(began), len(jobs), len(results))
 			}
-			if len(results) != len(jobs) || count == 1 && results[0].cost.seconds != 40 {
-				t.Errorf("on %d cores, %d jobs ran, and %s ended first", count, len(results), results[0].name)
+			order := []string{"computation39", "computation0", "drivers39", "drivers0", "browsers39", "browsers0"}
+			if !slices.IsSortedFunc(order, func(a, b string) int { return began[a].Compare(began[b]) }) {
+				t.Errorf("on %v cores, these did not begin in order: %v", cores, order)
 			}
 		})
 	}
 }
 
 func TestOnlyATestThatSaysSoAndExitsWellHasPassed(t *testing.T) {
-	cores, err := ownCores()
-	if err != nil {
-		t.Fatal(err)
-	}
 	var results []result
 	for name, script := range map[string]string{
 		"passes":  `echo "--- PASS: TestIt (0.00s)"`,
@@ -72,7 +59,7 @@ func TestOnlyATestThatSaysSoAndExitsWellHasPassed(t *testing.T) {
 		"races":   `echo "--- PASS: TestIt (0.00s)"; exit 66`,
 		"is mute": `echo "--- PASS: TestItsNeighbour (0.00s)"`,
 	} {
-		results = append(results, execute(job{name: name, test: "TestIt", folder: t.TempDir(), command: []string{"sh", "-c", script}}, cores))
+		results = append(results, execute(job{name: name, test: "TestIt", folder: t.TempDir(), command: []string{"sh", "-c", script}}))
 	}
 	var out strings.Builder
 	failed := report(&out, results)
