@@ -3,6 +3,8 @@
 **Decided:** `internal/lab/suite` runs each test in a process of its own, in one of three lanes of cores. The tests of the origin, the relay and the swarm
 run under `testing/synctest`, on a network in memory. Nothing is retried.
 
+**Later.** The lanes have gone: see [kinds in turn](#kinds-in-turn).
+
 ## The problem
 
 `.ci/run` took 27 to 31 minutes on 32 cores, and some tests failed when the machine was busy. These are its stages at d3d9c289, each timed on a share of one 32-core machine.
@@ -70,3 +72,13 @@ All 139 passed on 6 cores that other tests were sharing. With a load of 170 on 3
 ## Paths, not methods
 
 The limit of 45 methods had been met by moving methods out. A function may now have a cyclomatic complexity of 15, by gocyclo. A limit of 12 would have listed 223 functions, 15 lists 140, and 20 would have listed 64. The worst had 75.
+
+## Kinds in turn
+
+On a host that took 30% of the cores, six browser tests failed, and two failed in the next run, at a45fed75. Lanes did not protect them. The host takes most while all of a machine's cores are busy,
+and computation kept them so. Browser tests had also grown to 0.9 cores each on average, and need several to start, where the lane gave them one.
+
+There is now one queue: computation, then drivers, then browsers, each of which is given at least three cores. That deleted the sharing and handing over of cores.
+
+To find the causes, a process at real-time priority took 30% of each core, in bursts of 20 ms on average, on all cores together. Busy loops do less harm, since a waking thread displaces them.
+[busy-1](bugs/busy-1.md) and [busy-2](bugs/busy-2.md) were the product's faults, and [busy-3](bugs/busy-3.md) the tests'.

@@ -726,3 +726,6 @@ The design decisions are in [the journal](../README.md).
 | [orders-emptied-list](orders-emptied-list.md) | A rolling upgrade from 0.4 dropped the CDN, relays and trackers. |
 | [orders-undone](orders-undone.md) | An old file undid `rollout 0`, or brought back a relay. |
 | [orders-renamed-relay](orders-renamed-relay.md) | A renamed channel kept a relay's dead address. |
+| [busy-1](busy-1.md) | A busy computer's margin cost it whole segments. |
+| [busy-2](busy-2.md) | A viewer who skipped the end of a break stayed in it. |
+| [busy-3](busy-3.md) | Two tests of early connections raced the page's own limit. |

@@ -47,7 +47,7 @@ type TimedLine struct {
 	Type     timed.Kind `json:"type"`
 	OffsetMs int64      `json:"offset_ms"` // from the segment's first picture
 	Data     []byte     `json:"data"`
-	// ElapsedMs is set only for a break whose start was missed. It is how long before the segment that was.
+	// ElapsedMs is set only for a break whose start or end was missed. It is how long before the segment that was.
 	ElapsedMs int64 `json:"elapsed_ms,omitempty"`
 }
 

@@ -75,3 +75,33 @@ func TestAViewerWhoSkipsTheStartOfABreakLikeTheLastIsToldOfIt(t *testing.T) {
 		t.Errorf("it is told at %v", told)
 	}
 }
+
+func TestAViewerWhoSkipsTheEndOfABreakIsToldOfItOnce(t *testing.T) {
+	tag := func(list string) timed.Event { return timed.Event{Kind: timed.DateRange, Data: []byte(list)} }
+	endless := tag(`ID="a",SCTE35-OUT=0xFC`)
+	for name, events := range map[string]map[int]timed.Event{
+		"a splice":               {2: spliceOut, 9: spliceIn},
+		"its end has another ID": {2: spliceOut, 9: {Kind: timed.SCTE35, Data: mediatest.Splice(2, false, 0)}},
+		"a range":                {2: endless, 9: tag(`ID="a",SCTE35-IN=0xFC,DURATION=7`)},
+		"a like one follows":     {2: spliceOut, 9: spliceIn, 14: spliceOut},
+	} {
+		for returns := 9; returns < 14; returns++ {
+			var late timed.Latecomer
+			var got, want []string
+			for n, base := range basesOf(events) {
+				if n >= 9 && n < returns {
+					continue
+				}
+				for _, e := range late.Missed(base, time.Second) {
+					got = append(got, fmt.Sprint(n, e.At, e.Data))
+				}
+			}
+			if returns > 9 {
+				want = []string{fmt.Sprint(returns, time.Duration(9-returns)*time.Second+250*time.Millisecond, events[9].Data)}
+			}
+			if !slices.Equal(got, want) {
+				t.Errorf("%s: one who returns at %d is told %q, want %q", name, returns, got, want)
+			}
+		}
+	}
+}

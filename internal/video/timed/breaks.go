@@ -1,6 +1,7 @@
 package timed
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -36,14 +37,15 @@ func Reminders(base []byte) iter.Seq2[uint32, Event] {
 // mostKnown bounds the breaks that a viewer remembers. An encoder repeats no more.
 const mostKnown = 32
 
-// Latecomer finds the breaks whose start a viewer has missed. Its zero value is ready to use.
+// Latecomer finds the starts and ends of breaks that a viewer has missed. Its zero value is ready to use.
 // The page has the same rule, in breaks.js.
 type Latecomer struct {
 	known []string // the data of the breaks that it has been told of, and has not seen end
 }
 
-// Missed takes the base of each segment that is played. It returns, once each, the starts of the breaks that began in a segment that was
-// not played, and that last beyond this one. Their times are negative, being before this segment's first picture.
+// Missed takes the base of each segment that is played. It returns, once each, what was in a segment that was not played: the ends of
+// breaks that the viewer knows of, and then the starts of those that last beyond this one. Their times are negative, being before this
+// segment's first picture.
 func (l *Latecomer) Missed(base []byte, length time.Duration) (missed []Event) {
 	var history []Event
 	for age, e := range Reminders(base) {
@@ -53,11 +55,19 @@ func (l *Latecomer) Missed(base []byte, length time.Duration) (missed []Event) {
 	history = append(history, Events(base)...)
 	slices.SortStableFunc(history, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 
+	open, ends := breaksOf(history)
 	had := slices.Clone(l.known)
+	for _, start := range had {
+		end, ended := ends[start]
+		told := slices.ContainsFunc(missed, func(e Event) bool { return bytes.Equal(e.Data, end.Data) })
+		if ended && end.At < 0 && !told {
+			missed = append(missed, end)
+		}
+	}
 	for _, e := range history {
 		l.known = slices.DeleteFunc(l.known, func(data string) bool { return data == string(e.Data) })
 	}
-	for _, b := range breaksOf(history).at(length) {
+	for _, b := range open.at(length) {
 		if b.At < 0 && !slices.Contains(had, string(b.Data)) {
 			missed = append(missed, b.Event)
 		}
@@ -76,8 +86,9 @@ type adBreak struct {
 
 type adBreaks []adBreak
 
-// breaksOf returns the breaks that some events begin and do not end.
-func breaksOf(history []Event) (open adBreaks) {
+// breaksOf returns the breaks that some events begin and do not end. For the others it returns the end, by the data of the start.
+func breaksOf(history []Event) (open adBreaks, ends map[string]Event) {
+	ends = map[string]Event{}
 	for _, e := range history {
 		splice, tag := e.splice(), Attributes(nil)
 		name := fmt.Sprint(e.Kind, splice.ID)
@@ -89,16 +100,21 @@ func breaksOf(history []Event) (open adBreaks) {
 		i := slices.IndexFunc(open, named)
 		switch {
 		case splice.Way == In && i < 0: // some sources give a break's end an ID of its own
+			for _, b := range open {
+				ends[string(b.Data)] = e
+			}
 			open = nil
 		case i >= 0 && (splice.Way == In || tag.Get("SCTE35-IN") != ""):
+			ends[string(open[i].Data)] = e
 			open = slices.DeleteFunc(open, named)
 		case splice.Way == Out:
+			delete(ends, string(e.Data))
 			open = append(slices.DeleteFunc(open, named), adBreak{e, name, splice.Duration})
 		case i >= 0:
 			open[i].length = cmp.Or(tag.Seconds("DURATION"), open[i].length)
 		}
 	}
-	return open
+	return open, ends
 }
 
 // at returns those whose time has not run out by then.

@@ -16,7 +16,8 @@ import (
 	"layermesh/internal/video/timed"
 )
 
-const hearsBreaks = `window.breaks = []; addEventListener("layermesh:timed", ({ detail }) => breaks.push(detail));`
+const hearsBreaks = `window.breaks = []; addEventListener("layermesh:timed", ({ detail }) => breaks.push(detail));
+	window.shown = []; addEventListener("layermesh:shown", ({ detail }) => shown.push(detail));`
 
 // toldByWatch returns the timed data of the first three segments that a new `layermesh watch` plays, and the first one's number.
 func toldByWatch(t *testing.T, o *origin) (told []watch.TimedLine, first int) {
@@ -38,47 +39,90 @@ func toldByWatch(t *testing.T, o *origin) (told []watch.TimedLine, first int) {
 	return told, first
 }
 
-func TestAViewerWhoJoinsDuringABreakIsToldOfItOnce(t *testing.T) {
-	t.Parallel()
-	o := startOrigin(t, small, 8, "DELAY_MS=3000")
+const (
+	breakOut = `ID="half-time",SCTE35-OUT=0xFC,PLANNED-DURATION=900`
+	breakIn  = `ID="half-time",SCTE35-IN=0xFC`
+)
+
+// playCued plays the clip. It returns a function that puts a date range 0.4 s into the next segment, and returns that one's number.
+func (o *origin) playCued() (cue func(attributes string) (seq int)) {
 	var reminder hls.Reminder
-	cues := make(chan string, 1)
+	cues, seqs, seq := make(chan string), make(chan int), 0
 	o.playClipWith(func(layers [][]byte) {
+		seq++
 		var events []timed.Event
-		if len(cues) > 0 {
-			events = []timed.Event{{Kind: timed.DateRange, At: 400 * time.Millisecond, Data: []byte(<-cues)}}
+		select {
+		case attributes := <-cues:
+			events = []timed.Event{{Kind: timed.DateRange, At: 400 * time.Millisecond, Data: []byte(attributes)}}
+			seqs <- seq
+		default:
 		}
 		layers[0] = reminder.Append(timed.Append(slices.Clone(layers[0]), events, slog.Default()), time.Second)
 	})
+	return func(attributes string) int {
+		cues <- attributes
+		return <-seqs
+	}
+}
+
+// wantLastCue checks the last event against the segment that had it: at its frame if that was shown, or else with the next that was.
+func (b tab) wantLastCue(way string, seq int) {
+	b.Helper()
+	b.until(fmt.Sprintf("breaks.at(-1)?.splice.way == %q", way))
+	next := eval[int](b, fmt.Sprintf("shown.find((s) => s.layers && s.seq >= %d).seq", seq))
+	b.insist(fmt.Sprint("breaks.at(-1).seq == ", next), `breaks.at(-1).attributes.ID == "half-time"`)
+	if next == seq {
+		b.insist(`breaks.at(-1).offset == 0.4 && !("elapsed" in breaks.at(-1).splice)`)
+	} else {
+		b.insist("breaks.at(-1).offset == 0", fmt.Sprintf("Math.abs(%d - breaks.at(-1).splice.elapsed - %d.4) < 0.01", next, seq))
+	}
+}
+
+func TestAViewerWhoJoinsDuringABreakIsToldOfItOnce(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 8, "DELAY_MS=3000")
+	cue := o.playCued()
 	join := func() tab {
 		b := overhear(t, o.link.String(), hearsBreaks)
 		b.watch(3)
 		return b
 	}
 	early := join()
-	cues <- `ID="half-time",SCTE35-OUT=0xFC,PLANNED-DURATION=900`
-	early.until("breaks.length")
+	began := cue(breakOut)
+	early.wantLastCue("out", began)
 	early.watch(2)
-	began := eval[int](early, "breaks[0].seq")
 
 	late := join()
-	late.insist("breaks.length == 1", `breaks[0].attributes.ID == "half-time" && breaks[0].offset == 0`, `breaks[0].splice.way == "out" && breaks[0].splice.duration == 900`,
-		fmt.Sprintf("Math.abs(breaks[0].seq - breaks[0].splice.elapsed - %d.4) < 0.01", began))
+	late.wantLastCue("out", began)
+	late.insist("breaks.length == 1 && breaks[0].splice.elapsed > 0 && breaks[0].splice.duration == 900")
 	told, first := toldByWatch(t, o)
 	if len(told) != 1 || told[0].ElapsedMs != int64(1000*(first-began)-400) {
 		t.Errorf("the break began in segment %d, and watch, from %d, was told %+v", began, first, told)
 	}
 
-	cues <- `ID="half-time",SCTE35-IN=0xFC`
+	ended := cue(breakIn)
 	for _, b := range []tab{early, late} {
-		b.until(`breaks.at(-1).splice.way == "in"`)
+		b.wantLastCue("in", ended)
 		b.insist("breaks.length == 2")
 	}
-	early.insist(`breaks[0].offset == 0.4 && !("elapsed" in breaks[0].splice)`)
 	early.watch(2)
 	join().insist("breaks.length == 0")
 	told, _ = toldByWatch(t, o)
 	if len(told) > 0 {
 		t.Errorf("after the break, watch was told %+v", told)
 	}
+}
+
+func TestAViewerWhoSkipsTheEndOfABreakIsToldOfItOnce(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 8)
+	cue := o.playCued()
+	b := overhear(t, o.link.String(), hearsBreaks)
+	b.watch(1)
+	b.wantLastCue("out", cue(breakOut))
+	ended := cue(breakIn)
+	b.tamper(fmt.Sprintf("(s) => (s.seq == %d ? { seq: s.seq, layers: 0 } : s)", ended))
+	b.wantLastCue("in", ended)
+	b.watch(3)
+	b.insist("breaks.length == 2 && breaks[1].splice.elapsed > 0")
 }

@@ -107,6 +107,28 @@ func (b tab) wantOnTime(o *origin) {
 	}
 }
 
+// keptOff is the ms for which a browser must have drawn nothing, within the time that it had for a segment, to be excused that segment.
+// A video that has stopped needs about half of a second to seek and to start, and cannot do so in the last quarter.
+const keptOff = 250
+
+// wantEachShown checks that a picture was shown of each segment that came, unless the browser was kept off the processor then.
+// wantOnTime checks that such a segment is reported as skipped.
+func (b tab) wantEachShown(o *origin) {
+	b.Helper()
+	stalls, dues := eval[[]struct{ From, To float64 }](b, "stalls"), o.dueTimes()
+	unshown := eval[[]int](b, `handed.slice(1, -2).filter((s) => s.Layers && !presented.some((f) => f.Seq == s.Seq)).map((s) => s.Seq)`)
+	for _, seq := range unshown {
+		var lost float64
+		for _, s := range stalls {
+			lost += max(min(s.To, dues[seq]+1000)-max(s.From, dues[seq]-500), 0)
+		}
+		if lost < keptOff {
+			b.Errorf("segment %d was never shown, though the browser lost only %.0f ms then", seq, lost)
+		}
+	}
+	b.Logf("these were never shown: %v", unshown)
+}
+
 // awaitSegments waits for so many more to fall due, and returns just after the last.
 func (b tab) awaitSegments(n int) {
 	b.Helper()

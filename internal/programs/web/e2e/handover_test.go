@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"layermesh/internal/programs/explain"
 	"layermesh/internal/programs/web"
 )
@@ -103,9 +105,35 @@ const notingChannels = `{
 	};
 }`
 
-// Known issue early-connections (tests): With 30 copies running at once, `make test SUITE='-run OpensDuringTheDownload'` once
-// ended while `joining`. A page that stalls for 3 s gives up its early connections, while the test holds back the download to
-// wait for one. Given the download, that page plays.
+// notingStart notes when the peer starts, in ms from the page's own start.
+const notingStart = `{
+	const looking = setInterval(() => window.layermeshHost && (clearInterval(looking), (window.peerBegan = performance.now())), 10);
+}`
+
+// A page gives up the pipes that it opened early once they are earlyLife ms old. One whose peer starts by half of that must use them.
+const earlyLife = 3000
+
+// wantEarlyPipes opens pages until one makes a claim true. The wait is for a page that starts in time: one that does, and fails, fails the test.
+// begin opens one, and returns a way to let its download end.
+func wantEarlyPipes(t *testing.T, script, opened, claim string, begin func(tab) (release func())) {
+	t.Helper()
+	browser, stop := newChromium()
+	t.Cleanup(stop)
+	must(0, chromedp.Do(browser))
+	eventually(t, "a page that starts in time", func() bool {
+		b := visit(t, browser)
+		defer b.close()
+		b.before(script + notingStart)
+		release := begin(b)
+		b.until(fmt.Sprintf("%s || location.host && performance.now() > %d", opened, 2*earlyLife))
+		release()
+		b.watch(1)
+		if eval[float64](b, "peerBegan") < earlyLife/2 {
+			b.until(claim)
+		}
+		return eval[bool](b, claim)
+	})
+}
 
 func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
 	t.Parallel()
@@ -117,13 +145,7 @@ func TestAConnectionThatOpensDuringTheDownloadBringsTheVideo(t *testing.T) {
 	dead := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer dead.Close()
 	o.link.Trackers, o.link.Members = append(o.link.Trackers, "http://"+dead.Addr().String()), 1
-	b := newLoneTab(t)
-	b.before(notingChannels)
-	release := b.openSlowly(o)
-	b.until("window.early?.opened")
-	release()
-	b.watch(1)
-	b.until("early.bytes > 20e3")
+	wantEarlyPipes(t, notingChannels, "window.early?.opened", "early.bytes > 20e3", func(b tab) func() { return b.openSlowly(o) })
 }
 
 // notingVisits counts the pipes that have brought a message, and notes whether the page has spoken on the first.
@@ -148,12 +170,6 @@ func TestAVisitThatBeginsBeforeThePlayersScriptIsThePlayersOwn(t *testing.T) {
 	o := startOrigin(t, small, 60)
 	o.playClip()
 	o.awaitVideo(5)
-	b := newLoneTab(t)
-	b.before(notingVisits)
 	needs, _ := web.Needs(must(os.ReadFile(filepath.Join(siteFolder, "index.html"))))
-	release := b.openWithout(o, needs[1])
-	b.until("window.visits?.heard")
-	release()
-	b.until("visits.first")
-	b.watch(1)
+	wantEarlyPipes(t, notingVisits, "window.visits?.heard", "visits.first", func(b tab) func() { return b.openWithout(o, needs[1]) })
 }

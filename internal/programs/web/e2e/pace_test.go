@@ -24,13 +24,14 @@ func script(name string) string {
 // skipped. The page can hide the picture, which takes it a frame, unless that has popped out into a window of its own. It returns the share of the
 // time for which the video runs in view, long after that spell, and the most by which it ever showed a picture late, and early.
 // It also returns for how long the video had next to nothing in hand, when it first moved, for how long it stood still after that,
-// and how early it was at the end. The first segment comes so long before it is due.
-const computer = `({ length, heldUp, first = LEAD, delay = 8, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, skips = 0, popped = false, unseen = false, frame = 1 / 30, start = standing + 0.08, seek = 0.03 }) => {
+// and how early it was at the end. The first segment comes so long before it is due. With lastMoment, every fourth comes only
+// that long before, and Lost counts the segments of which no picture was shown.
+const computer = `({ length, heldUp, first = LEAD, delay = 8, spell = 0, learning = 10, standing = 0, buffer = 0, falters = 0, every = 8, from = 0, dozes = 0, mostLead = 2, lastMoment = 0, skips = 0, popped = false, unseen = false, frame = 1 / 30, start = standing + 0.08, seek = 0.03 }) => {
 	const step = 0.01, counted = 20, end = spell + learning + counted;
 	let now = 0, at = 0, rate = 0, soughtAt = 0, movesAt = 0, next = 0, running = 0, dry = 0, handed = 0, come = 0, latest = 0, earliest = 0, cue = 0, releasedAt = 0;
 	let sought = false, hiddenFrom = Infinity, onScreen = -Infinity, wasHidden = false; // onScreen is when the video's picture is due
 	let moved = Infinity, stopped = 0;
-	const awaiting = [];
+	const awaiting = [], shown = new Set();
 	const video = {
 		requestVideoFrameCallback: (call) => awaiting.push(call), cancelVideoFrameCallback: () => (awaiting.length = 0),
 		paused: false, readyState: 4, HAVE_CURRENT_DATA: 2,
@@ -48,13 +49,18 @@ const computer = `({ length, heldUp, first = LEAD, delay = 8, spell = 0, learnin
 	const feed = () => { // as the screen does
 		while (come < handed && pace.takes(now, all[come])) pace.makeWay(now, all[come++]), (next = now);
 	};
+	const early = () => {
+		if (lastMoment && handed % 4 == 3) return lastMoment - heldUp;
+		return (handed || first == LEAD ? Math.min(pace.lead(length), mostLead) : first + step) - heldUp;
+	};
 	for (; now < end; now += step) {
-		while (all[handed].due - (handed || first == LEAD ? Math.min(pace.lead(length), mostLead) : first + step) + heldUp <= now) handed++, (next = now), feed();
+		while (all[handed].due - early() <= now) handed++, (next = now), feed();
 		const moves = rate && now >= movesAt && !video.seeking && !(now > 3 && now < spell) && (now < from || now % every >= falters) && at + standing < all[come].start;
 		const shows = moves || (sought && !video.seeking), hidden = now >= hiddenFrom;
 		sought &&= video.seeking;
 		const own = all.findLast((s, i) => i < come && s.start <= at);
 		if (shows) onScreen = own.due + at - own.start;
+		if (moves && !hidden) shown.add(own);
 		if (shows && !unseen) for (const call of awaiting.splice(0)) call(0, { mediaTime: Math.floor(at / frame) * frame });
 		if (shows || (wasHidden && !hidden)) latest = Math.max(latest, now - onScreen);
 		if (!(wasHidden = hidden)) earliest = Math.max(earliest, onScreen - now);
@@ -64,10 +70,11 @@ const computer = `({ length, heldUp, first = LEAD, delay = 8, spell = 0, learnin
 		if (now >= next && now % 1 <= 1 - dozes) (next = now + pace.steer(now, all.slice(0, come).filter((s) => now < s.due + length + LATE))), feed();
 		if (now > end - counted && pace.running && !hidden) running += step;
 	}
-	return { Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry, Moved: Math.min(moved, end), Stopped: stopped, EarlyAtLast: onScreen - now };
+	const lost = all.filter((s) => s.due > end - counted && s.due < end - length && !shown.has(s));
+	return { Lost: lost.length, Share: running / counted, Latest: latest, Earliest: earliest, Dry: dry, Moved: Math.min(moved, end), Stopped: stopped, EarlyAtLast: onScreen - now };
 }`
 
-type outcome struct{ Share, Latest, Earliest, Dry, Moved, Stopped, EarlyAtLast float64 }
+type outcome struct{ Lost, Share, Latest, Earliest, Dry, Moved, Stopped, EarlyAtLast float64 }
 
 // runComputer returns what comes of a computer with such traits, whether segments of that length come promptly or not.
 func (b tab) runComputer(length float64, traits string) map[string]outcome {
@@ -165,6 +172,18 @@ func TestABusyComputerKeepsNoEarlierThanItsSegmentsAllow(t *testing.T) {
 	for model, got := range newVisitor(t).runComputer(1, "dozes: 0.12, mostLead: 0.5") {
 		if got.Dry > 0 || got.Share < 0.99 {
 			t.Errorf("with %s, it gave %+.2f", model, got)
+		}
+	}
+}
+
+func TestABusyComputerShowsASegmentThatComesAtTheLastMoment(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	for _, traits := range []string{"", "dozes: 0.12", "dozes: 0.12, start: 0.15, seek: 0.1", "dozes: 0.2, start: 0.2, seek: 0.2"} {
+		for model, got := range b.runComputer(1, "lastMoment: 0.03, "+traits) {
+			if got.Lost > 0 || got.Latest > mostLate {
+				t.Errorf("with %s, it gave %+.2f", model, got)
+			}
 		}
 	}
 }

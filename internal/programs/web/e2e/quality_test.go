@@ -12,15 +12,18 @@ import (
 	"github.com/chromedp/chromedp/kb"
 )
 
-// awaitLayers waits until a tab plays so many, and then checks that it fetches no more than those.
+// awaitLayers waits until a tab plays so many steadily, and checks that it plays and fetches no more than those meanwhile.
 func (b tab) awaitLayers(layers int, kbps float64) {
 	b.Helper()
 	const seconds = 4
 	from := b.await(fmt.Sprint(layers, " layers"), func(v view) bool { return v.lately(2, layers, layers) && v.Stats.FromOrigin+v.Stats.FromPeers > 0 })
-	to := b.await("some more", func(v view) bool { return len(v.Layers) >= len(from.Layers)+seconds })
+	to := b.await("some more", func(v view) bool {
+		return len(v.Layers) >= len(from.Layers)+seconds && v.lately(seconds, layers, layers)
+	})
 	fetched := to.Stats.FromOrigin + to.Stats.FromPeers - from.Stats.FromOrigin - from.Stats.FromPeers
-	if most := 125 * kbps * float64(len(to.Layers)-len(from.Layers)+2); !to.lately(seconds, layers, layers) || float64(fetched) > most {
-		b.Errorf("it played %v, and fetched %d bytes for the last %d", to.Layers, fetched, seconds)
+	since := len(to.Layers) - len(from.Layers)
+	if !to.lately(since, 0, layers) || float64(fetched) > 125*kbps*float64(since+2) {
+		b.Errorf("it played %v, and fetched %d bytes for the last %d", to.Layers, fetched, since)
 	}
 }
 

@@ -208,7 +208,7 @@ func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
 	b.tamper(`(s) => (s.seq % 4 ? s : { seq: s.seq, layers: 0 })`)
 	b.awaitSegments(32)
 	b.wantOnTime(o)
-	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
+	b.wantEachShown(o)
 }
 
 // The peer waits for a base that is not whole until it is nearly due, by when the video has run dry.
@@ -225,7 +225,8 @@ func TestASegmentThatComesAtTheLastMomentIsShownAndCostsNoOther(t *testing.T) {
 	}`)
 	b.awaitSegments(20)
 	b.wantOnTime(o)
-	b.insist(`handed.slice(1, -2).every((s) => !s.Layers || presented.some((f) => f.Seq == s.Seq))`)
+	b.wantEachShown(o)
+	b.insist(`presented.some((f) => f.Seq > handed[5].Seq && f.Seq % 4 == 0)`)
 }
 
 // After a break the video waits just beyond what it holds, which is where the next segment is put.

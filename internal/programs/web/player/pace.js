@@ -214,8 +214,11 @@ export class Pace {
     // Only trying corrects these, so those from a bad spell must not rule out every try.
     if (now - this.#idleSince > 2 * last.length) [this.#keyTime, this.#seekTime, this.#startTime] = [KEY_SEEK, SEEK, START];
     const coming = segments.find((s) => s.due - now >= this.#keyTime + this.#startTime);
-    const into = coming ? 0 : now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime + this.#margin - last.due;
-    if (!coming && into > last.length - IN_HAND) return;
+    const soonest = now + Math.max(this.#keyTime, this.#seekTime) + this.#startTime - last.due;
+    const spare = last.length - IN_HAND - soonest;
+    if (!coming && spare < 0) return;
+    // The margin is there to save pictures, so it may give up only half of those that could be reached.
+    const into = coming ? 0 : soonest + Math.min(this.#margin, spare / 2);
     if ((coming ?? last).due + into + ROUNDING - now > mostEarly) {
       // Where a segment's time is enough to seek and to start in, it need only wait.
       if (coming && this.#keyTime + this.#startTime + TICK < mostEarly) return;
