@@ -6,8 +6,8 @@
 //	/objects/TAG/1/1234.sound       its first commentary
 //	/objects/TAG/5678.news          notices and bulletins, in quarter-second 5678: see [cdn.NewsAt]
 //	/hls/TAG/v1/2/1234-RUN.ts       its second rendition as a segment of HLS
-//	/hls/TAG/v1/11/1234-RUN.ts      its first commentary likewise: see [MainSound]
-//	/hls/TAG/v1/1/1234-RUN.vtt      and its first track of subtitles
+//	/hls/TAG/v1/N/1234-RUN.ts       a commentary likewise: see [TrackNumber]
+//	/hls/TAG/v1/N/1234-RUN.vtt      and a track of subtitles
 //
 // A manifest's or a layer's address follows from its number, so a viewer can ask for the next before it exists, and
 // checks what it gets. A television checks nothing, so its addresses also name the run: see [stream.Run].
@@ -28,6 +28,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"hash/crc32"
 	"path"
 	"strconv"
 	"strings"
@@ -73,18 +74,27 @@ const (
 // ForHLS reports whether it is of an object that a playlist names.
 func (k Kind) ForHLS() bool { return k == HLS || k == WebVTT }
 
-// The segments of HLS that have only sound are numbered on from the layers. The commentaries follow these two, which stand in for them.
+// The segments of HLS that have only sound are numbered on from the layers. These two stand in for the commentaries.
 const (
 	Silence = stream.MaxLayers + 1 + iota
 	MainSound
 )
+
+// The numbers of HLS's commentaries and subtitles lie between these.
+const leastTrack, mostTrack = 100, 999_999_999
+
+// TrackNumber returns the number by which HLS knows a commentary or a track of subtitles. It follows from the label alone,
+// so a playlist keeps its language at every server, in whatever order an encoder lists its tracks.
+func TrackNumber(l extras.Label) int {
+	return leastTrack + int(crc32.ChecksumIEEE([]byte(l.Language+"\x00"+l.Name))%(mostTrack-leastTrack))
+}
 
 // Object is one part of a broadcast.
 type Object struct {
 	Kind Kind
 	Seq  uint32
 	// Layer counts from 1, the base. It is 0 for a manifest or the whole video, and for the blank that stands in for a segment of HLS.
-	// A commentary or a track of subtitles has its number here, from 1.
+	// A commentary or a track of subtitles has its number here: from 1, or in HLS its [TrackNumber].
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -139,10 +149,8 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 		least, most = 1, stream.MaxLayers
 	case Sound:
 		least, most = 1, extras.MaxCommentaries
-	case HLS:
-		most = MainSound + extras.MaxCommentaries
-	case WebVTT:
-		most = extras.MaxSubtitles
+	case HLS, WebVTT:
+		most = mostTrack
 	default:
 		return Object{}, false
 	}
@@ -161,7 +169,8 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 	} else if period, _ := strconv.ParseUint(run, 10, 32); period%PassSegments == 0 {
 		o.Period = uint32(period)
 	}
-	if o.Layer < least || o.Layer > most || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
+	unused := o.Layer > MainSound && o.Layer < leastTrack
+	if unused || o.Layer < least || o.Layer > most || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
 		return Object{}, false
 	}
 	return o, true

@@ -1,13 +1,12 @@
 package feed
 
 // Which of a feed's tracks are broadcast, and what viewers are told of them.
+// Each track is judged once, when it is first listed. That holds wherever it is listed later, and in every later opening.
 
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -17,19 +16,20 @@ import (
 
 	"layermesh/internal/network/extras"
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/identity"
 	"layermesh/internal/video/media"
 )
 
 // None, as the only one of [Config.Commentaries] or [Config.Subtitles], has none carried.
 const None = "none"
 
-// madeUpName is one that ffmpeg gives a rendition that has none.
-var madeUpName = regexp.MustCompile(`^(audio|subtitle)_\d+$`)
+const tooMany = "one too many"
 
-// pick is a track that is broadcast, by its place in the feed's list.
+// pick is a track that is broadcast.
 type pick struct {
-	index int
 	extras.Label
+	number  int    // in the roster
+	ownName string // as the feed has it
 }
 
 func labelsOf(picks []pick) (labels []extras.Label) {
@@ -39,34 +39,19 @@ func labelsOf(picks []pick) (labels []extras.Label) {
 	return labels
 }
 
-// languageOf returns the shortest tag for a track's, or "" if it names none.
-func languageOf(t demux.Track) string {
-	tag, _ := language.All.Parse(t.Language)
-	base, script, region := tag.Raw()
-	if tag, _ = language.Compose(base, script, region); slices.Contains([]string{"und", "zxx", "mis"}, base.String()) {
-		return ""
-	}
-	return tag.String()
-}
-
-// isNamed reports whether the operator means the i'th track by a number from 1, a language or a name.
-func isNamed(i int, t demux.Track, wish string) bool {
-	return wish != "" && slices.ContainsFunc([]string{strconv.Itoa(i + 1), t.Language, languageOf(t), t.Name}, func(s string) bool { return strings.EqualFold(s, wish) })
-}
-
 // describe returns a track as the log gives it.
-func describe(i int, t demux.Track) string {
-	return strings.Join(strings.Fields(fmt.Sprint(i+1, " ", strings.TrimPrefix(t.Language, "und"), " ", t.Name)), " ")
+func describe(i int, language, name string) string {
+	return strings.Join(strings.Fields(fmt.Sprint(i+1, " ", strings.TrimPrefix(language, "und"), " ", name)), " ")
 }
 
 // label returns what viewers are told of a track that follows some others: the operator's name for it, or the feed's, or that of its language.
 func label(t demux.Track, name, otherwise string, before []pick) extras.Label {
 	const number = len(" 10")
-	l, own := extras.Label{Language: cmp.Or(languageOf(t), "und")}, display.Self.Name(language.Make(languageOf(t)))
+	l, own := extras.Label{Language: cmp.Or(t.Tag(), "und")}, display.Self.Name(language.Make(t.Tag()))
 	if first, n := utf8.DecodeRuneInString(own); first < unicode.MaxLatin1 || unicode.In(first, unicode.Latin, unicode.Cyrillic) {
 		own = string(unicode.ToUpper(first)) + own[n:]
 	}
-	for _, name := range []string{name, madeUpName.ReplaceAllString(t.Name, ""), own, languageOf(t), otherwise} {
+	for _, name := range []string{name, t.OwnName(), own, t.Tag(), otherwise} {
 		words := strings.FieldsFunc(strings.ToValidUTF8(name, ""), func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) })
 		l.Name = cmp.Or(l.Name, media.CutText(strings.Join(words, " "), media.MostNameLen-number))
 	}
@@ -76,27 +61,67 @@ func label(t demux.Track, name, otherwise string, before []pick) extras.Label {
 	return l
 }
 
-// picker chooses from a list of one kind of track.
+// picker chooses from the listings of one kind of track.
 type picker struct {
-	tracks  []demux.Track
 	most    int
-	picked  []pick
-	leftOut []string // each with the reason
+	roster  identity.Roster
+	chosen  []pick         // in any opening
+	refused map[int]string // by their numbers, with the reasons
+	granted map[int]bool   // the operator's wishes
+
+	picked  []pick // those that this opening has had. Each keeps its place, which is that of its decoder.
+	tracks  []demux.Track
+	numbers []int // of those
 }
 
-// take adds the tracks that the operator wishes for or, with no wishes, each against which a rule gives no reason. It returns the wishes that match none.
+// list takes the feed's latest listing.
+func (p *picker) list(tracks []demux.Track) {
+	if p.refused == nil {
+		p.refused, p.granted = map[int]string{-1: tooMany}, map[int]bool{}
+	}
+	p.tracks, p.numbers = tracks, p.roster.Number(demux.Identities(tracks))
+	for _, k := range p.chosen {
+		if i := p.index(k); i >= 0 && !p.has(i) && len(p.picked) < p.most {
+			p.picked = append(p.picked, k)
+		}
+	}
+}
+
+// index returns where a track is listed now, or -1.
+func (p *picker) index(k pick) int { return slices.Index(p.numbers, k.number) }
+
+func (p *picker) has(i int) bool {
+	return slices.ContainsFunc(p.picked, func(k pick) bool { return k.number == p.numbers[i] })
+}
+
+// isNew reports whether the i'th track has yet to be judged.
+func (p *picker) isNew(i int) bool {
+	return p.refused[p.numbers[i]] == "" && !slices.ContainsFunc(p.chosen, func(k pick) bool { return k.number == p.numbers[i] })
+}
+
+func (p *picker) add(i int, name, otherwise string) {
+	k := pick{label(p.tracks[i], name, otherwise, p.chosen), p.numbers[i], p.tracks[i].OwnName()}
+	p.chosen, p.picked = append(p.chosen, k), append(p.picked, k)
+}
+
+// take judges the new tracks. It adds those that the operator wishes for or, with no wishes, each against which a rule gives no reason.
+// It returns the wishes that have matched none.
 func (p *picker) take(wishes []string, against func(demux.Track) string) (missing []string) {
-	for _, wish := range wishes {
-		if which, name, _ := strings.Cut(wish, "="); wish != None && !p.takeNamed(which, name) {
+	for n, wish := range wishes {
+		which, name, _ := strings.Cut(wish, "=")
+		p.granted[n] = p.granted[n] || wish == None || p.takeNamed(which, name)
+		if !p.granted[n] {
 			missing = append(missing, which)
 		}
 	}
 	for i, t := range p.tracks {
-		why := cmp.Or(t.Fault, map[bool]string{true: "not asked for"}[len(wishes) > 0], against(t), map[bool]string{true: "one too many"}[len(p.picked) == p.most])
-		if !p.has(i) && why == "" {
-			p.add(i, "")
-		} else if !p.has(i) {
-			p.leftOut = append(p.leftOut, fmt.Sprintf("%s (%s)", describe(i, t), why))
+		why := cmp.Or(t.Fault, map[bool]string{true: "not asked for"}[len(wishes) > 0], against(t))
+		switch {
+		case !p.isNew(i):
+		case why != "":
+			p.refused[p.numbers[i]] = why
+		case len(p.picked) < p.most:
+			p.add(i, "", fmt.Sprint("Track ", i+1))
 		}
 	}
 	return missing
@@ -104,99 +129,157 @@ func (p *picker) take(wishes []string, against func(demux.Track) string) (missin
 
 func (p *picker) takeNamed(which, name string) (found bool) {
 	for i, t := range p.tracks {
-		if isNamed(i, t, which) && !p.has(i) && t.Fault == "" && len(p.picked) < p.most {
-			p.add(i, name)
+		if t.IsMeantBy(which, i) && p.isNew(i) && t.Fault == "" && len(p.picked) < p.most {
+			p.add(i, name, fmt.Sprint("Track ", i+1))
 			return true
 		}
 	}
 	return false
 }
 
-func (p *picker) has(i int) bool {
-	return slices.ContainsFunc(p.picked, func(k pick) bool { return k.index == i })
-}
-
-func (p *picker) add(i int, name string) {
-	p.picked = append(p.picked, pick{i, label(p.tracks[i], name, fmt.Sprint("Track ", i+1), p.picked)})
-}
-
 // unlikely returns why a sound track is not taken for a commentary unasked. It may be a crowd with no voice, another mix, or the studio's talkback.
 func (p *picker) unlikely(t demux.Track) string {
 	switch {
-	case languageOf(t) == "":
+	case t.Tag() == "":
 		return "it names no language"
 	case t.Special:
 		return "it is marked as not for everyone"
-	case slices.ContainsFunc(p.picked, func(k pick) bool {
-		return k.Language == languageOf(t) && madeUpName.ReplaceAllString(p.tracks[k.index].Name, "") == madeUpName.ReplaceAllString(t.Name, "")
-	}):
+	case slices.ContainsFunc(p.chosen, func(k pick) bool { return k.Language == t.Tag() && k.ownName == t.OwnName() }):
 		return "another has its language"
 	}
 	return ""
 }
 
-// names returns some of those that are picked, for the log.
+// names returns some of those that are picked and listed, for the log.
 func (p *picker) names(from int) string {
 	var all []string
-	for _, k := range p.picked[from:] {
-		all = append(all, describe(k.index, demux.Track{Language: k.Language, Name: k.Name}))
+	for _, k := range p.picked[min(from, len(p.picked)):] {
+		if i := p.index(k); i >= 0 {
+			all = append(all, describe(i, k.Language, k.Name))
+		}
 	}
 	return strings.Join(all, ", ")
 }
 
-// mainTrack returns the sound track that the operator has named or, failing that, the default, and whether it is the first.
-func (r *run) mainTrack(tracks []demux.Track) (chosen int, named bool) {
-	wish, _, _ := strings.Cut(r.SoundTrack, "=")
-	best := -1
-	for i, t := range tracks {
-		if rank := map[bool]int{true: 4}[isNamed(i, t, wish)] + map[bool]int{false: 2}[t.Empty] + map[bool]int{true: 1}[t.Default]; rank > best {
-			chosen, best = i, rank
+// leftOut returns the rest, each with the reason.
+func (p *picker) leftOut() string {
+	var all []string
+	for i, t := range p.tracks {
+		if !p.has(i) {
+			all = append(all, fmt.Sprintf("%s (%s)", describe(i, t.Language, t.Name), cmp.Or(p.refused[p.numbers[i]], tooMany)))
 		}
 	}
-	return chosen, best >= 4
+	return strings.Join(all, ", ")
 }
 
-// choose returns the main sound track, and picks the commentaries. It logs any change in those.
-func (r *run) choose(tracks []demux.Track) int {
-	if len(tracks) == 0 || r.source.Mute {
+// takeMain chooses the main sound, if there is one to be had: that which the operator has named or, with no wish, the default.
+func (p *picker) takeMain(wish string) {
+	which, name, _ := strings.Cut(wish, "=")
+	if i := demux.Usual(p.tracks, which); i >= 0 && p.numbers[i] >= 0 {
+		p.roster.Main, p.roster.Insists = p.numbers[i], p.tracks[i].IsMeantBy(which, -1)
+		p.add(i, name, "Main")
+	}
+}
+
+// main returns where the main sound is listed now, or -1.
+func (p *picker) main() int {
+	if len(p.picked) == 0 {
 		return -1
-	} else if slices.Equal(tracks, r.sounds.tracks) { // a transport stream lists them ten times a second
-		return r.sounds.picked[0].index
 	}
-	chosen, named := r.mainTrack(tracks)
-	wish, name, _ := strings.Cut(r.SoundTrack, "=")
-	p := picker{tracks: tracks, most: 1 + extras.MaxCommentaries, picked: []pick{{chosen, label(tracks[chosen], name, "Main", nil)}}}
-	missing := p.take(r.Commentaries, p.unlikely)
-	r.sounds = p
-	r.labels.Store(new(labelsOf(p.picked)))
-	// Once on air, any sound is better than none.
-	if said, isMissing := fmt.Sprint(p.picked, p.leftOut), wish != "" && !named; isMissing && !r.hasBeenUp.Load() {
-		var names []string
-		for i, t := range tracks {
-			names = append(names, describe(i, t))
-		}
-		r.stop(fmt.Errorf("it has no sound track %q; give --sound-track one of %q", wish, names))
-	} else if was := r.listed.Swap(&said); was == nil || *was != said {
-		if r.gained.Store(true); len(tracks) > 1 || isMissing {
-			r.log.Info("the feed's sound tracks; --sound-track and --commentaries choose others, and a commentary needs a relay or a CDN",
-				"taken", describe(chosen, tracks[chosen]), "commentaries", p.names(1), "left_out", strings.Join(p.leftOut, ", "))
-		}
-		r.warnOf("--commentaries", missing)
-	}
-	return chosen
+	return p.index(p.picked[0])
 }
 
-// pickSubtitles returns those to carry, and logs any change in them.
-func (r *run) pickSubtitles(tracks []demux.Track) []pick {
-	p := picker{tracks: tracks, most: extras.MaxSubtitles}
+// reopen lets go of the places of the last opening's tracks, but for the main sound's.
+func (f *feed) reopen() {
+	f.choosing.Lock()
+	defer f.choosing.Unlock()
+	f.sounds.most, f.texts.most = 1+extras.MaxCommentaries, extras.MaxSubtitles
+	f.sounds.picked, f.sounds.tracks, f.texts.picked = slices.Clone(f.sounds.picked[:min(len(f.sounds.picked), 1)]), nil, nil
+}
+
+// choose returns the index of the main sound track, or -1, and picks the commentaries. It logs any change in those.
+func (r *run) choose(tracks []demux.Track) int {
+	r.choosing.Lock()
+	defer r.choosing.Unlock()
+	p := &r.sounds
+	if r.source.Mute || r.ctx.Err() != nil {
+		return -1
+	} else if len(tracks) > 0 && slices.Equal(tracks, p.tracks) { // a transport stream lists them ten times a second
+		return p.main()
+	}
+	if p.list(tracks); len(tracks) == 0 {
+		return -1
+	}
+	if len(p.picked) == 0 {
+		p.takeMain(r.SoundTrack)
+	}
+	var missing []string
+	if len(p.picked) > 0 {
+		missing = p.take(r.Commentaries, p.unlikely)
+	} else if !r.hasBeenUp.Load() {
+		r.stop(errNoSuchSound(r.SoundTrack, tracks))
+		return -1
+	}
+	r.labels.Store(new(labelsOf(p.picked)))
+	r.logSounds(missing)
+	return p.main()
+}
+
+func errNoSuchSound(wish string, tracks []demux.Track) error {
+	var names []string
+	for i, t := range tracks {
+		names = append(names, describe(i, t.Language, t.Name))
+	}
+	which, _, _ := strings.Cut(wish, "=")
+	return fmt.Errorf("it has no sound track %q; give --sound-track one of %q", which, names)
+}
+
+// logSounds is for a caller that holds the lock.
+func (r *run) logSounds(missing []string) {
+	p := &r.sounds
+	said := fmt.Sprint(p.names(0), p.leftOut())
+	if was := r.listed.Swap(&said); was != nil && *was == said {
+		return
+	}
+	r.gained.Store(true)
+	if i := p.main(); i < 0 {
+		r.log.Warn("the feed does not list its main sound track, so the broadcast is silent until it does; to choose another, restart the encoder",
+			"commentaries", p.names(1), "left_out", p.leftOut())
+	} else if len(p.tracks) > 1 {
+		r.log.Info("the feed's sound tracks; --sound-track and --commentaries choose others, and a commentary needs a relay or a CDN",
+			"taken", describe(i, p.tracks[i].Language, p.tracks[i].Name), "commentaries", p.names(1), "left_out", p.leftOut())
+	}
+	r.warnOf("--commentaries", missing)
+}
+
+// commentaries returns where each is listed now, or -1.
+func (r *run) commentaries() (indexes []int) {
+	r.choosing.Lock()
+	defer r.choosing.Unlock()
+	for _, k := range r.sounds.picked[min(len(r.sounds.picked), 1):] {
+		indexes = append(indexes, r.sounds.index(k))
+	}
+	return indexes
+}
+
+// pickSubtitles returns the labels of those to carry, and where each is listed. It logs any change in them.
+func (r *run) pickSubtitles(tracks []demux.Track) (labels []extras.Label, indexes []int) {
+	r.choosing.Lock()
+	defer r.choosing.Unlock()
+	p := &r.texts
+	p.picked = nil
+	p.list(tracks)
 	missing := p.take(r.Subtitles, func(demux.Track) string { return "" })
-	if said := fmt.Sprint(p.picked, p.leftOut, missing); *cmp.Or(r.subtitled.Swap(&said), new("")) != said {
+	if said := p.names(0) + p.leftOut() + strings.Join(missing, ","); *cmp.Or(r.subtitled.Swap(&said), new("")) != said {
 		if len(tracks) > 0 {
-			r.log.Info("the feed's subtitles; --subtitles chooses others", "carried", p.names(0), "left_out", strings.Join(p.leftOut, ", "))
+			r.log.Info("the feed's subtitles; --subtitles chooses others", "carried", p.names(0), "left_out", p.leftOut())
 		}
 		r.warnOf("--subtitles", missing)
 	}
-	return p.picked
+	for _, k := range p.picked {
+		indexes = append(indexes, p.index(k))
+	}
+	return labelsOf(p.picked), indexes
 }
 
 func (r *run) warnOf(flag string, missing []string) {

@@ -29,6 +29,8 @@ const (
 	mostPieces, mostPackets = 512, 1 << 14
 	// mostBehind is how long the pictures of a feed that cannot wait may do so.
 	mostBehind = 5 * time.Second
+	// noSound stands for the stream of a main sound that is not among those listed.
+	noSound = "none"
 	// undeclared is H.273's number for colours with no known matrix. Only RGB and BT.709 come before it.
 	undeclared = 2
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
@@ -54,8 +56,7 @@ type run struct {
 	ctx, call    context.Context // to end the call alone lets the decoders finish what they have
 	stop, hangUp context.CancelCauseFunc
 	tracks       [2 + extras.MaxCommentaries]track // by their kinds
-	sounds       picker                            // only for whoever lists them
-	labels       atomic.Pointer[[]extras.Label]    // of those
+	labels       atomic.Pointer[[]extras.Label]    // of its sound
 	words        atomic.Pointer[subtitles]
 	awaitedWords bool
 	opened       time.Time
@@ -142,13 +143,17 @@ func (r *run) decode(p *pacer) error {
 		stream, colours := r.list()
 		pictures := r.pictureOptions("V:0", r.storedFieldHeight())
 		sound := r.Opening
-		if i := r.choose(r.Tracks); i >= 0 {
-			sound, stream = r.Sounds[i], "a:0"
+		if len(r.Tracks) > 0 {
+			i := r.choose(r.Tracks)
+			sound, stream = r.Sounds[max(i, 0)], map[bool]string{true: "a:0", false: noSound}[i >= 0]
 		}
 		listing.Wait()
 		r.decodeCommentaries(start)
 		r.tracks[demux.Sound].decoded <- block{expected: true}
 		start(demux.Sound, func() error {
+			if stream == noSound {
+				return nil
+			}
 			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
 		})
 		start(demux.Picture, func() error {
@@ -414,6 +419,10 @@ func (r *run) list() (stream string, colours []string) {
 			}
 		}
 	})
+	if len(sound) == 0 {
+		return "", colours
+	}
+	stream = noSound
 	if i := r.choose(sound); i >= 0 {
 		stream = fmt.Sprint("a:", i)
 	}

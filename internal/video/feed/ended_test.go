@@ -7,8 +7,8 @@ import (
 )
 
 func TestACommentaryThatIsOpenedAfterItsDecoderHasEndedIsNotExpected(t *testing.T) {
-	r := &run{ctx: t.Context()}
-	r.Finite, r.sounds.picked = true, []pick{{index: 0}, {index: 1}}
+	r := &run{ctx: t.Context(), feed: new(feed)}
+	r.Finite, r.sounds.picked, r.sounds.numbers = true, []pick{{number: 0}, {number: 1}}, []int{0, 1}
 	commentary := &r.tracks[demux.Sound+1]
 	commentary.decoded = make(chan block, 1)
 	commentary.end()

@@ -36,8 +36,8 @@ type subtitles struct {
 
 // comment implements [demux.Sink.Comment]. A commentary that shares its reader with the pictures loses what its decoder has no room for.
 func (r *run) comment(index int, apart bool) func(*demux.Coding, []byte) {
-	n := slices.IndexFunc(r.sounds.picked, func(p pick) bool { return p.index == index })
-	if n <= 0 {
+	n := 1 + slices.Index(r.commentaries(), index)
+	if n == 0 {
 		return nil
 	}
 	kind := demux.Sound + demux.Kind(n)
@@ -71,8 +71,11 @@ func (t *track) end() {
 
 // decodeCommentaries starts a decoder for each in an input that ffmpeg opens.
 func (r *run) decodeCommentaries(start func(demux.Kind, func() error)) {
-	for n := 1; n < len(r.sounds.picked); n++ {
-		kind, index := demux.Sound+demux.Kind(n), r.sounds.picked[n].index
+	for n, index := range r.commentaries() {
+		if index < 0 {
+			continue
+		}
+		kind := demux.Sound + demux.Kind(n+1)
 		from, stream := r.Opening, fmt.Sprint("a:", index)
 		if len(r.Sounds) > 0 {
 			from, stream = r.Sounds[index], "a:0"
@@ -89,11 +92,11 @@ func (r *run) decodeCommentaries(start func(demux.Kind, func() error)) {
 
 // subtitle implements [demux.Sink.Subtitle].
 func (r *run) subtitle(tracks []demux.Track) []*subtitle.Queue {
-	picked, queues := r.pickSubtitles(tracks), make([]*subtitle.Queue, len(tracks))
-	s := subtitles{labels: labelsOf(picked)}
-	for _, p := range picked {
-		queues[p.index] = subtitle.NewQueue()
-		s.queues = append(s.queues, queues[p.index])
+	labels, indexes := r.pickSubtitles(tracks)
+	s, queues := subtitles{labels: labels}, make([]*subtitle.Queue, len(tracks))
+	for _, i := range indexes {
+		queues[i] = subtitle.NewQueue()
+		s.queues = append(s.queues, queues[i])
 	}
 	r.words.Store(&s)
 	return queues

@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/extras"
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/identity"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
@@ -156,15 +157,23 @@ func TestAStreamWhoseOtherTracksCannotBeCarriedSaysSo(t *testing.T) {
 	}
 }
 
+func listed(all ...identity.Track) (tracks []demux.Track) {
+	for _, t := range all {
+		tracks = append(tracks, demux.Track{Track: t})
+	}
+	return tracks
+}
+
 func TestOnlyTracksThatSeemMeantForViewersAreTakenUnasked(t *testing.T) {
-	p := picker{most: 1 + extras.MaxCommentaries, tracks: []demux.Track{
+	p := picker{most: 1 + extras.MaxCommentaries}
+	p.list(listed([]identity.Track{
 		{Language: "eng"}, {Language: "en"}, {Language: "und"}, {Language: "deu", Special: true}, {Language: "ger"}, {Language: "\xff\x00"},
 		{Language: "pt-BR", Name: strings.Repeat("ã", 99)}, {Language: "fra", Name: "Deutsch"}, {Language: "qaa"}, {Language: "nld"},
-	}}
-	p.add(0, "")
+	}...))
+	p.takeMain("")
 	p.take(nil, p.unlikely)
-	if got, want := p.names(0), "1 en English, 5 de Deutsch, 7 pt-BR "+strings.Repeat("ã", 28)+", 8 fr Deutsch 2, 9 qaa qaa"; got != want || len(p.leftOut) != 5 {
-		t.Errorf("it took %s, and left out %q", got, p.leftOut)
+	if got, want := p.names(0), "1 en English, 5 de Deutsch, 7 pt-BR "+strings.Repeat("ã", 28)+", 8 fr Deutsch 2, 9 qaa qaa"; got != want || strings.Count(p.leftOut(), "(") != 5 {
+		t.Errorf("it took %s, and left out %q", got, p.leftOut())
 	}
 }
 
@@ -172,9 +181,10 @@ func FuzzLabelsAreOnesThatTheOriginTakes(f *testing.F) {
 	f.Add("zh-Hant-TW-u-co-pinyin", "\x00<b>\u2028")
 	f.Add("x-private", " ")
 	f.Fuzz(func(t *testing.T, language, name string) {
-		p := picker{tracks: slices.Repeat([]demux.Track{{Language: language, Name: name}}, 2)}
+		var p picker
+		p.list(slices.Repeat(listed(identity.Track{Language: language, Name: name}), 2))
 		for i := range p.tracks {
-			if p.add(i, ""); media.CheckLabel(p.picked[i].Label, labelsOf(p.picked[:i])) != nil {
+			if p.add(i, "", "Main"); media.CheckLabel(p.picked[i].Label, labelsOf(p.picked[:i])) != nil {
 				t.Errorf("it made %q", labelsOf(p.picked))
 			}
 		}

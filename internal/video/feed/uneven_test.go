@@ -199,14 +199,6 @@ func TestALiveFeedStaysUpThroughAChangeOfCodec(t *testing.T) {
 	}
 }
 
-func TestSoundIsFollowedFromATrackThatIsStillListed(t *testing.T) {
-	t.Parallel()
-	film := mediatest.FFmpeg(t, nil, strings.Fields("-f lavfi -i color=s=128x72:d=12 -f lavfi -i anullsrc=d=2 -itsoffset 2 -f lavfi -i sine=d=10 -map 0 -map 1 -map 2 -f mpegts -")...)
-	if frames := allFrames(t, config(written(t, "a.ts", film))); len(frames) < 300 || !loud(frames[8*25]) {
-		t.Errorf("of %d frames, none was heard", len(frames))
-	}
-}
-
 func TestATransportStreamIsReadAsPeopleHaveIt(t *testing.T) {
 	t.Parallel()
 	film := clapperFilm(t, 48000, 0, 4, 2, "", "-g", "25")

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,13 +10,16 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/network/extras"
+	"layermesh/internal/network/objects"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 )
 
+var label = extras.Label{Language: "cy", Name: `"Cymraeg", S4C`}
+var number = fmt.Sprint(objects.TrackNumber(label))
+
 // withChoices returns eight groups of two segments, with a commentary of silence that the feed lacks in the ninth, and subtitles.
 func withChoices(t *testing.T) []stream.Segment {
-	label := extras.Label{Language: "cy", Name: `"Cymraeg", S4C`}
 	all, feed := inGroups(mediatest.Groups(t, 0, 16, 108, 180), strings.Repeat("v", 16))
 	for i, g := range feed {
 		layers, track := slices.Clone(g.Layers), mediatest.Hush(t, g.Layers[0])
@@ -37,8 +41,8 @@ func TestCommentariesAndSubtitlesAreListedWithTheVariantsParts(t *testing.T) {
 	master := s.ask("live.m3u8").Body.String()
 	for _, want := range []string{
 		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="English",LANGUAGE="en",AUTOSELECT=YES,DEFAULT=YES` + "\n",
-		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="”Cymraeg”, S4C",LANGUAGE="cy",AUTOSELECT=YES,URI="sound-1.m3u8"`,
-		`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="”Cymraeg”, S4C",LANGUAGE="cy",AUTOSELECT=YES,URI="text-1.m3u8"`,
+		`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="sound",NAME="”Cymraeg”, S4C",LANGUAGE="cy",AUTOSELECT=YES,URI="sound-` + number + `.m3u8"`,
+		`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="text",NAME="”Cymraeg”, S4C",LANGUAGE="cy",AUTOSELECT=YES,URI="text-` + number + `.m3u8"`,
 		`AUDIO="sound",SUBTITLES="text"` + "\n1.m3u8",
 	} {
 		if !strings.Contains(master, want) {
@@ -46,7 +50,8 @@ func TestCommentariesAndSubtitlesAreListedWithTheVariantsParts(t *testing.T) {
 		}
 	}
 	pictures := s.ask("1.m3u8").Body.String()
-	if got := s.ask("sound-1.m3u8").Body.String(); got != strings.ReplaceAll(pictures, "v1/1/", "v1/11/") || s.ask("text-1.m3u8").Body.String() != strings.ReplaceAll(pictures, ".ts", ".vtt") {
+	sounds := strings.ReplaceAll(pictures, "v1/1/", "v1/"+number+"/")
+	if got := s.ask("sound-1.m3u8").Body.String(); got != sounds || s.ask("text-1.m3u8").Body.String() != strings.ReplaceAll(sounds, ".ts", ".vtt") {
 		t.Errorf("the playlist is\n%s\nbeside\n%s", got, pictures)
 	}
 	if main, other := mediatest.Times(t, s.joined(t, "1.m3u8"), "a"), mediatest.Times(t, s.joined(t, "sound-1.m3u8"), "a"); !slices.Equal(main, other) {
@@ -66,7 +71,7 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 	whole := newSite(all, nil)
 	all[7].Annex = nil
 	s := newSite(all, map[uint32]int{all[10].Seq: 0})
-	for list, want := range map[string]string{"sound-1.m3u8": "11 10 11 9 11 11", "text-1.m3u8": "1 1 1 0 1 1"} {
+	for list, want := range map[string]string{"sound-1.m3u8": "N 10 N 9 N N", "text-1.m3u8": "N N N 0 N N"} {
 		var got []string
 		for _, name := range s.list(list) {
 			resp, body := s.get(name)
@@ -76,9 +81,28 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 			}
 			got = append(got, strings.Split(at, "/")[1])
 		}
-		if strings.Join(got, " ") != want {
+		if strings.Join(got, " ") != strings.ReplaceAll(want, "N", number) {
 			t.Errorf("%s leads to %v", list, got)
 		}
 	}
 	mediatest.FFmpeg(t, s.joined(t, "sound-1.m3u8"), "-xerror", "-i", "-", "-f", "null", "-")
+}
+
+// A television reads the master playlist once. Another encoder then lists another language in the first place.
+func TestAPlaylistKeepsItsLanguage(t *testing.T) {
+	t.Parallel()
+	all, spanish := withChoices(t), extras.Label{Language: "es", Name: "Español"}
+	before := newSite(all, nil)
+	for i := 12; i < len(all); i++ {
+		h := all[i].Heading
+		h.Extras = extras.Extras{Sounds: append(extras.Sounds(h)[:1], extras.Describe(spanish, nil), extras.Sounds(h)[1])}.Encode()
+		annex := [][]byte{nil, all[i].Annex[0]}
+		all[i] = must(h.Sign(signer, "final", media.Layers(all[i], len(all[i].Sizes))))
+		all[i].Annex = annex
+	}
+	_, name, _ := strings.Cut(before.ask("live.m3u8").Body.String(), `URI="`)
+	name, _, _ = strings.Cut(name, `"`)
+	if !bytes.Equal(newSite(all, nil).joined(t, name), before.joined(t, name)) {
+		t.Errorf("%s has other sound", name)
+	}
 }

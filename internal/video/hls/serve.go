@@ -30,7 +30,7 @@ const (
 )
 
 // variantName is that of any playlist but the master, and variantAddress finds the ends of those in the master.
-var variantName, variantAddress = regexp.MustCompile(`^(sound-|text-)?[1-8]\.m3u8$`), regexp.MustCompile(`\.m3u8"?\n`)
+var variantName, variantAddress = regexp.MustCompile(`^([1-8]|(sound|text)-\d{1,9})\.m3u8$`), regexp.MustCompile(`\.m3u8"?\n`)
 
 var segmentTypes = map[objects.Kind]string{objects.HLS: "video/mp2t", objects.WebVTT: "text/vtt; charset=utf-8"}
 

@@ -73,11 +73,27 @@ type demuxer struct {
 	cues     timed.Queue
 	sets     [][]byte // the latest parameter sets
 	segments demux.Segments
+	choose   func([]demux.Track) int
 	listed   bool     // a table of tracks has come
 	others   []string // the latest sound tracks that are not AAC
 	video    videoTrack
 	sound    adtsTrack
 }
+
+// newDemuxer returns one that keeps to the sound track which is first chosen. If that is not AAC, it takes any copy that is.
+func newDemuxer(choose func([]demux.Track) int) *demuxer {
+	return &demuxer{choose: demux.Hold(func(tracks []demux.Track) int {
+		i := choose(tracks)
+		if i < 0 || isAAC(tracks[i]) {
+			return i
+		}
+		return slices.IndexFunc(tracks, func(t demux.Track) bool {
+			return isAAC(t) && t.Tag() == tracks[i].Tag() && t.Special == tracks[i].Special
+		})
+	})}
+}
+
+func isAAC(t demux.Track) bool { return t.Type == byte(astits.StreamTypeAACAudio) }
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	switch p.length, p.burst, p.live = ticks(s.Length), ticks(s.Burst), s.Live; {
@@ -97,7 +113,7 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	return p, err
 }
 
-// readTransport takes the pictures if they are H.264, and the first track of AAC.
+// readTransport takes the pictures if they are H.264, and the sound if it is AAC.
 func (d *demuxer) readTransport(p *piece, s playlist.Segment) error {
 	d.video.begin(s.Break)
 	d.sound.begin(s.Break)
@@ -106,7 +122,10 @@ func (d *demuxer) readTransport(p *piece, s playlist.Segment) error {
 		for _, t := range tracks {
 			d.others = withName(d.others, t.Type)
 		}
-		return slices.IndexFunc(tracks, func(t demux.Track) bool { return t.Type == byte(astits.StreamTypeAACAudio) })
+		if i := d.choose(tracks); i >= 0 && isAAC(tracks[i]) {
+			return i
+		}
+		return -1
 	}, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
 		if kind == demux.Sound {
 			d.sound.put(p, coding, packets)

@@ -15,10 +15,10 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
@@ -65,6 +65,7 @@ type Ladder struct {
 	Kbps    []int // each layer's own rate
 
 	hurry      bool
+	wish       string // see [Config.Sound]
 	remote     bool
 	log        *slog.Logger
 	stop       context.CancelFunc
@@ -79,7 +80,7 @@ type Ladder struct {
 // Open reads the first segments of a ladder. If they do not fit, it says why, and what to do. Otherwise the ladder must be closed.
 func Open(ctx context.Context, c Config, log *slog.Logger) (*Ladder, error) {
 	ctx, stop := context.WithCancel(ctx)
-	l := &Ladder{Segment: c.Segment, hurry: c.Hurry, log: log, stop: stop}
+	l := &Ladder{Segment: c.Segment, hurry: c.Hurry, wish: c.Sound, log: log, stop: stop}
 	if err := l.open(ctx, c); err != nil {
 		stop()
 		return nil, fmt.Errorf("cannot pass the input through: %w", err)
@@ -193,7 +194,7 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
-		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n))
+		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n), l.soundWith(offered[n-1]))
 		r.number, r.variant = n, offered[n-1]
 		l.renditions = append(l.renditions, r)
 		base := l.renditions[0]
@@ -260,8 +261,7 @@ func wanted(groups [][]playlist.Rendition, choice string) (tracks []playlist.Ren
 			if name := fmt.Sprintf("%d (%s)", i+1, strings.TrimSpace(r.Language+" "+r.Name)); !slices.Contains(names, name) {
 				names = append(names, name)
 			}
-			named := choice == strconv.Itoa(i+1) || strings.EqualFold(choice, r.Language) || strings.EqualFold(choice, r.Name)
-			if (choice == "" && r.Default || choice != "" && named) && !slices.ContainsFunc(tracks, r.Is) {
+			if (choice == "" && r.Default || r.IsMeantBy(choice, i)) && !slices.ContainsFunc(tracks, r.Is) {
 				tracks = append(tracks, r)
 			}
 		}
@@ -269,14 +269,29 @@ func wanted(groups [][]playlist.Rendition, choice string) (tracks []playlist.Ren
 	return tracks, names
 }
 
+// soundWith returns what chooses from the tracks in a variant's own segments.
+func (l *Ladder) soundWith(v playlist.Variant) func([]demux.Track) int {
+	return func(tracks []demux.Track) int {
+		if len(v.Sound) == 0 {
+			return demux.Usual(tracks, l.wish)
+		}
+		named, _ := wanted([][]playlist.Rendition{v.Sound}, l.wish)
+		if len(named) == 0 || named[0].IsApart() {
+			return -1
+		}
+		return demux.Within(tracks, v.Sound, named[0])
+	}
+}
+
 // findSound takes the first sound that players can decode, from the lowest variant up. The lowest is often HE-AAC.
 func (l *Ladder) findSound(ctx context.Context, choice string, lowest playlist.Variant) error {
 	tracks, names := wanted(l.reader.Sounds(), choice)
-	if choice != "" && len(tracks) == 0 {
+	isHeard := slices.ContainsFunc(l.renditions, func(r *source) bool { return len(r.packets) > 0 })
+	if choice != "" && len(tracks) == 0 && (len(names) > 0 || !isHeard) {
 		return fmt.Errorf("it has no sound %q, only %s; choose one of those, or none", choice, cmp.Or(strings.Join(names, ", "), "what is with its pictures"))
 	}
 	if len(tracks) == 0 {
-		tracks = []playlist.Rendition{{Name: "with the pictures"}}
+		tracks = []playlist.Rendition{{Identity: playlist.Identity{Name: "with the pictures"}}}
 	}
 	var unfit error
 	for _, r := range tracks {
@@ -310,7 +325,7 @@ func (l *Ladder) audibleIn(ctx context.Context, r playlist.Rendition) (*source, 
 	if err := l.check(ctx, r.Track()); err != nil {
 		return nil, fmt.Errorf("its sound: %w", err)
 	}
-	s := l.follow(ctx, r.Track(), "the sound")
+	s := l.follow(ctx, r.Track(), "the sound", func(tracks []demux.Track) int { return demux.Within(tracks, nil, r) })
 	if err := l.sample(ctx, s); err != nil {
 		s.stop()
 		return nil, fmt.Errorf("its sound: %w", err)

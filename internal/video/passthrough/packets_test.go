@@ -10,14 +10,17 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/ts"
 )
 
+func usualSound(tracks []demux.Track) int { return demux.Usual(tracks, "") }
+
 // readAll returns what is in some segments, and how much was damaged.
 func readAll(segments ...[]byte) (s *source, damaged int) {
-	d := new(demuxer)
+	d := newDemuxer(usualSound)
 	s = &source{near: new(int64), heard: true, cues: &d.cues, log: slog.New(slog.DiscardHandler)}
 	for _, data := range segments {
 		p := must(d.read(playlist.Segment{Data: data}))

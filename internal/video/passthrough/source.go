@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
@@ -54,9 +55,9 @@ type source struct {
 }
 
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
-func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string) *source {
+func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, choose func([]demux.Track) int) *source {
 	ctx, stop := context.WithCancel(ctx)
-	out, d := make(chan fetched, readAhead), new(demuxer)
+	out, d := make(chan fetched, readAhead), newDemuxer(choose)
 	send := func(f fetched) {
 		select {
 		case out <- f:

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"encoding/xml"
 	"errors"
-	"fmt"
 	"math"
 	"net/url"
 	"regexp"
@@ -17,10 +16,12 @@ import (
 	"time"
 
 	"golang.org/x/net/html/charset"
+
+	"layermesh/internal/video/identity"
 )
 
-// A route's part says which of a manifest's tracks it is. That of any but the pictures is followed by its number.
-const dashPictures, dashSound, dashText = "pictures", "sound-", "text-"
+// A route's part says which kind of a manifest's tracks it is.
+const dashPictures, dashSound, dashText = "pictures", "sound", "text"
 
 // IsDASH reports whether some bytes begin a manifest.
 func IsDASH(head []byte) bool {
@@ -37,25 +38,23 @@ func IsDASH(head []byte) bool {
 
 // element is the manifest, a period, an adaptation set or a representation. Each inherits from those before it.
 type element struct {
-	Type      string `xml:"type,attr"`
-	Available string `xml:"availabilityStartTime,attr"`
-	Depth     span   `xml:"timeShiftBufferDepth,attr"`
-	Total     span   `xml:"mediaPresentationDuration,attr"`
-	Start     span   `xml:"start,attr"`
-	Length    span   `xml:"duration,attr"`
-	ID        string `xml:"id,attr"`
-	Content   string `xml:"contentType,attr"`
-	Mime      string `xml:"mimeType,attr"`
-	Codecs    string `xml:"codecs,attr"`
-	Language  string `xml:"lang,attr"`
-	Bandwidth int64  `xml:"bandwidth,attr"`
-	Height    string `xml:"height,attr"`
-	Label     string
-	Location  string
-	BaseURL   []string
-	Role      struct {
-		Value string `xml:"value,attr"`
-	}
+	Type                                    string `xml:"type,attr"`
+	Available                               string `xml:"availabilityStartTime,attr"`
+	Depth                                   span   `xml:"timeShiftBufferDepth,attr"`
+	Total                                   span   `xml:"mediaPresentationDuration,attr"`
+	Start                                   span   `xml:"start,attr"`
+	Length                                  span   `xml:"duration,attr"`
+	ID                                      string `xml:"id,attr"`
+	Content                                 string `xml:"contentType,attr"`
+	Mime                                    string `xml:"mimeType,attr"`
+	Codecs                                  string `xml:"codecs,attr"`
+	Language                                string `xml:"lang,attr"`
+	Bandwidth                               int64  `xml:"bandwidth,attr"`
+	Height                                  string `xml:"height,attr"`
+	Label                                   string
+	Location                                string
+	BaseURL                                 []string
+	Role, Accessibility                     []property
 	ContentProtection                       *struct{}
 	EssentialProperty, SupplementalProperty []property
 	EventStream                             []eventStream
@@ -121,17 +120,18 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 	if err != nil {
 		return offer{}, err
 	}
-	period := manifest.Period[0]
+	period := manifest.Period[manifest.fullest()]
 	v := Variant{routes: []route{{address: asked, part: dashPictures}}}
-	if set, found := period.track(dashPictures); found {
+	if set, found := period.track(v.routes[0]); found {
 		v.HDR = set.isHDR()
 		v.File, err = manifest.file(base, set)
 	} else if len(manifest.Period) == 1 && len(period.sets("audio")) > 0 {
 		err = errors.New("it has sound but no picture")
 	}
+	sounds := identities(period.sets("audio"))
 	for i, set := range period.sets("audio") {
-		r := Rendition{Name: set.Label, Language: set.Language, Default: set.Role.Value == "main", number: i}
-		r.routes, r.describes = []route{{address: asked, part: fmt.Sprint(dashSound, i)}}, set.Role.Value == "description"
+		r := Rendition{Identity: sounds[i], Default: set.hasRole("main")}
+		r.routes = []route{{address: asked, part: dashSound, among: sounds, place: i}}
 		t, _ := newTrack(base, manifest, period, set, set.best()) // its follower will say what is wrong
 		if v.File != nil {
 			r.File = t.base
@@ -145,12 +145,14 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 // textSets returns a period's that are of subtitles, in any format.
 func (e element) textSets() []element { return append(e.sets("text"), e.sets("application")...) }
 
-// subtitles returns those of a manifest's first period.
+// subtitles returns those of a manifest.
 func (e element) subtitles(asked, base *url.URL) (all []Rendition) {
-	for i, set := range e.Period[0].textSets() {
-		r := Rendition{Name: set.Label, Language: set.Language, number: i, isText: true, format: set.Codecs + set.Mime + set.best().Codecs + set.best().Mime}
-		r.routes = []route{{address: asked, part: fmt.Sprint(dashText, i)}}
-		if t, err := newTrack(base, e, e.Period[0], set, set.best()); err == errOneFile {
+	period := e.Period[e.fullest()]
+	texts := identities(period.textSets())
+	for i, set := range period.textSets() {
+		r := Rendition{Identity: texts[i], isText: true, format: set.Codecs + set.Mime + set.best().Codecs + set.best().Mime}
+		r.routes = []route{{address: asked, part: dashText, among: texts, place: i}}
+		if t, err := newTrack(base, e, period, set, set.best()); err == errOneFile {
 			r.File = t.base
 		}
 		all = append(all, r)
@@ -211,7 +213,7 @@ func (e element) window(start, end span, clock time.Time) window {
 }
 
 // parseDASH returns the list of one of a manifest's tracks.
-func parseDASH(text []byte, part string, from provenance) (list, error) {
+func parseDASH(text []byte, r route, from provenance) (list, error) {
 	manifest, err := readManifest(text)
 	if err != nil {
 		return list{}, err
@@ -219,7 +221,7 @@ func parseDASH(text []byte, part string, from provenance) (list, error) {
 	l := list{ended: manifest.Type != "dynamic", unnumbered: true, remarks: manifest.remarks()}
 	starts, ends := manifest.periods()
 	for i, period := range manifest.Period {
-		set, found := period.track(part)
+		set, found := period.track(r)
 		if !found {
 			continue
 		}
@@ -248,21 +250,46 @@ func (l *list) addPeriod(entries []entry, start time.Duration, began time.Time) 
 	}
 }
 
-// track returns the set of a period that a part names. Of pictures, that is the best that is neither in HDR nor for fast forward.
-func (e element) track(part string) (set element, found bool) {
-	if number, isText := strings.CutPrefix(part, dashText); isText {
-		n, _ := strconv.Atoi(number)
-		if sets := e.textSets(); n < len(sets) {
-			return sets[n], true
+// fullest returns the index of the period whose tracks are offered. A live manifest may begin with an advert, which has fewer.
+func (e element) fullest() (index int) {
+	count := func(period element) int { return len(period.sets("audio")) + len(period.textSets()) }
+	for i, period := range e.Period {
+		if count(period) > count(e.Period[index]) {
+			index = i
+		}
+	}
+	return index
+}
+
+func (e element) hasRole(role string) bool {
+	return slices.ContainsFunc(e.Role, func(p property) bool { return p.Value == role })
+}
+
+// identities returns what each of some sets is known by. A period may list them in any order (ISO/IEC 23009-1, 5.3.2.4).
+func identities(sets []element) (all []Identity) {
+	for _, set := range sets {
+		t := Identity{ID: cmp.Or(set.ID, set.best().ID), Name: set.Label, Language: set.Language}
+		for _, role := range set.Role {
+			t.Role = max(t.Role, role.Value)
+		}
+		t.Special = set.hasRole("description") || slices.ContainsFunc(set.Accessibility, func(p property) bool {
+			return p.Value == "description" || strings.Contains(p.Scheme, "AudioPurposeCS") && p.Value == "1"
+		})
+		all = append(all, t)
+	}
+	return all
+}
+
+// track returns the set of a period that a route leads to. Of pictures, that is the best that is neither in HDR nor for fast forward.
+func (e element) track(r route) (set element, found bool) {
+	if r.part != dashPictures {
+		sets := map[string][]element{dashSound: e.sets("audio"), dashText: e.textSets()}[r.part]
+		if i := identity.Again(r.among, r.place, identities(sets)); i >= 0 {
+			return sets[i], true
 		}
 		return set, false
 	}
-	number, isSound := strings.CutPrefix(part, dashSound)
-	if sets := e.sets("audio"); isSound && len(sets) > 0 {
-		n, _ := strconv.Atoi(number)
-		return sets[min(max(n, 0), len(sets)-1)], true
-	}
-	if sets := e.sets("video"); !isSound && len(sets) > 0 {
+	if sets := e.sets("video"); len(sets) > 0 {
 		return slices.MaxFunc(sets, func(a, b element) int {
 			return cmp.Or(compareBools(b.says("trickmode"), a.says("trickmode")), compareBools(b.isHDR(), a.isHDR()), cmp.Compare(a.best().Bandwidth, b.best().Bandwidth))
 		}), true

@@ -58,7 +58,7 @@ func FuzzParseDASH(f *testing.F) {
 	f.Add(manifestOf("static", periodOf(1, `<BaseURL>file:///a</BaseURL><SegmentList duration="1"><SegmentURL mediaRange="3-4"/></SegmentList>`)))
 	f.Fuzz(func(t *testing.T, text string) {
 		address := &url.URL{Scheme: "http", Host: "example.org"}
-		l, _ := parseDASH([]byte(text), dashPictures, provenance{address: address})
+		l, _ := parseDASH([]byte(text), route{part: dashPictures}, provenance{address: address})
 		l.number(l)
 		for _, e := range l.entries {
 			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm || len(l.entries) > mostRemembered && !l.ended {

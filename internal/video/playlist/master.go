@@ -104,8 +104,7 @@ func (p *masterParser) rendition(a attributes) {
 	case a["TYPE"] == "VIDEO" && a["URI"] != "" && a["DEFAULT"] != "YES":
 		p.leave("the ladder's other view %.60q is not carried", a["NAME"])
 	case a["TYPE"] == "AUDIO" && len(p.sounds) < mostListed:
-		r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], group: a["GROUP-ID"], id: a["STABLE-RENDITION-ID"], channels: a["CHANNELS"], merit: meritOf(a)}
-		r.describes = strings.Contains(a["CHARACTERISTICS"], "describes-video")
+		r := Rendition{Identity: identityOf(a), group: a["GROUP-ID"], channels: a["CHANNELS"], merit: meritOf(a)}
 		if a["URI"] != "" {
 			r.routes = p.routeTo(a["URI"])
 		}
@@ -113,11 +112,20 @@ func (p *masterParser) rendition(a attributes) {
 	}
 }
 
+func identityOf(a attributes) Identity {
+	t := Identity{ID: a["STABLE-RENDITION-ID"], Name: a["NAME"], Language: a["LANGUAGE"]}
+	t.Special = strings.Contains(a["CHARACTERISTICS"], "describes-video")
+	if a["FORCED"] == "YES" {
+		t.Role = "forced"
+	}
+	return t
+}
+
 // subtitle takes a rendition of those. One whose address cannot be used is left out, and is no fault of the ladder's.
 func (p *masterParser) subtitle(a attributes) {
 	before := p.err
 	p.err = nil
-	r := Rendition{Name: a["NAME"], Language: a["LANGUAGE"], group: a["GROUP-ID"], routes: p.routeTo(a["URI"]), number: len(p.subtitles), isText: true}
+	r := Rendition{Identity: identityOf(a), group: a["GROUP-ID"], routes: p.routeTo(a["URI"]), isText: true}
 	if message := fmt.Sprintf("the ladder's subtitles %.60q are not carried", r.Name); p.err != nil || a["URI"] == "" || len(p.subtitles) >= mostReported/2 {
 		p.leave("%s", message)
 	} else {
@@ -142,6 +150,7 @@ func meritOf(a attributes) int {
 func (p *masterParser) offer() offer {
 	later := func(v Variant) bool { return v.pathway != p.pathway }
 	slices.SortStableFunc(p.variants, func(a, b Variant) int { return compareBools(later(a), later(b)) })
+	p.subtitles = slices.Concat(backUp(grouped(p.subtitles))...)
 	o := offer{isMaster: true, remarks: p.remarks, sounds: p.groups(), subtitles: p.subtitles}
 	for i, v := range p.variants {
 		p.variants[i].Subtitles = v.subtitlesIn(p.subtitles)
@@ -182,7 +191,7 @@ func (p *masterParser) groups() (groups [][]Rendition) {
 		}
 		usual := 0
 		for i, r := range group {
-			group[i].number, group[i].codecs = i, v.codecs(true)
+			group[i].codecs = v.codecs(true)
 			if r.merit > group[usual].merit {
 				usual = i
 			}
@@ -190,22 +199,42 @@ func (p *masterParser) groups() (groups [][]Rendition) {
 		group[usual].Default = true
 		groups = append(groups, group)
 	}
-	backUp(groups)
+	return backUp(groups)
+}
+
+func grouped(all []Rendition) (groups [][]Rendition) {
+	for _, r := range all {
+		g := slices.IndexFunc(groups, func(group []Rendition) bool { return group[0].group == r.group })
+		if g < 0 {
+			g, groups = len(groups), append(groups, nil)
+		}
+		groups[g] = append(groups[g], r)
+	}
 	return groups
 }
 
-// backUp gives each sound track the routes of the same sound in other groups.
-func backUp(groups [][]Rendition) {
+// backUp gives each rendition its place in its group, and the routes of the same track in other groups.
+func backUp(groups [][]Rendition) [][]Rendition {
+	for _, group := range groups {
+		names := map[string][]string{}
+		for _, r := range group {
+			names[r.Tag()] = append(names[r.Tag()], r.Name)
+		}
+		for i, r := range group {
+			group[i].number, group[i].rivals = i, names[r.Tag()]
+		}
+	}
 	all := slices.Concat(groups...)
 	for _, group := range groups {
 		for i, r := range group {
 			for _, other := range all {
-				if r.IsApart() && other.group != r.group && r.isSameSound(other) {
+				if r.IsApart() && other.group != r.group && r.isSame(other) {
 					group[i].routes = withRoutes(group[i].routes, other.routes)
 				}
 			}
 		}
 	}
+	return groups
 }
 
 // fold merges each variant into the first that it belongs with.

@@ -82,7 +82,7 @@ func (f *Follower) load(ctx context.Context, r route) (list, error) {
 
 func (f *Follower) parse(text []byte, r route, from provenance) (list, error) {
 	if r.part != "" {
-		return parseDASH(text, r.part, from)
+		return parseDASH(text, r, from)
 	}
 	d, err := readDocument(text, r.address, from.address, r.imports)
 	if err != nil {

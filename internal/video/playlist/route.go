@@ -25,14 +25,16 @@ const (
 // route is one address at which a track's list may be read.
 type route struct {
 	address *url.URL
-	imports variables // the master playlist's
-	part    string    // which of a DASH manifest's tracks it is
-	rate    int       // its variant's
-	standIn bool      // it is a lesser variant's
+	imports variables  // the master playlist's
+	part    string     // which of a DASH manifest's tracks it is
+	among   []Identity // the sets of its kind that there were then, of which it is
+	place   int
+	rate    int  // its variant's
+	standIn bool // it is a lesser variant's
 }
 
 func (r route) is(other route) bool {
-	return r.address.String() == other.address.String() && r.part == other.part && maps.Equal(r.imports, other.imports)
+	return r.address.String() == other.address.String() && r.part == other.part && r.place == other.place && maps.Equal(r.imports, other.imports)
 }
 
 // trouble is a reason to look for another route.

@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"layermesh/internal/video/identity"
 )
 
 const (
@@ -36,23 +38,24 @@ type Variant struct {
 	rank, peers                   int  // among those that differ only in their rates
 }
 
+// Identity is what a rendition is known by.
+type Identity = identity.Track
+
 // Rendition is a sound track, or one of subtitles, that a variant may be played with.
 type Rendition struct {
-	Name, Language string
-	Default        bool
-	File           *url.URL // if it is one file
+	Identity
+	Default bool
+	File    *url.URL // if it is one file
 
-	routes                              []route
-	id, group, channels, codecs, format string
-	number, merit                       int // in its group
-	describes, isText                   bool
+	routes                          []route
+	group, channels, codecs, format string
+	rivals                          []string // the names of those in its group that have its language
+	number, merit                   int      // in its group
+	isText                          bool
 }
 
 // IsApart reports whether it has a list of its own, and is not in the variant's segments.
 func (r Rendition) IsApart() bool { return len(r.routes) > 0 }
-
-// IsSpecial reports whether it describes the picture for the blind.
-func (r Rendition) IsSpecial() bool { return r.describes }
 
 // Format returns what the ladder says of the codec or the type of some subtitles, if anything.
 func (r Rendition) Format() string { return r.format }
@@ -125,8 +128,11 @@ func (v Variant) Track() Track {
 // Track returns that of a rendition which is apart.
 func (r Rendition) Track() Track {
 	return Track{routes: func(o offer) (routes []route) {
+		if r.routes[0].part != "" { // a manifest has all its tracks at one address
+			return r.routes
+		}
 		for _, other := range append(slices.Concat(o.sounds...), o.subtitles...) {
-			if r.isText == other.isText && r.isSameSound(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
+			if r.isSame(other) && (routes == nil || other.group == r.group && other.Name == r.Name) {
 				routes = other.routes
 			}
 		}
@@ -137,11 +143,20 @@ func (r Rendition) Track() Track {
 	}}
 }
 
-func (r Rendition) isSameSound(other Rendition) bool {
-	if r.id != "" && other.id != "" {
-		return r.id == other.id
+// isSame reports whether one in another group, or in another reading of the ladder, is the same track.
+// Its name may differ, unless that is all that tells it from another in its language.
+func (r Rendition) isSame(other Rendition) bool {
+	if r.ID != "" && other.ID != "" {
+		return r.isText == other.isText && r.ID == other.ID
 	}
-	return r.Language == other.Language && r.channels == other.channels && r.codecs == other.codecs && (r.Name == other.Name || r.number == other.number)
+	renamed := !slices.Contains(r.rivals, other.Name) && !slices.Contains(other.rivals, r.Name)
+	isOnly := len(r.rivals) == 1 && len(other.rivals) == 1
+	return r.isAlike(other) && (r.Name == other.Name || renamed && (isOnly || r.group != other.group && r.number == other.number))
+}
+
+func (r Rendition) isAlike(other Rendition) bool {
+	return r.isText == other.isText && r.Tag() == other.Tag() && r.Special == other.Special && r.Role == other.Role &&
+		r.channels == other.channels && r.codecs == other.codecs
 }
 
 func (v Variant) hasIDOf(other Variant) bool { return v.id != "" && v.id == other.id }

@@ -14,9 +14,9 @@ type aside struct {
 	gathered []byte
 }
 
-// SoundTo returns a sink that takes only the first sound track.
-func SoundTo(put func(*Coding, []byte)) Sink {
-	return Sink{Choose: func(tracks []Track) int { return min(0, len(tracks)-1) }, Put: func(kind Kind, coding *Coding, data []byte) {
+// SoundTo returns a sink that takes only one sound track.
+func SoundTo(choose func([]Track) int, put func(*Coding, []byte)) Sink {
+	return Sink{Choose: choose, Put: func(kind Kind, coding *Coding, data []byte) {
 		if kind == Sound {
 			put(coding, data)
 		}
@@ -34,7 +34,7 @@ func (t *transport) setAside() {
 			if !slices.Contains(before, s) {
 				s.aside = aside{}
 			}
-			s.aside.to, t.asides = SoundTo(put), append(t.asides, s)
+			s.aside.to, t.asides = SoundTo(nil, put), append(t.asides, s)
 		}
 	}
 }

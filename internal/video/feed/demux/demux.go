@@ -34,16 +34,6 @@ type Coding struct {
 	Type   byte          // in a transport stream
 }
 
-// Track describes one of a feed's tracks of sound, or of subtitles.
-type Track struct {
-	Name, Language string
-	Default        bool
-	Empty          bool   // it is listed, but nothing comes on it
-	Special        bool   // it is a description for the blind, a crowd with no voice, or the like
-	Type           byte   // in a transport stream
-	Fault          string // why it cannot be carried, unless as the main sound
-}
-
 // Sink takes what a feed holds.
 type Sink struct {
 	Put    func(Kind, *Coding, []byte)
@@ -56,11 +46,6 @@ type Sink struct {
 	Comment  func(track int, apart bool) func(*Coding, []byte)
 	Subtitle func([]Track) []*subtitle.Queue // for each, or nil
 	Note     func(string)                    // is told, perhaps again and again, of what cannot be carried
-}
-
-// Untagged returns so many sound tracks, of a source that can put only one, and says nothing of them.
-func Untagged(count int) []Track {
-	return slices.Repeat([]Track{{Fault: "only one is read from this kind of source; send MPEG-TS"}}, count)
 }
 
 // HeadLen is enough of a stream to tell what it is, and mostPiece is the most of one that is put at a time.

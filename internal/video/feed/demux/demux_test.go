@@ -64,7 +64,7 @@ func TestCablesTypesOfTrackAreNotTakenForBluRaysSound(t *testing.T) {
 	to := got.sink(t, 0)
 	to.Choose = func(tracks []Track) int { listed = tracks; return -1 }
 	Read(bytes.NewReader(transportStream(0x80, 0x82, 0x0f)), to)
-	if len(got.inputs[Picture]) != 1 || len(listed) != 2 || !listed[0].Empty || listed[1].Empty {
+	if len(got.inputs[Picture]) != 1 || len(listed) != 2 || !listed[0].Doubtful || listed[1].Doubtful {
 		t.Errorf("the pictures are %q, and the sound tracks %+v", got.inputs[Picture], listed)
 	}
 }

@@ -17,8 +17,6 @@ import (
 // A transport stream is as ISO/IEC 13818-1 has it.
 const (
 	packetLen, syncByte = ts.PacketLen, ts.SyncByte
-	// A sound track is empty once so many pictures have come without any of it.
-	emptyAfter = 100
 	// A disc has its sound on 32 PIDs from discSound. ffmpeg gives no other sign of AAC there.
 	discSound = 0x1100
 )
@@ -58,7 +56,6 @@ type transport struct {
 	asides     []*tsTrack // those of them that are commentaries
 	taken      [2]*tsTrack
 	gathered   [2][]byte
-	pictures   int
 	cues       timed.Scanner
 	clocks     clocks
 	// If the other track is in another stream, these are those of a [pair].
@@ -73,7 +70,6 @@ type tsTrack struct {
 	codec  string
 	coding *Coding
 	pes    ts.PES
-	heard  int // how many pictures had come when it last had any sound
 	aside  aside
 }
 
@@ -128,7 +124,7 @@ func (t *transport) add(packet []byte) {
 
 // timePicture takes the times of the next.
 func (t *transport) timePicture(decoded, shown int64) {
-	if t.pictures++; t.to.Cues != nil {
+	if t.to.Cues != nil {
 		t.to.Cues.Read(decoded, shown, 0)
 	}
 	t.to.Came.Note(decoded)
@@ -144,10 +140,7 @@ func (t *transport) timePicture(decoded, shown int64) {
 }
 
 func (t *transport) addSound(s *tsTrack, p ts.Packet, packet []byte) {
-	at, data := s.pes.Add(p)
-	if len(data) > 0 {
-		s.heard = t.pictures
-	}
+	at, _ := s.pes.Add(p)
 	if slices.Contains(t.asides, s) {
 		if at != nil {
 			s.aside.clocks.sound(at.Shown, s.flushAside)
@@ -262,10 +255,11 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		return d.Registration != nil && string(bigEndian(d.Registration.FormatIdentifier)) == "HDMV"
 	})
 	for _, es := range programme.ElementaryStreams {
-		s := &tsTrack{Track: Track{Default: true, Type: byte(es.StreamType)}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType)), heard: t.pictures}
+		s := &tsTrack{Track: Track{Default: true, Type: byte(es.StreamType)}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType))}
+		s.ID = fmt.Sprint(s.id)
 		isSound := slices.Contains(soundTypes, es.StreamType) || isDisc && (slices.Contains(discTypes, es.StreamType) || s.id&^0x1f == discSound)
 		if !isSound && slices.Contains(discTypes[1:], es.StreamType) { // ffmpeg writes these without saying that it is a disc
-			isSound, s.heard = true, -emptyAfter-1
+			isSound, s.Doubtful = true, true
 		}
 		for _, d := range es.ElementaryStreamDescriptors {
 			if l := d.ISO639LanguageAndAudioType; l != nil { // any type but the first is a description for the blind, or the like
@@ -279,7 +273,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 		s.coding = &Coding{Format: "mpegts", Header: header, Stream: fmt.Sprint("i:", s.id), Type: s.Type}
 		for _, old := range append(t.taken[:1:1], t.sound...) {
 			if old != nil && old.id == s.id && old.codec == s.codec {
-				old.Language, old.Default, old.Special, s = s.Language, s.Default, s.Special, old
+				old.Track, s = s.Track, old
 			}
 		}
 		if isSound {
@@ -294,14 +288,14 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	var taken [2]*tsTrack
 	var listed []Track
 	for _, s := range tracks[Sound] {
-		s.Empty = t.pictures-s.heard > emptyAfter
 		listed = append(listed, s.Track)
 	}
 	if i := t.to.Choose(listed); i >= 0 {
 		taken[Sound] = tracks[Sound][i]
 	}
 	if len(tracks[Picture]) > 0 {
-		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][0]
+		held := slices.Index(tracks[Picture], t.taken[Picture])
+		t.programme, taken[Picture] = programme.ProgramNumber, tracks[Picture][max(held, 0)]
 	}
 	t.cues.Follow(programme)
 	if t.sound = tracks[Sound]; taken != t.taken {

@@ -98,12 +98,19 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 	}
 	best := s.ladder.Best()
 	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Read: func(to demux.Sink) error {
-		if i := to.Choose(tracksOf(best)); i >= 0 && best.Sound[i].IsApart() {
+		i := -1
+		if len(best.Sound) > 0 {
+			i = to.Choose(tracksOf(best))
+		}
+		if i >= 0 && best.Sound[i].IsApart() {
 			return s.readApart(ctx, first, best, best.Sound[i], to)
 		}
 		together := demux.Together()
 		if s.followOthers(ctx, best, together, to); len(best.Sound) > 0 {
-			to.Choose, to.Comment = firstTrack, nil
+			to.Choose, to.Comment = noTrack, nil
+		}
+		if i >= 0 {
+			to.Choose = s.within(best, best.Sound[i])
 		}
 		return follow(ctx, s.place.followers[demux.Picture], first, together, to)
 	}}, nil
@@ -123,16 +130,16 @@ func (s *Source) readApart(ctx context.Context, first playlist.Segment, v playli
 	var apart sync.WaitGroup
 	defer apart.Wait()
 	apart.Go(func() {
-		if err := follow(ctx, f, firstSound, heard, only(demux.Sound, to)); playlist.IsRefusal(err) {
+		if err := follow(ctx, f, firstSound, heard, only(demux.Sound, s.within(v, sound), to)); playlist.IsRefusal(err) {
 			s.Log.Error("the sound's playlist cannot be used", "why", err)
 		}
 	})
-	return follow(ctx, pictures, first, seen, only(demux.Picture, to))
+	return follow(ctx, pictures, first, seen, only(demux.Picture, noTrack, to))
 }
 
 func tracksOf(v playlist.Variant) (tracks []demux.Track) {
 	for _, r := range v.Sound {
-		tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language, Default: r.Default, Special: r.IsSpecial()})
+		tracks = append(tracks, demux.Track{Track: r.Identity, Default: r.Default})
 		if !r.IsApart() {
 			tracks[len(tracks)-1].Fault = "it has no list of its own"
 		}
@@ -177,9 +184,20 @@ func follow(ctx context.Context, f *playlist.Follower, segment playlist.Segment,
 	return demux.Ended(err)
 }
 
-func firstTrack(tracks []demux.Track) int { return min(0, len(tracks)-1) }
+func noTrack([]demux.Track) int { return -1 }
 
-func only(wanted demux.Kind, to demux.Sink) demux.Sink {
+// within returns what chooses a rendition from the tracks in its segments, in this opening and any later one.
+func (s *Source) within(v playlist.Variant, r playlist.Rendition) func([]demux.Track) int {
+	if s.held == nil {
+		s.held = map[playlist.Identity]func([]demux.Track) int{}
+	}
+	if s.held[r.Identity] == nil {
+		s.held[r.Identity] = demux.Hold(func(tracks []demux.Track) int { return demux.Within(tracks, v.Sound, r) })
+	}
+	return s.held[r.Identity]
+}
+
+func only(wanted demux.Kind, choose func([]demux.Track) int, to demux.Sink) demux.Sink {
 	if wanted != demux.Picture {
 		to.Came = nil
 	}
@@ -188,7 +206,7 @@ func only(wanted demux.Kind, to demux.Sink) demux.Sink {
 		to.Cues.Merge(own)
 		to.Cues = own
 	}
-	return demux.Sink{Choose: firstTrack, Note: to.Note, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+	return demux.Sink{Choose: choose, Note: to.Note, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
 		if kind == wanted {
 			to.Put(kind, coding, data)
 		}

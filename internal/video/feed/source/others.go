@@ -19,12 +19,12 @@ func (s *Source) followOthers(ctx context.Context, v playlist.Variant, pictures 
 		if to.Comment == nil || !r.IsApart() {
 			continue
 		} else if put := to.Comment(i, true); put != nil {
-			f, segments := s.commentary(fmt.Sprint(i, r.Language, r.Name), r), pictures.Beside(ctx)
+			f, segments, choose := s.commentary(fmt.Sprint(r.Identity), r), pictures.Beside(ctx), s.within(v, r)
 			s.others.Go(func() {
 				defer put(nil, nil)
 				first, err := f.Beside(ctx, &leader)
 				if err == nil {
-					err = follow(ctx, f, first, segments, demux.SoundTo(put))
+					err = follow(ctx, f, first, segments, demux.SoundTo(choose, put))
 				}
 				s.giveUp(ctx, "commentary", r, demux.Ended(err))
 			})
@@ -63,7 +63,7 @@ func (s *Source) followSubtitles(ctx context.Context, v playlist.Variant, leader
 	}
 	var tracks []demux.Track
 	for _, r := range v.Subtitles {
-		tracks = append(tracks, demux.Track{Name: r.Name, Language: r.Language})
+		tracks = append(tracks, demux.Track{Track: r.Identity})
 		if strings.Contains(r.Format(), "stpp") || strings.Contains(r.Format(), "ttml") {
 			tracks[len(tracks)-1].Fault = "TTML is not read; ask for WebVTT"
 		}

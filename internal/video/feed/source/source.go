@@ -102,9 +102,10 @@ type Source struct {
 	noisy   rate.Sometimes   // callers that are turned away
 	ladder  *playlist.Ladder // once one has been read
 	place   place
-	others  sync.WaitGroup // the readers of the last opening's commentaries and subtitles
-	digests sync.Map       // of editions, as far as they are known
-	waiting atomic.Int32   // for a server
+	held    map[playlist.Identity]func([]demux.Track) int // see [Source.within]
+	others  sync.WaitGroup                                // the readers of the last opening's commentaries and subtitles
+	digests sync.Map                                      // of editions, as far as they are known
+	waiting atomic.Int32                                  // for a server
 }
 
 // New checks the settings, and opens nothing.

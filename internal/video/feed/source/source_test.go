@@ -210,7 +210,7 @@ func FuzzRTMP(f *testing.F) {
 		pictures := 0
 		o, err := new(Source).admitRTMP(&recorder{Conn: said{r: io.MultiReader(bytes.NewReader(greeting.Bytes()[:handshakeLen]), bytes.NewReader(data))}}, "key")
 		if err == nil {
-			o.Read(demux.Sink{Choose: firstTrack, Put: func(demux.Kind, *demux.Coding, []byte) { pictures++ }})
+			o.Read(demux.Sink{Choose: noTrack, Put: func(demux.Kind, *demux.Coding, []byte) { pictures++ }})
 		}
 		if bytes.Equal(data, greeting.Bytes()[handshakeLen:]) && pictures != 1 {
 			t.Errorf("a good sender gave %d pictures: %v", pictures, err)
