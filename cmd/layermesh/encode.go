@@ -176,8 +176,9 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 	group.Go(func() error {
 		defer segments.Close()
 		var breaks hls.Reminder
+		var cuts encode.Cuts
 		return produce(ctx, func(s encode.Segment) error {
-			s.Layers[0] = breaks.Append(s.Layers[0], cfg.Segment)
+			s.Layers[0] = breaks.Append(cuts.Mark(s, log), cfg.Segment)
 			segments.AddSegment(ingest.Segment{Layers: s.Layers, Ladder: s.Ladder, Source: placeOf(s.Moment)})
 			return nil
 		})

@@ -53,7 +53,8 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 	}
 	return c.deliver(ctx, client, cfg, log, report, func(ctx context.Context, emit func(encode.Segment) error) error {
 		return ladder.Run(ctx, func(layers [][]byte) error {
-			return emit(encode.Segment{Layers: layers, Moment: ladder.Moment()})
+			from, to := ladder.Span()
+			return emit(encode.Segment{Layers: layers, Moment: ladder.Moment(), From: from, To: to})
 		})
 	})
 }

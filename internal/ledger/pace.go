@@ -71,10 +71,16 @@ const (
 
 // since returns how much later in the source one segment is than another, if that is known.
 func (s Source) since(other Source) (time.Duration, bool) {
+	d, shared := s.offset(other)
+	return d, shared && d.Abs() <= furthestApart
+}
+
+// offset returns the difference of their timestamps, and whether those are by one clock.
+func (s Source) offset(other Source) (time.Duration, bool) {
 	ticks := (s.Ticks - other.Ticks) << (64 - tickBits) >> (64 - tickBits)
 	d := time.Duration(ticks) * time.Second / ticksPerSecond
 	common := func(name string) bool { return name != "" && slices.Contains(strings.Split(other.Name, ","), name) }
-	return d, slices.ContainsFunc(strings.Split(s.Name, ","), common) && d.Abs() <= furthestApart
+	return d, slices.ContainsFunc(strings.Split(s.Name, ","), common)
 }
 
 // covers reports whether the broadcast has already had the moment that another feed's segment shows.

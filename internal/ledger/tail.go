@@ -47,22 +47,35 @@ func (l *Ledger) giveUpTail(now mesh.Time) *entry {
 // filing returns that of a new segment, which is to be due at a time, and before which its feed has dropped so many.
 func (s *state) filing(f stream.Format, due mesh.Time, next turn, skipped int) stream.Filing {
 	open, _ := s.Programme.Open()
-	omitted := next.after(s.Turn, f, skipped) - (due - s.Last.Due)
-	if s.Doubt || s.Programme.Opens() || omitted < leastOmitted+slew(f) {
+	later, proved := next.after(s.Turn, f, skipped)
+	omitted := later - (due - s.Last.Due)
+	switch {
+	case s.Doubt || s.Programme.Opens():
 		omitted = 0
+	case omitted >= leastOmitted+slew(f):
+	case proved || s.Turn.Feed == "" || f.Sliced:
+		omitted = 0
+	default:
+		omitted = stream.MaybeOmitted
 	}
 	return stream.Filing{Match: open.ID, Omitted: min(omitted, stream.MaxOmitted).Truncate(time.Millisecond)}
 }
 
-// after returns how much later in the source a segment begins than the last, or 0 if that is not known.
-func (t turn) after(last turn, f stream.Format, skipped int) time.Duration {
-	switch d, known := t.Source.since(last.Source); {
+// after returns how much later in the source a segment begins than the last, and whether that is more than a guess.
+// One feed is taken at its word. Dates prove nothing of two, since one's input may be behind the other's.
+func (t turn) after(last turn, f stream.Format, skipped int) (d time.Duration, proved bool) {
+	d, shared := t.Source.offset(last.Source)
+	switch {
 	case t.Feed == last.Feed:
-		return time.Duration(min(int64(skipped)+1, t.Index-last.Index)) * f.Segment
-	case known:
-		return d
+		counted := time.Duration(min(int64(skipped)+1, t.Index-last.Index)) * f.Segment
+		if shared && d <= counted+stream.MaxOmitted { // or else its clock has jumped
+			return max(d, counted), true
+		}
+		return counted, true
+	case shared && d.Abs() <= furthestApart:
+		return d, true
 	case t.Source.Making > 0 && last.Source.Making > 0:
-		return t.made() - last.made()
+		return t.made() - last.made(), false
 	}
-	return 0
+	return 0, false
 }

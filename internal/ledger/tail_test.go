@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
@@ -122,18 +123,32 @@ func TestWhatATakeOverLeavesOutIsSignedWithTheNextSegment(t *testing.T) {
 		main, standby ledger.Source
 		want          time.Duration
 	}{
-		"exactly":     {ledger.Source{Name: "a"}, ledger.Source{Name: "a", Ticks: 90_000}, 0},
-		"by a clock":  {ledger.Source{Name: "a"}, ledger.Source{Name: "a", Ticks: 117_000}, 300 * ms},
-		"by dates":    {ledger.Source{Making: 2 * sec}, ledger.Source{Making: 1700 * ms}, 300 * ms},
-		"unknowingly": {},
+		"exactly":        {ledger.Source{Name: "a"}, ledger.Source{Name: "a", Ticks: 90_000}, 0},
+		"by a clock":     {ledger.Source{Name: "a"}, ledger.Source{Name: "a", Ticks: 117_000}, 300 * ms},
+		"by dates":       {ledger.Source{Making: 2 * sec}, ledger.Source{Making: 1700 * ms}, 300 * ms},
+		"by dates alone": {ledger.Source{Making: 2 * sec}, ledger.Source{Making: 2 * sec}, stream.MaybeOmitted},
+		"unknowingly":    {want: stream.MaybeOmitted},
 	} {
 		w, n := quietOrigin()
 		first, next := segment(0), segment(7)
 		first.Source, next.Source, next.Feed = c.main, c.standby, "standby"
 		n.submit(first)
 		w.run(sec)
-		if got, err := n.submit(next); err != nil || (w.audit.manifests[got.Seq].Omitted-c.want).Abs() > 20*ms {
+		if got, err := n.submit(next); err != nil || (w.audit.manifests[got.Seq].Omitted-c.want).Abs() > c.want/15 {
 			t.Errorf("taking over %s, it got %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestWhatOneFeedsClockSkipsIsSignedWithTheNextSegment(t *testing.T) {
+	for ticks, want := range map[int64]time.Duration{90_000: 0, 9 * 90_000: 8 * sec, 3600 * 90_000: 0, -90_000: 0} {
+		w, n := quietOrigin()
+		first, next := segment(0), segment(1)
+		first.Source, next.Source = ledger.Source{Name: "a"}, ledger.Source{Name: "a,b", Ticks: ticks}
+		n.submit(first)
+		w.run(sec)
+		if got, err := n.submit(next); err != nil || (w.audit.manifests[got.Seq].Omitted-want).Abs() > 20*ms {
+			t.Errorf("%d ticks later, it got %+v, %v", ticks, got, err)
 		}
 	}
 }

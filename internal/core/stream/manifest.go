@@ -37,6 +37,8 @@ const (
 
 	// MaxOmitted is the longest omission that a manifest can tell of.
 	MaxOmitted = math.MaxUint16 * time.Millisecond
+	// MaybeOmitted, which is shorter than any that is told of, says that another feed took over, and that nothing shows at what point.
+	MaybeOmitted = time.Millisecond
 
 	// MaxExtrasLen bounds a manifest's extras. Every viewer fetches them.
 	MaxExtrasLen = 1024

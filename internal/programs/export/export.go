@@ -16,7 +16,6 @@ import (
 	"layermesh/internal/network/extras"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/video/media"
-	"layermesh/internal/video/timed"
 )
 
 // syncEvery is how many bytes are written between syncs. Gigabytes written back at once would hold up a ledger on the same disk.
@@ -256,7 +255,7 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 			continue
 		default:
 			if seq == s.want.First {
-				w.Holes = s.before(seg.Manifest)
+				w.Holes = s.before(seg)
 			}
 			err = w.add(seg, layer)
 		}
@@ -269,7 +268,8 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 	}
 	w.skipTo(s.want.Last+1, NotKept)
 	w.Holes = append(w.Holes, s.after(w.last, w.Length)...)
-	w.Unproved, w.Open = s.proof()
+	unproved, open := s.proof()
+	w.Unproved, w.Open = cmp.Or(unproved, w.Unproved), open
 	if err := w.movie.Finish(); err != nil {
 		return Result{}, err
 	}
@@ -288,15 +288,18 @@ func (s *Selection) proof() (unproved error, open bool) {
 }
 
 // before returns any hole that comes before the first segment that is wanted, and has no numbers.
-func (s *Selection) before(first *stream.Manifest) []Hole {
+func (s *Selection) before(seg stream.Segment) []Hole {
+	first := seg.Manifest
 	if s.from != 0 && first.Due > s.from+first.Length() {
 		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
 	}
 	m := s.match
 	gap := first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag
 	switch {
-	case m.ID == 0 || m.First != first.Seq || gap <= 2*first.Length(): // the segment that was being made at the start is no part of the match
+	case m.ID == 0 || m.First != first.Seq:
 		return nil
+	case gap <= 2*first.Length(): // the segment that was being made at the start is no part of the match
+		return leftOut(0, min(gap, cutBefore(seg)))
 	case m.Restored || archive.AfterJump(first):
 		return []Hole{{Length: gap, Cause: Unknown}}
 	}
@@ -331,19 +334,14 @@ type writer struct {
 	last   *stream.Manifest // that was read
 
 	playhead stream.Playhead
+	cut      time.Duration // within the last
 
 	witnessed, skipped, restores archive.Spans // as in [archive.Catalogue]
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
 	layer, playhead := w.playhead.Show(seg.Manifest, layer)
-	if w.last != nil {
-		w.explainGap(w.last, seg.Manifest)
-	}
-	w.skipTo(seg.Seq, NotKept)
-	if w.last != nil && seg.Omitted > 0 {
-		w.Holes = append(w.Holes, Hole{At: w.Length, Length: seg.Omitted, Cause: LeftOut})
-	}
+	w.join(seg)
 	w.last = seg.Manifest
 	if err := w.movie.AddWith(media.Layers(seg, layer), extras.Sounds(seg.Heading), seg.Annex); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
@@ -355,20 +353,6 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 	w.next, w.Span, w.Length = seg.Seq+1, archive.Span{First: cmp.Or(w.Span.First, seg.Seq), Last: seg.Seq}, w.movie.Length()
 	w.Segments, w.playhead = w.Segments+1, playhead
 	return nil
-}
-
-// noteGaps lists where the encoder repeated a picture, in a segment that begins at the file's length so far.
-func (w *writer) noteGaps(seg stream.Segment) {
-	const rounding = 5 * time.Millisecond
-	for _, gap := range timed.Gaps(media.Layers(seg, 1)[0]) {
-		end := w.Length + gap.End
-		at := max(end-gap.Length, 0)
-		if n := len(w.Holes) - 1; n >= 0 && w.Holes[n].Cause == Frozen && at <= w.Holes[n].At+w.Holes[n].Length+rounding {
-			w.Holes[n].Length = end - w.Holes[n].At
-		} else if end > at {
-			w.Holes = append(w.Holes, Hole{At: at, Length: end - at, Cause: Frozen})
-		}
-	}
 }
 
 // explainGap accounts for the numbers and the time between two segments that could be read.

@@ -22,6 +22,8 @@ type Segment struct {
 	Layers [][]byte
 	Ladder []int        // the rates that they were made for
 	Moment media.Moment // of the first frame
+	// From and To are how far into the source it begins and ends. See [media.Frame.Into].
+	From, To time.Duration
 }
 
 // encoder deals frames to its workers, and gathers what they make into segments.
@@ -48,6 +50,7 @@ type dealt struct {
 	captions [][]byte // of each frame
 	events   []timed.Event
 	moment   media.Moment
+	from, to time.Duration
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
@@ -117,7 +120,7 @@ func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error
 	if err != nil {
 		return err
 	}
-	d := dealt{plan: e.crew.next(), others: o, moment: f.Moment}
+	d := dealt{plan: e.crew.next(), others: o, moment: f.Moment, from: f.Into, to: f.Into}
 	for i := range e.cadence.Frames {
 		if i > 0 {
 			f = e.after(ctx, f)
@@ -128,7 +131,7 @@ func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error
 		if err := cmp.Or(d.show(ctx, i, f.Picture), e.dealOthers(ctx, &d.others, f, n, i)); err != nil {
 			return err
 		}
-		d.note(f, time.Duration(e.cadence.Ticks(int64(i), int64(time.Second))))
+		d.note(f, time.Duration(e.cadence.Ticks(int64(i), int64(time.Second))), e.cadence.Length/time.Duration(e.cadence.Frames))
 	}
 	if ctx.Err() != nil { // so the last frames were not real
 		return ctx.Err()
@@ -141,7 +144,7 @@ func (e *encoder) after(ctx context.Context, f media.Frame) media.Frame {
 	if next, ok := e.next(ctx); ok {
 		return next
 	}
-	return media.Frame{Picture: f.Picture}
+	return media.Frame{Picture: f.Picture, Into: f.Into}
 }
 
 // soundOf returns the n'th frame's sound. Frames differ by a sample in their
@@ -156,9 +159,13 @@ func (e *encoder) soundOf(f media.Frame, n int64) []byte {
 	return sound
 }
 
-// note keeps what goes with a frame, which is so far into the segment.
-func (d *dealt) note(f media.Frame, into time.Duration) {
-	if !f.Moment.Made.IsZero() { // by now, more of a backlog may have been seen
+// note keeps what goes with a frame, which is so far into the segment, and lasts so long.
+func (d *dealt) note(f media.Frame, into, length time.Duration) {
+	if lost := f.Into - d.to; lost >= timed.LeastCut {
+		f.Events = append(slices.Clip(f.Events), timed.CutEvent(lost))
+	}
+	d.to = max(d.to, f.Into+length) // one that only fills out the last segment is of no time
+	if !f.Moment.Made.IsZero() {    // by now, more of a backlog may have been seen
 		d.moment.Made = slices.MinFunc([]time.Time{d.moment.Made, f.Moment.Made.Add(-into)}, time.Time.Compare)
 	}
 	for _, event := range f.Events {
@@ -209,7 +216,7 @@ func (e *encoder) segment(ctx context.Context, n int64, d dealt) (Segment, error
 	if len(layers) > 1 && !e.ungrouped {
 		layers[0] = media.MarkGroup(layers[0], d.group)
 	}
-	s := Segment{Layers: layers, Ladder: d.ladder, Moment: d.moment}
+	s := Segment{Layers: layers, Ladder: d.ladder, Moment: d.moment, From: d.from, To: d.to}
 	if e.spare != nil {
 		s.Ladder = e.spare.correct(s, d.group)
 	}

@@ -13,6 +13,8 @@ const (
 	mostAhead = 5 * time.Second
 	// A film is decoded from runUp before the part that is wanted, so that a key frame has come by then.
 	runUp = 15 * time.Second
+	// leastOutage is less than any sender takes to call again.
+	leastOutage = 100 * time.Millisecond
 )
 
 // place gives a picture that has just been decoded its moment, and the timed data that is due by then. It reports whether it is wanted.
@@ -48,4 +50,29 @@ func (r *run) skips(kind demux.Kind, c *demux.Coding) bool {
 		}
 	}
 	return early
+}
+
+// odometer counts how much of the source has gone by, whether or not it was had.
+type odometer struct {
+	into     time.Duration
+	last     media.Moment  // of the latest frame
+	reopened bool          // since then
+	lost     time.Duration // meanwhile, as far as the source knows
+}
+
+func (o *odometer) skip(d time.Duration) { o.into += d }
+
+func (o *odometer) reopen(lost time.Duration) { o.reopened, o.lost = true, o.lost+lost }
+
+// count returns where the next frame begins. A live feed that has been opened again has lost some, unless its clock shows otherwise.
+func (o *odometer) count(m media.Moment, length time.Duration) time.Duration {
+	if o.reopened && !m.Made.IsZero() && !o.last.Made.IsZero() {
+		step, exact := m.After(o.last)
+		if o.lost = max(o.lost, step-length); !exact {
+			o.lost = max(o.lost, leastOutage)
+		}
+	}
+	from := o.into + o.lost
+	*o = odometer{into: from + length, last: m}
+	return from
 }

@@ -29,6 +29,8 @@ const (
 	leastJump = 10 * media.SampleRate
 	// leastLoss is the same for a playlist, whose segments expire. To wait out one that was missed would be to miss the next too.
 	leastLoss = media.SampleRate * 4 / 5
+	// mostLoss is the longest of those that is taken for lost video, in an input that only ffmpeg takes apart.
+	mostLoss = 300 * media.SampleRate
 	// mostPadding is how long a film's sound may outlast its pictures without being meant to.
 	mostPadding = media.SampleRate / 4
 )
@@ -49,6 +51,7 @@ type block struct {
 	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
 	leap           int64   // from the one before, if that is a leap that has been borne out
 	expected       bool
+	mapped         bool // its time is on the timeline, which has no jumps
 }
 
 // sieve drops the blocks of one track whose times have strayed, so that they take no others with them.
@@ -87,7 +90,7 @@ type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
-	stored   bool          // it is a film, in which no picture was lost or came late
+	stored   bool          // it is a film, in which no picture came late, and only a playlist can have lost any
 	limits   ffmpeg.Clock  // by which patience runs out
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
@@ -100,6 +103,7 @@ type pacer struct {
 	shown    []byte
 	showings int    // of that picture
 	stoodIn  int64  // frames of a gap, which no event has yet told of
+	skipped  int64  // of the source, since the last frame
 	clock    string // as in its moment
 
 	ctx          context.Context
@@ -156,7 +160,10 @@ func (p *pacer) finish() {
 func (p *pacer) closeJump() {
 	// Sound that is nearer may only have jumped a little after the pictures.
 	if p.cadence.Frames > 0 && len(p.waiting) > 0 && p.waiting[0].at-p.frameTime(p.next) > p.jump && !p.hasSound(p.jump/4, 3*p.jump/4) {
-		p.start += p.waiting[0].at - p.frameTime(p.next)
+		gap := p.waiting[0].at - p.frameTime(p.next)
+		if p.start += gap; p.waiting[0].mapped || gap <= mostLoss {
+			p.skipped += gap
+		}
 	}
 }
 
@@ -221,9 +228,10 @@ func (p *pacer) frame() {
 	if p.next++; p.clock != "" {
 		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)
 	}
-	repeated := p.showings > steadyShowings && !p.stored
+	repeated := p.showings > steadyShowings && (!p.stored || p.jump == leastLoss && len(p.waiting) > 0)
 	f.Events = append(f.Events, p.noteGap(repeated)...)
 	p.emit(f, repeated, silent)
+	p.skipped = 0
 }
 
 // noteGap counts the frames that stand in for lost pictures, and returns any event that tells of those before the next frame.

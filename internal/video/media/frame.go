@@ -3,6 +3,8 @@ package media
 import (
 	"bytes"
 	"math"
+	"slices"
+	"strings"
 	"time"
 
 	"layermesh/internal/network/extras"
@@ -39,6 +41,8 @@ type Frame struct {
 	Subtitles    []Line // for each track
 	Stored       bool   // it is of a film, and so never too late to broadcast
 	Moment       Moment
+	// Into is how much of the source comes before it, whether or not that was had. It counts on through any number of openings.
+	Into time.Duration
 }
 
 // Moment says which part of a live feed a picture is. A film's pictures have the zero one.
@@ -47,6 +51,16 @@ type Moment struct {
 	// Clock names the source's, if that is known, by digests of its latest bytes with commas between. Encoders with one in common share it.
 	Clock string
 	Ticks int64 // on that, at 90 kHz
+}
+
+// After returns how much later in a live feed one moment is than another, and whether the source's own clock says so.
+func (m Moment) After(other Moment) (d time.Duration, exact bool) {
+	for name := range strings.SplitSeq(m.Clock, ",") {
+		if name != "" && slices.Contains(strings.Split(other.Clock, ","), name) {
+			return time.Duration(timed.Since(other.Ticks, m.Ticks)) * time.Second / timed.Second, true
+		}
+	}
+	return m.Made.Sub(other.Made), false
 }
 
 // Cadence is a frame rate, as a whole number of frames to a segment.

@@ -71,6 +71,8 @@ type Ladder struct {
 	stop       context.CancelFunc
 	near       int64
 	moment     media.Moment
+	zero       int64 // when the first segment began,
+	from, to   int64 // and the times of the one that is being emitted
 	reader     *playlist.Ladder
 	renditions []*source // the base first
 	track      soundTrack
@@ -371,4 +373,6 @@ func (l *Ladder) mergeCues() {
 
 func ticks(d time.Duration) int64 { return d.Microseconds() * second / 1e6 }
 
-func duration(ticks int64) time.Duration { return time.Duration(ticks) * time.Second / second }
+func duration(ticks int64) time.Duration {
+	return time.Duration(ticks) * (time.Second / 10_000) / (second / 10_000)
+}

@@ -25,6 +25,8 @@ const (
 	// mostHeld bounds the pictures or packets that are read in search of a time. Those up to stale before it have been passed.
 	mostHeld = 4096
 	stale    = 60 * second
+	// A picture that stands for up to steadyShowings frames is only a source whose rate has changed.
+	steadyShowings = 3
 	// A stall may leave a live source a segment and mostSpare further behind than it was joined.
 	mostSpare = 3 * second
 )
@@ -57,6 +59,19 @@ func (l *Ladder) Health() Health {
 
 // Moment returns that of the first picture of the segment that is being emitted.
 func (l *Ladder) Moment() media.Moment { return l.moment }
+
+// Span returns how far into the source that segment begins and ends.
+func (l *Ladder) Span() (from, to time.Duration) {
+	return duration(l.from - l.zero), duration(l.to - l.zero)
+}
+
+// enter notes those of a slot that is about to be numbered.
+func (l *Ladder) enter(at slot) {
+	if at.number == 0 {
+		l.zero = at.from
+	}
+	l.moment, l.from, l.to = l.renditions[0].pictures[0].moment, at.from, at.to
+}
 
 // slot is a segment's place on the broadcast's timeline, in ticks of [media.VideoScale], and the part of the source's that fills it.
 type slot struct {
@@ -92,7 +107,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 			due = time.Now().Add(l.Segment + refill)
 		}
 		l.near, at.whole = at.from, abs(at.to-at.from-nominal) <= base.slack()+nominal/1000
-		l.moment = base.pictures[0].moment
+		l.enter(at)
 		length := l.Segment
 		if rate.isLong(at, nominal, base.frame) {
 			length += length / 1000
@@ -218,6 +233,7 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 		return late
 	}
 	var below []byte
+	gaps := gapsIn(base.pictures[:n], at, base.frame)
 	for j, r := range l.renditions {
 		end := at.to
 		if j > 0 {
@@ -246,8 +262,25 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 		l.log.Info("the sound is back")
 	}
 	layers[0], err = sound.Append(layers[0], at.number)
-	layers[0] = timed.Append(layers[0], base.cues.Take(at.from, at.to), l.log)
+	layers[0] = timed.Append(layers[0], append(base.cues.Take(at.from, at.to), gaps...), l.log)
 	return layers, err
+}
+
+// gapsIn returns the events that tell of any pictures that a slot lacks, so that the one before is held.
+func gapsIn(pictures []picture, at slot, frame int64) (events []timed.Event) {
+	times := []int64{at.to}
+	for _, p := range pictures {
+		times = append(times, p.shown)
+	}
+	slices.Sort(times)
+	for i := 1; i < len(times); i++ {
+		if step := times[i] - times[i-1]; step > steadyShowings*frame+frame/2 {
+			e := timed.GapEvent(duration(step - frame))
+			e.At = duration(times[i] - at.from)
+			events = append(events, e)
+		}
+	}
+	return events
 }
 
 // seek moves a rendition on to the key frame at which a slot begins. It returns how many of its pictures are the slot's, if any, and when they end.

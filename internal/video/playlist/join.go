@@ -172,7 +172,7 @@ func (f *Follower) flows(ctx context.Context) bool {
 func (f *Follower) skip() {
 	if to := f.list.join(); to > f.next {
 		f.warn(fmt.Errorf("%d segments are left out, to catch up with the source", to-f.next))
-		f.move(f.list, to)
+		f.leap(f.list, to)
 		f.skipped = true
 	}
 }

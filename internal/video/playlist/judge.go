@@ -102,7 +102,7 @@ func (f *Follower) decide(l list, e evidence) {
 	case f.mayBeOld(l, e):
 	case f.next < l.first:
 		f.warn(expired(join - f.next))
-		f.move(l, join)
+		f.leap(l, join)
 	default:
 		f.warn(errBegunAgain)
 		f.move(l, join)

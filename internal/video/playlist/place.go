@@ -194,6 +194,12 @@ func (f *Follower) keep(l list) {
 	f.wasLive = f.wasLive || !l.ended
 }
 
+// leap moves on to a later place in the same run of segments. Any that are no longer listed are taken to have been of the usual length.
+func (f *Follower) leap(l list, next int64) {
+	f.lost += l.from(f.next) - l.from(next) + time.Duration(max(l.first-f.next, 0))*l.mean()
+	f.move(l, next)
+}
+
 // move takes up another place.
 func (f *Follower) move(l list, next int64) {
 	f.broken = f.broken || f.last != entry{}

@@ -247,7 +247,7 @@ func (f *Follower) take(ctx context.Context, c candidate) {
 		f.move(l, l.join())
 	case f.next < l.first:
 		f.warn(expired(l.join() - f.next))
-		f.move(l, l.join())
+		f.leap(l, l.join())
 	default:
 		f.broken = f.broken || c.grounds != byProof
 		f.keep(l)

@@ -41,6 +41,7 @@ type Segment struct {
 	Header  []byte        // what EXT-X-MAP names, if anything
 	Data    []byte
 	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
+	Lost    time.Duration // how long those were that have been left out since the last
 	Live    bool          // the list had not ended
 	Events  []timed.Event // its date ranges
 

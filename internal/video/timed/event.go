@@ -35,6 +35,7 @@ var schemes = map[Kind][]string{
 	ID3:       {"https://aomedia.org/emsg/ID3", "https://developer.apple.com/streaming/emsg-id3"},
 	DateRange: {"urn:layermesh:daterange"},
 	gap:       {"urn:layermesh:gap"},
+	cut:       {"urn:layermesh:cut"},
 }
 
 // Event is one piece of timed data.
@@ -51,7 +52,7 @@ func Append(base []byte, events []Event, log *slog.Logger) []byte {
 		for _, e := range events {
 			if (e.Kind == ID3) != id3 {
 				continue
-			} else if box := e.box(); len(base)+len(box) <= limit {
+			} else if box := e.box(); len(base)+len(box) <= limit || e.Kind.isRecord() {
 				base = append(base, box...)
 			} else {
 				log.Warn("timed data is left out, since a segment has no room for it", "kind", e.Kind, "most_bytes", MostBytes)
@@ -94,8 +95,11 @@ func (e Event) box() []byte {
 func Events(base []byte) (events []Event) {
 	room := MostBytes
 	eachBox(base, func(kind Kind, box *mp4.Emsg) {
+		if kind.isRecord() {
+			return
+		}
 		room -= len(box.SchemeIdUri) + len(box.MessageData)
-		if box.GetVersion() == 0 && room >= 0 && kind != gap {
+		if box.GetVersion() == 0 && room >= 0 {
 			events = append(events, Event{kind, delta(box), box.MessageData})
 		}
 	})

@@ -97,7 +97,7 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 		return Opening{}, cmp.Or(context.Cause(limited), final(err))
 	}
 	best := s.ladder.Best()
-	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Read: func(to demux.Sink) error {
+	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: first.Lost, Read: func(to demux.Sink) error {
 		i := -1
 		if len(best.Sound) > 0 {
 			i = to.Choose(tracksOf(best))

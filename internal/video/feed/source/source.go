@@ -73,6 +73,7 @@ type Opening struct {
 	Args   []string               // with which it does so,
 	Input  []byte                 // and its standard input then
 	Into   time.Duration          // a film, at which it begins
+	Lost   time.Duration          // of a playlist, since the last opening
 	// If ffmpeg opens each sound track apart, these are the tracks, and their openings.
 	Tracks []demux.Track
 	Sounds []Opening
