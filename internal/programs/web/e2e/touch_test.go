@@ -66,6 +66,12 @@ func TestADoubleClickAnswersTheQuestionOnce(t *testing.T) {
 		b.do(chromedp.MouseClickXY(x, y), chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
 		b.insist(c.claim, "player.uploadLimit === 0")
 	}
+	// On a narrow screen, the button that agrees comes up where the one that asks was.
+	eval[any](b, `{
+		const tap = (id) => [player.shadowRoot.getElementById(id), new MouseEvent("click", { detail: 1 })];
+		for (const [button, click] of ["refuse", "reconsider", "agree"].map(tap)) button.dispatchEvent(click);
+	} 0`)
+	b.insist("!ask.hidden", "player.uploadLimit === 0")
 }
 
 func TestSmallScreensHaveRoomForTheQuestionTheTitleAndTheEnd(t *testing.T) {
