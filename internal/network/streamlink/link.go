@@ -144,10 +144,17 @@ func ParseKey(s string) (key ed25519.PublicKey, ok bool) {
 // posts to this address with the viewer's cookies. So it must not be able to name just any part of a site.
 func ParseTicketURL(s string) (string, error) {
 	address, err := ParseAddress(s)
-	if u, _ := url.Parse(address); err == nil && (u.RawQuery != "" || !strings.HasPrefix(u.Path[strings.LastIndex(u.Path, "/")+1:], "ticket")) {
+	if err != nil {
+		return "", err
+	}
+	u, _ := url.Parse(address)
+	if u.RawQuery != "" {
+		return "", fmt.Errorf("%q has a query, which a link may not give a viewer's browser to post to; put its values in the path", s)
+	}
+	if !strings.HasPrefix(u.Path[strings.LastIndex(u.Path, "/")+1:], "ticket") {
 		return "", fmt.Errorf("%q is not an address like https://host/ticket, whose last part begins with ticket", s)
 	}
-	return address, err
+	return address, nil
 }
 
 func parseAll[T any](texts []string, parse func(string) (T, error)) (all []T, err error) {

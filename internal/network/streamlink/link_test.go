@@ -77,11 +77,12 @@ func TestBadLinksSayWhatIsWrong(t *testing.T) {
 		page + key:                     "one name=", // the shell took the &
 		page + "key=AAEC&name=x":       "cut short",
 		page + key + "&name=x&issuer=": "its issuer",
-		page + key + "&name=x&tickets=https://b/log-out": "begins with ticket",
-		page + key + "&name=x&tracker=ftp://b":           "ftp://b",
-		page + key + "&name=x&ice=turn:no.user":          "turn:no.user",
-		page + key + "&name=x&ice=stun:s:347800":         "stun:s:347800",
-		page + key + "&name=x&ice=stun:s:&lone=all":      `"stun:s:"`,
+		page + key + "&name=x&tickets=https://b/ticket%3Fa": "has a query",
+		page + key + "&name=x&tickets=https://b/log-out":    "begins with ticket",
+		page + key + "&name=x&tracker=ftp://b":              "ftp://b",
+		page + key + "&name=x&ice=turn:no.user":             "turn:no.user",
+		page + key + "&name=x&ice=stun:s:347800":            "stun:s:347800",
+		page + key + "&name=x&ice=stun:s:&lone=all":         `"stun:s:"`,
 	} {
 		if _, err := Parse(link); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want a mention of %s", link, err, want)
