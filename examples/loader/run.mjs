@@ -2,7 +2,7 @@
 //
 //   node run.mjs LAYERMESH_PROGRAM
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -32,8 +32,11 @@ run("ffmpeg", ...`-nostdin -v error -re -f lavfi -i testsrc2=s=640x360:r=25 -f l
   -c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p -g 50 -s:v:0 320x180 -b:v:0 400k -b:v:1 1500k -c:a aac -b:a 64k
   -f hls -hls_time 2 -hls_list_size 30 -hls_segment_type fmp4 -hls_flags delete_segments+independent_segments+temp_file -master_pl_name master.m3u8`.split(/\s+/),
 "-var_stream_map", "v:0,a:0 v:1,a:1", join(folder, "cdn", "%v", "live.m3u8"));
+// The site serves the loader itself, so that its page does not depend on the origin.
+execFileSync(layermesh, ["player", join(folder, "page")]);
 // The loader needs a strong ETag, and Express would give a weak one.
 const site = express().use("/cdn", express.static(join(folder, "cdn"), { setHeaders: (reply, _, { ino, mtimeMs }) => reply.set("ETag", `"${ino}-${mtimeMs}"`) }))
+  .use("/built", express.static(join(folder, "page", "built")))
   .use(express.static(fileURLToPath(new URL(".", import.meta.url))));
 site.listen(Number(SITE.split(":")[1]), "127.0.0.1", (error) => error && (console.error(error.message), process.exit(1)));
 while (!existsSync(join(folder, "cdn", "1", "live.m3u8"))) await setTimeout(200);
@@ -45,6 +48,7 @@ run(layermesh, "encode", `http://${SITE}/cdn/master.m3u8`, "--as-is", "--receipt
 
 console.log(`
 Open http://${SITE}/ in two or three windows, and agree to share in each.
-The dashboard is at http://${ADMIN}/. To turn the mesh off, and see the players go on:
+The dashboard is at http://${ADMIN}/, and its password is in ${join(data, "admin.token")}.
+To turn the mesh off, and see the players go on:
   ${layermesh} rollout 0 --origin http://${ADMIN} --data ${data}
 `);
