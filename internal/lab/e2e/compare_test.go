@@ -35,6 +35,7 @@ const (
 	settle    = 30 * time.Second // from the last arrival to the measuring
 	// Any home can play the one rendition, so that a stall is the system's doing. It is in kbit/s.
 	leastDownload = 8000
+	mostFrozen    = 0.005 // layermesh's target, as a share of the viewers' time
 )
 
 // links gives a home's upload and download in kbit/s, from those that cup-final draws for it.
@@ -67,7 +68,11 @@ func TestAgainstP2PMediaLoader(t *testing.T) {
 					name = best[audience]
 				}
 				t.Run(fmt.Sprint(name, "/", audience, "/", seed), func(t *testing.T) {
-					fmt.Printf("| %s | %s | %d | %s |\n", name, audience, seed, compete(t, s.Plan(), links[audience], systemNamed(name)))
+					figures, frozen := compete(t, s.Plan(), links[audience], systemNamed(name))
+					fmt.Printf("| %s | %s | %d | %s |\n", name, audience, seed, figures)
+					if name == "layermesh" && frozen >= mostFrozen {
+						t.Errorf("viewers had no picture for %.2f%% of the time, and the most is %v%%", 100*frozen, 100*mostFrozen)
+					}
 				})
 			}
 		}
@@ -85,8 +90,9 @@ func numbers(t *testing.T, list string) (all []int) {
 	return all
 }
 
-// compete shows the stream to the plan's audience, each in a home of their own, with one system. It returns the figures.
-func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, int), startSystem system) string {
+// compete shows the stream to the plan's audience, each in a home of their own, with one system.
+// It returns the figures, and the share of the time with no picture.
+func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, int), startSystem system) (string, float64) {
 	origin, cdn := connectOrigin(t, plan), startOwnCDN(t, numbers(t, *rates))
 	var homes []*home
 	var uploadMbps float64
@@ -121,7 +127,7 @@ func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, in
 	return fmt.Sprintf("%.2f | %.1f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f | %.0f | %.0f", uploadMbps/viewers/r.playedMbps, 100*toViewers/played, 100*fromCDN/played,
 		100*(fromCDN+float64(after.origin-before.origin))/played, float64(after.requests-before.requests)/viewers/(seconds/segmentSeconds), r.stalls, 100*r.frozen,
 		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks),
-		1000*(after.browsers-before.browsers)/viewers/seconds, 1000*(after.pages-before.pages)/viewers/seconds)
+		1000*(after.browsers-before.browsers)/viewers/seconds, 1000*(after.pages-before.pages)/viewers/seconds), r.frozen
 }
 
 // meters are the counts of what the CDN and the origin's machine have sent, and of the whole machine's CPU.
