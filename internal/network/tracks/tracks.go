@@ -8,11 +8,13 @@
 //
 //	rollout=100&edition=1799060126919&again_s=5&in_use=1
 //	track=720p&kbps=3000&segment_ms=2000&delay_ms=3000&begins=v1%2Fseg&ends=.m4s&link=...
+//	cdn=...
 //	signature=...
 package tracks
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/binary"
@@ -35,6 +37,9 @@ const (
 
 	// BarePath is where, under its address, an origin gives the list to anyone, unless the stream is unlisted.
 	BarePath = "/tracks"
+
+	// Returning is the Accept of a viewer whom the mesh is not serving, and who will ask again whatever the rollout.
+	Returning = "text/plain; again=1"
 
 	// Withheld begins the note of a stream that differs between viewers.
 	Withheld = "nothing is shared: "
@@ -103,6 +108,8 @@ type Track struct {
 type List struct {
 	Head
 	Tracks []Track
+	// CDN is where to ask for the next, which a site's link may be too old to say.
+	CDN string
 }
 
 // Path returns where a stream's list is, under the address of an origin or of its CDN. Only those who have the link can know that.
@@ -131,6 +138,9 @@ func (l List) Sign(key ed25519.PrivateKey, name string) []byte {
 		text = fmt.Appendf(text, "track=%s&kbps=%d&segment_ms=%d&delay_ms=%d&begins=%s&ends=%s&link=%s\n", url.QueryEscape(t.Name), t.Kbps,
 			t.Segment.Milliseconds(), t.Delay.Milliseconds(), url.QueryEscape(t.Begins), url.QueryEscape(t.Ends), url.QueryEscape(t.Link.String()))
 	}
+	if l.CDN != "" {
+		text = fmt.Appendf(text, "cdn=%s\n", url.QueryEscape(l.CDN))
+	}
 	signature := ed25519.Sign(key, signed(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name}, text))
 	return append(text, signatureKey+base64.RawURLEncoding.EncodeToString(signature)+"\n"...)
 }
@@ -155,6 +165,7 @@ func Open(id stream.Identity, raw []byte) (l List, _ error) {
 	l.Head = DecodeHead([]byte(head))
 	for line := range strings.SplitSeq(rest, "\n") {
 		fields, _ := url.ParseQuery(line)
+		l.CDN = cmp.Or(l.CDN, fields.Get("cdn"))
 		link, err := streamlink.Parse(fields.Get("link"))
 		if err != nil || !fields.Has("track") {
 			continue

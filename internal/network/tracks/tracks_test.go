@@ -20,7 +20,7 @@ var (
 )
 
 func sample() List {
-	l := List{Head: Head{Rollout: 25, Edition: 1799060126919, Again: 5 * time.Second, InUse: true, Note: "parts & more\nare not shared"}}
+	l := List{CDN: "https://cdn.example/a", Head: Head{Rollout: 25, Edition: 1799060126919, Again: 5 * time.Second, InUse: true, Note: "parts & more\nare not shared"}}
 	for _, p := range []Pattern{{"v1/seg", ".m4s"}, {"v1/seg-hd", ".m4s"}, {"Köln ", "/part.ts"}, {"all.mp4", ""}} {
 		link := streamlink.Link{Stream: stream.Identity{Key: id.Key, Name: "final~abc"}, Trackers: []string{"https://live.example.org/channels/abc/"}}
 		l.Tracks = append(l.Tracks, Track{Name: p.Begins, Pattern: p, Kbps: 3000, Segment: 1920 * time.Millisecond, Delay: 3 * time.Second, Link: link})

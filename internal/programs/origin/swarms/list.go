@@ -39,7 +39,7 @@ func (t *turns) book(chance float64) time.Duration {
 // List returns the handler of the list of tracks. A CDN asks for its whole audience, so that needs no turns.
 // Whoever serves it must first confirm that the member is up to date.
 func (k *Keeper) List(byCDN bool) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		v := *k.view.Load()
 		v.plan = readPlan(k.cfg.Seat.Bulletin(stream.Tracks))
 		v.doubt(k.cfg.Seat.Status().Doubts)
@@ -49,8 +49,14 @@ func (k *Keeper) List(byCDN bool) http.Handler {
 			return
 		}
 		if l.Again = leastAgain; !byCDN {
-			l.Again = k.turns.book(1 - float64(l.Rollout)/100)
+			chance := 1 - float64(l.Rollout)/100
+			if r.Header.Get("Accept") == tracks.Returning {
+				chance = 1
+			}
+			l.Again = k.turns.book(chance)
 		}
+		listed, _ := k.cfg.Roster.Current()
+		l.CDN = listed.CDN
 		if !l.InUse {
 			l.Note = "no stream has been offered yet; run `layermesh encode URL --as-is`"
 		}

@@ -20,6 +20,8 @@ import (
 const (
 	// A swarm's segments are of one length, so it is replaced once its files differ from that by lengthSlack.
 	lengthSlack = 0.02
+	// A rate is noted again once it has changed by a factor of rateSlack, as after a slate. Two encoders never differ by so much.
+	rateSlack = 2
 	// A stream that has differed between viewers is not shared until it has been the same for withheldFor. Adverts come in breaks.
 	withheldFor = 10 * time.Minute
 	// A note stands for notedFor.
@@ -52,7 +54,7 @@ func (p plan) isInUse() bool { return len(p.Tracks) > 0 || p.Differs != "" || p.
 type Track struct {
 	Name string
 	tracks.Pattern
-	Kbps           int // when it was first offered
+	Kbps           int
 	Segment, Delay time.Duration
 	// Swarm is a name that is drawn for it, and never used again. Members are those who run it.
 	Swarm   string
@@ -107,6 +109,9 @@ func (p *plan) take(o ingest.Offer, now mesh.Time) {
 			p.Tracks = append(p.Tracks, Track{Name: offered.Name, Kbps: offered.Kbps})
 		}
 		t, length := p.named(offered.Name), time.Duration(offered.SegmentMs)*time.Millisecond
+		if offered.Kbps > rateSlack*t.Kbps || t.Kbps > rateSlack*offered.Kbps {
+			t.Kbps = offered.Kbps
+		}
 		if !t.suits(offered) {
 			t.Pattern = tracks.Pattern{Begins: offered.Begins, Ends: offered.Ends}
 		}

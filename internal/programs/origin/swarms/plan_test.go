@@ -20,6 +20,14 @@ func TestOneEncodersWordOfADifferenceOutweighsAnothersForTenMinutes(t *testing.T
 	}
 }
 
+func TestARenditionsRateFollowsTheStreamInTheSameSwarm(t *testing.T) {
+	p := plan{Tracks: []Track{{Name: "720p", Kbps: 250, Segment: 2 * time.Second, Swarm: "first"}}}
+	p.take(ingest.Offer{Tracks: []ingest.Track{{Name: "720p", SegmentMs: 2000, Kbps: 2500}}}, time.Hour)
+	if got := p.Tracks[0]; got.Kbps != 2500 || got.Swarm != "first" {
+		t.Errorf("after a slate, it is %+v", got)
+	}
+}
+
 func TestAnOfferThatCannotBeCarriedIsRefused(t *testing.T) {
 	sound := ingest.Track{Name: "720p", SegmentMs: 2000, Kbps: 1}
 	for _, bad := range [][]ingest.Track{
