@@ -38,28 +38,28 @@ type Outcome uint8
 // The outcomes.
 const (
 	Partial Outcome = iota // the CDN says that the body is the range
-	Entire                 // it has sent the whole file
+	Entire                 // it says that the body is the whole file
 	Failed
 )
 
 // Verdict is how the wait for a file ended.
 type Verdict uint8
 
-// The verdicts. After NotCarried, Unanswered and Differs, the player is to load the file by itself.
-// After Differs and NoRanges, the mesh is of no use to this viewer, and carries no more files.
+// The verdicts. After any but Whole, the player is to load the file by itself.
+// After Differs and NoRanges, the shelf carries no more files.
 const (
 	Whole      Verdict = iota
 	NotCarried         // no manifest for it came in time, or it is too old
 	Unanswered         // a range failed
 	Differs            // the CDN has other bytes for this viewer than the origin signed
-	NoRanges           // the CDN ignores ranges. The result has the file as it sent it
+	NoRanges           // the CDN has answered a range as if it were the whole file
 )
 
 // Result is the end of the wait for a file.
 type Result struct {
 	Name    string
 	Verdict Verdict
-	// Blocks is the file in order, if the verdict is Whole or NoRanges. The blocks may be kept, but not written to.
+	// Blocks is the file in order, if the verdict is Whole. The blocks may be kept, but not written to.
 	Blocks [][]byte
 	// FromCDN is the bytes that its ranges brought, and FromMesh those of the file that they did not.
 	FromMesh, FromCDN int

@@ -47,9 +47,15 @@ func (s *Shelf) Round(now mesh.Time, v Viewer) {
 		if w.file == nil && !s.useless {
 			w.meet(s.find(w.name))
 		}
-		if w.file != nil {
+		switch {
+		case w.file != nil:
+			s.missed = ""
 			s.complete(now, w, v)
-		} else if !v.Fed || s.useless || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))) {
+		case !v.Fed || s.useless:
+			s.finish(w, Result{Verdict: NotCarried})
+		// A player that is far behind, or in an advert, would lose a wait with each file, and so its buffer.
+		case s.missed != "" || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))):
+			s.missed = w.name
 			s.finish(w, Result{Verdict: NotCarried})
 		}
 	}

@@ -277,11 +277,51 @@ func TestEachWantNeedsTheCDNsConsent(t *testing.T) {
 	}
 }
 
-func TestACDNThatIgnoresRangesCostsOneFileNoTime(t *testing.T) {
+func TestAnAnswerToARangeThatIsSaidToBeTheWholeFileIsNotHandedOver(t *testing.T) {
+	for _, onlyTheRange := range []bool{false, true} {
+		h := proven(t)
+		h.answer = func(r files.Range) (files.Outcome, []byte) {
+			if onlyTheRange {
+				return files.Entire, h.cdn[r.Name][r.From:]
+			}
+			return files.Entire, h.cdn[r.Name]
+		}
+		if r, _ := h.get(h.bring(h.sign(size), all), s); r.Verdict != files.NoRanges || r.Blocks != nil {
+			t.Errorf("verdict %d, with %d blocks", r.Verdict, len(r.Blocks))
+		}
+	}
+}
+
+func TestAPlayerThatAsksForFilesWhichTheMeshLacksWaitsOnlyForTheFirst(t *testing.T) {
 	h := proven(t)
-	h.answer = func(r files.Range) (files.Outcome, []byte) { return files.Entire, h.cdn[r.Name] }
-	if r, _ := h.get(h.bring(h.sign(size), all), s); r.Verdict != files.NoRanges || r.Blocks == nil {
-		t.Errorf("verdict %d", r.Verdict)
+	for i := range 4 {
+		h.sign(size)
+		if _, took := h.getName(fmt.Sprint("advert", i), 5*s); (took > 0) != (i == 0) {
+			t.Errorf("file %d took %v", i, took)
+		}
+	}
+	// It turns out only to be ahead of the mesh.
+	h.getName(fmt.Sprint(h.seq+1, ".m4s"), 5*s)
+	h.sign(size)
+	if _, took := h.getName(fmt.Sprint(h.seq+1, ".m4s"), 5*s); took == 0 {
+		t.Error("it no longer waits for a manifest")
+	}
+}
+
+func TestFilesAreKeptForAPlayerThatIsBehindAsFarAsMemoryAllows(t *testing.T) {
+	for _, c := range []struct {
+		bytes, later int
+		want         files.Verdict
+	}{{size, 15, files.Whole}, {size / 10, 25, files.NotCarried}, {4 * size, 15, files.NotCarried}} {
+		h := proven(t)
+		seg := h.bring(h.sign(c.bytes), all)
+		h.Keep(seg.Seq)
+		for range c.later {
+			h.sign(c.bytes)
+		}
+		if r, _ := h.get(seg, 5*s); r.Verdict != c.want {
+			t.Errorf("after %d more files of %d bytes: verdict %d", c.later, c.bytes, r.Verdict)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ package files
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/clock"
@@ -12,8 +13,13 @@ import (
 	"layermesh/internal/core/stream"
 )
 
-// A file is kept until keptSegments more have fallen due, since a player may be further behind than the mesh.
-const keptSegments = 3
+// A player may be further behind than the mesh. So a file that has fallen due is kept until keptSegments more have,
+// and beyond that for keptFor, while all come to under keptBytes.
+const (
+	keptSegments = 3
+	keptFor      = 30 * time.Second
+	keptBytes    = 16 << 20
+)
 
 // A whole file that matches vouches for so many more, since a CDN may begin to mark a viewer's files at any time.
 // Buying the next whole costs 1.6% of the saving, where the mesh brings all.
@@ -35,8 +41,9 @@ type Shelf struct {
 	files   []*file // in the order of their manifests' coming
 	wants   []*want // oldest first
 	heardAt mesh.Time
-	trust   int  // how many more files may be made from the mesh, before one must come whole from the CDN
-	useless bool // the CDN differs, or ignores ranges
+	missed  string // the latest file that was waited for in vain, until a manifest names it or the player asks for one that is held
+	trust   int    // how many more files may be made from the mesh, before one must come whole from the CDN
+	useless bool   // the CDN differs, or ignores ranges
 	seeds   bool
 	lot     float64 // from 0 to 1: it places the tide at which the viewer stops seeding
 	speed   speed
@@ -60,10 +67,25 @@ func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
 	}
 	if m.File() != "" && m.Pieces() > 1 {
 		f := &file{Segment: stream.Segment{Manifest: m, Pieces: make([][]byte, m.Pieces())}, tail: stream.FileTail(m.Extras)}
-		s.files = append(s.files[max(len(s.files)-m.Format.Window()-keptSegments, 0):], f)
+		s.files = append(s.files, f)
+		s.prune(m.Format)
+		if m.File() == s.missed {
+			s.missed = ""
+		}
 		if s.Window.SetElsewhere(m.Seq, f.end()); s.seeds {
 			s.Window.SetElsewhere(m.Seq, f.blocks())
 		}
+	}
+}
+
+func (s *Shelf) prune(f stream.Format) {
+	bytes := 0
+	for _, held := range s.files {
+		bytes += held.Offset(held.Manifest.Pieces())
+	}
+	for len(s.files) > f.Window()+keptSegments+1 && (bytes > keptBytes || len(s.files) > f.Window()+int(keptFor/f.Segment)) {
+		bytes -= s.files[0].Offset(s.files[0].Manifest.Pieces())
+		s.files = slices.Delete(s.files, 0, 1)
 	}
 }
 
@@ -143,8 +165,6 @@ func (s *Shelf) finish(w *want, r Result) {
 	}
 	if r.Verdict == Whole {
 		s.stats.Drawn.Files += uint64(s.Driver.Cost(w.span(w.blocks())))
-	} else if r.Verdict == NoRanges {
-		s.stats.Drawn.Files += uint64(len(r.Blocks[0]))
 	}
 	r.Name, r.FromCDN = w.name, w.fromCDN
 	s.Driver.Done(r)
@@ -172,7 +192,7 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 	s.stats.Drawn.Base += uint64(cost)
 	switch whole := r.blocks == w.blocks(); {
 	case outcome == Entire && !whole:
-		s.finish(w, Result{Verdict: NoRanges, Blocks: [][]byte{body}})
+		s.finish(w, Result{Verdict: NoRanges}) // the body may be the file, or only the range
 		s.Close()
 	case !s.take(w.file, r, body):
 		s.finish(w, Result{Verdict: Differs})
