@@ -189,6 +189,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [first-second](first-second.md) | The page plays from a relay, and shakes hands, while its WebAssembly downloads, and starts up to a segment early. |
 | [fan-chooses-quality](fan-chooses-quality.md) | A fan's cap is a rate, manifests name the pictures' sizes, and a paused tab leaves the mesh. |
 | [a-kit-for-apps](a-kit-for-apps.md) | Apps get `watch` behind an API that gomobile binds, with its HLS at a secret address. |
+| [the-loaders-guard](the-loaders-guard.md) | A player gets a whole file or makes its own request, and penalties decay. |
 | [loader](loader.md) | Other players' requests wait for the mesh, are told the CDN's time, and are left alone on a narrow line. |
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |

@@ -683,6 +683,17 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [loader-part](loader-part.md) | A part with the status 200 was played as the file, also by way of the browser's cache. |
+| [loader-callback](loader-callback.md) | hls.js 1.4 froze for good. |
+| [loader-versions](loader-versions.md) | Earlier players never shared, and gave a false state. |
+| [loader-verdicts](loader-verdicts.md) | One fault ended sharing for good. |
+| [loader-slate](loader-slate.md) | The guard for narrow lines used an old rate. |
+| [loader-quality](loader-quality.md) | The CDN's speed was sampled too seldom. |
+| [loader-lost](loader-lost.md) | Viewers stayed with a dead swarm, link or CDN. |
+| [loader-folders](loader-folders.md) | A changing token lost most of the saving. |
+| [loader-behind](loader-behind.md) | Files that the mesh no longer had were each waited for. |
+| [loader-small](loader-small.md) | Consent, the rollout's lot, the example and a message. |
+| [loader-tests](loader-tests.md) | A race in a test looked like a wrong answer. |
 
 ## The encoder of a stream as it is
 

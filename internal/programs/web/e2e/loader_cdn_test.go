@@ -22,6 +22,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,6 +73,7 @@ type ownStream struct {
 	nginx     *exec.Cmd
 	began     time.Time
 	behind    atomic.Int64 // the seconds by which viewers are told to stay so
+	listing   sync.RWMutex // while it is held, the packager lists nothing
 	breakAt   atomic.Int64 // the number of the first advert, or 0
 }
 
@@ -154,6 +156,8 @@ func (s *ownStream) startBreak() int {
 
 // ServeHTTP is the packager, which puts a viewer's token in each address that it gives.
 func (s *ownStream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	s.listing.RLock()
+	defer s.listing.RUnlock()
 	text := func(h string) string { return base64.RawURLEncoding.EncodeToString(must(hex.DecodeString(h))) }
 	query, name := "?"+r.URL.RawQuery, strings.TrimSuffix(path.Base(r.URL.Path), ".m3u8")
 	switch name {
@@ -222,7 +226,9 @@ func (s *ownStream) playlist(track, query string) (b []byte) {
 		if prompt {
 			line(`#EXT-X-PART:DURATION=1,INDEPENDENT=YES,URI="%s&part"`, address)
 		}
-		line("#EXTINF:1.000,\n%s", address)
+		if !prompt || n < last { // hls.js finds fault with a list of parts whose last segment is whole
+			line("#EXTINF:1.000,\n%s", address)
+		}
 	}
 	return b
 }
@@ -242,40 +248,67 @@ func (s *ownStream) dash(query string) (b []byte) {
 	return append(b, `<Representation id="sound" bandwidth="32000" codecs="mp4a.40.2"/></AdaptationSet></Period></MPD>`...)
 }
 
-// watermark gives a token its own copy of each file of the programme's video, from a number on. The copy plays as well, but is longer.
-func (s *ownStream) watermark(token string, from int) {
-	s.eachFile("own/"+token, from, func(file []byte) []byte { return append(file, "\x00\x00\x00\x0cfreemark"...) })
+// watermark gives a token its own copy of each file of the programme's video. The copy plays as well, but is longer.
+func (s *ownStream) watermark(token string) {
+	s.put(s.copies(func(_ string, file []byte) []byte { return append(file, "\x00\x00\x00\x0cfreemark"...) }), 1, "own/"+token)
 }
 
-// markAmid changes one byte of each, far from its end.
-func (s *ownStream) markAmid(token string, from int) {
-	s.eachFile("own/"+token, from, func(file []byte) []byte { file[len(file)/2] ^= 1; return file })
+// markAmid changes one byte of each that has yet to be listed, far from its end. It returns the number of the first.
+func (s *ownStream) markAmid(token string) int {
+	return s.putNext(s.copies(func(_ string, file []byte) []byte {
+		file[bytes.Index(file, []byte("mfhd"))+11] ^= 1 // in its sequence number, since a decoder may refuse a changed picture
+		return file
+	}), "own/"+token)
 }
 
-// shorten gives a token the low rendition's files in place of the high one's, from a number on, as an advert under the same address might be.
-func (s *ownStream) shorten(token string, from int) {
-	own := filepath.Join(s.dir, "own", token, "live/high")
-	os.MkdirAll(own, 0o700)
-	for n := from; n < programmeSegments; n++ {
-		name := fmt.Sprintf("%d.%s", n, s.packaging)
-		os.Link(filepath.Join(s.dir, "live/low", name), filepath.Join(own, name))
-	}
+// shorten gives a token the low rendition's files in place of the high one's, as an advert under the same address might be.
+func (s *ownStream) shorten(token string) {
+	s.putNext(s.copies(func(name string, _ []byte) []byte {
+		return must(os.ReadFile(filepath.Join(s.dir, strings.Replace(name, "high", "low", 1))))
+	}), "own/"+token)
 }
 
-// refuse has the CDN refuse a token the programme's video, from a number on.
-func (s *ownStream) refuse(token string, from int) {
-	s.eachFile("refused/"+token, from, func([]byte) []byte { return nil })
+// refuse has the CDN refuse a token the programme's video, and returns the number from which it does.
+func (s *ownStream) refuse(token string) int {
+	return s.putNext(s.copies(func(string, []byte) []byte { return nil }), "refused/"+token)
 }
 
-// eachFile writes a changed copy of each in a folder.
-func (s *ownStream) eachFile(folder string, from int, change func([]byte) []byte) {
-	for n := from; n < programmeSegments; n++ {
+// names returns those of the programme's video, with numbers from one up to another.
+func (s *ownStream) names(from, to int) (names []string) {
+	for n := from; n < to; n++ {
 		for _, r := range ownRenditions {
-			name := fmt.Sprintf("live/%s/%d.%s", r.name, n, s.packaging)
-			os.MkdirAll(filepath.Join(s.dir, folder, path.Dir(name)), 0o700)
-			os.WriteFile(filepath.Join(s.dir, folder, name), change(must(os.ReadFile(filepath.Join(s.dir, name)))), 0o600)
+			names = append(names, fmt.Sprintf("live/%s/%d.%s", r.name, n, s.packaging))
 		}
 	}
+	return names
+}
+
+// copies writes a changed copy of each, in a folder that the CDN does not serve yet.
+func (s *ownStream) copies(change func(name string, file []byte) []byte) (folder string) {
+	folder = must(os.MkdirTemp(s.dir, "copies"))
+	for _, name := range s.names(1, programmeSegments) {
+		must(0, os.MkdirAll(filepath.Join(folder, path.Dir(name)), 0o700))
+		must(0, os.WriteFile(filepath.Join(folder, name), change(name, must(os.ReadFile(filepath.Join(s.dir, name)))), 0o600))
+	}
+	return folder
+}
+
+// put has the CDN serve some copies, from a number on.
+func (s *ownStream) put(copies string, from int, folder string) {
+	for _, name := range s.names(1, from) {
+		must(0, os.Remove(filepath.Join(copies, name)))
+	}
+	must(0, os.MkdirAll(filepath.Join(s.dir, folder), 0o700))
+	must(0, os.Rename(filepath.Join(copies, "live"), filepath.Join(s.dir, folder, "live")))
+}
+
+// putNext does so from the first file that no player can know of, so that no address ever has two contents for one viewer.
+func (s *ownStream) putNext(copies, folder string) (from int) {
+	s.listing.Lock()
+	defer s.listing.Unlock()
+	from = s.newest() + 1
+	s.put(copies, from, folder)
+	return from
 }
 
 // sum returns the hash of what the CDN has at an address.

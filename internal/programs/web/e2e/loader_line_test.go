@@ -50,7 +50,7 @@ func TestTheLoaderTellsThePlayerWhatTheCDNWouldHaveTaken(t *testing.T) {
 		want     string
 	}{{50, 5, "sound 2000"}, {1550, 5, "late 2000"}, {1400, 150, "fallen 10"}} {
 		got := eval[string](b, fmt.Sprintf(`{ const line = new Line(); line.measure(800e3, 800e3, { wait: 50, ms: 400 });
-			line.judge({ bytes: new Uint8Array(15e3), beside: 0, wait: %d, ms: %d }, 1000, 600) + " " + line.rate }`, c.wait, c.ms))
+			line.judge({ bytes: 15e3, beside: 0, wait: %d, ms: %d }, 1000, 600) + " " + line.rate }`, c.wait, c.ms))
 		if got != c.want {
 			t.Errorf("a range that began after %d ms, and took %d more: %s, want %s", c.wait, c.ms, got, c.want)
 		}
@@ -58,7 +58,7 @@ func TestTheLoaderTellsThePlayerWhatTheCDNWouldHaveTaken(t *testing.T) {
 }
 
 // startForHomes starts a stream whose viewers can meet from homes, and one that shares its high rendition.
-func startForHomes(b *testing.B, settings ...string) *asIs {
+func startForHomes(b testing.TB, settings ...string) *asIs {
 	address := publicAddress()
 	stun := must(turn.NewServer(turn.ServerConfig{PacketConnConfigs: []turn.PacketConnConfig{{PacketConn: must(net.ListenPacket("udp", address))}}}))
 	b.Cleanup(func() { stun.Close() })

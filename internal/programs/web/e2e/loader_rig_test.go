@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -26,6 +27,7 @@ var ownPlayers = []string{"hls.js", "shaka", "video.js"}
 type asIs struct {
 	*ownStream
 	origin   *origin
+	encoder  *exec.Cmd
 	page     string
 	playlist string
 	viewers  int
@@ -42,7 +44,7 @@ func startAsIs(t testing.TB, p packaging, playlist string, settings ...string) *
 	t.Cleanup(func() { page.Close() })
 	a.page, address = "http://"+address, publicAddress()
 	a.origin = startOrigin(t, nil, 0, append([]string{"DELAY_MS=3000", "LAYERS_KBPS=400", "LISTEN=" + address, "URL=http://" + address}, settings...)...)
-	a.origin.encode(a.url+"/"+playlist+"?token=origin", "--as-is", "--second", a.url+"/"+playlist+"?token=second")
+	a.encoder = a.origin.encode(a.url+"/"+playlist+"?token=origin", "--as-is", "--second", a.url+"/"+playlist+"?token=second")
 	return a
 }
 
@@ -59,7 +61,7 @@ type ownView struct {
 	Errors, States, Warnings, Stalls []string
 	Frames, Height                   int
 	Time, InHand, Estimate           float64
-	FirstPictureMs                   float64
+	FirstPictureMs, DryMs            float64
 	Keys                             bool
 	Mesh                             struct {
 		State, Track                                                                string
@@ -130,9 +132,6 @@ func (b ownTab) carried(rendition, segments int) ownView {
 	b.Helper()
 	r, from := ownRenditions[rendition], -1
 	return b.await(fmt.Sprint(segments, " segments of ", r.name, " from the mesh"), func(v ownView) bool {
-		if v.Mesh.State == "resting" && v.InHand > holdBack+1.5 { // a busy computer has left the player further behind live than the mesh keeps files
-			b.run(fmt.Sprint("picture.currentTime += ", v.InHand-holdBack+1))
-		}
 		if from < 0 && strings.Contains(v.Mesh.Track, fmt.Sprint(r.height)) {
 			from = v.Mesh.FromMesh
 		}
@@ -175,13 +174,18 @@ func (b ownTab) audit() ownView {
 	return b.check(b.await("a report", func(v ownView) bool { return len(v.Files) > 0 }))
 }
 
-func (b ownTab) check(v ownView) ownView {
+func (b ownTab) checkFiles(v ownView) {
 	b.Helper()
 	for _, f := range v.Files {
 		if f.Sum != b.stream.sum(f.URL) {
 			b.Errorf("%s was given other bytes than those of %s", b.token, f.URL)
 		}
 	}
+}
+
+func (b ownTab) check(v ownView) ownView {
+	b.Helper()
+	b.checkFiles(v)
 	if b.Logf("%s: %+v, through %v", b.token, v.Mesh, v.States); len(v.Stalls) > 0 {
 		b.Errorf("%s stalled %q", b.token, v.Stalls)
 	}

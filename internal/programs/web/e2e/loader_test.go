@@ -100,7 +100,7 @@ func TestTheLoaderCarriesDASHWithTickets(t *testing.T) {
 func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, cmaf, "master.m3u8")
-	a.watermark("hls.js-marked1", 1)
+	a.watermark("hls.js-marked1")
 	marked := a.view("hls.js", "marked", nil)
 	marked.choose(low)
 	tabs := a.threePlayers()
@@ -112,13 +112,25 @@ func TestTheLoaderGivesNobodyWhatTheirCDNWouldNot(t *testing.T) {
 	marked.close()
 
 	// The mesh has every byte of the origin's copy, and these viewers have trusted it so far.
-	from := a.newest() + 3
-	each(tabs, func(b ownTab) { a.markAmid(b.token, from) })
+	from := 0
+	each(tabs, func(b ownTab) { from = a.markAmid(b.token) })
 	each(tabs, func(b ownTab) {
 		b.awaitState("differs")
 		b.reaches(from + 3)
 		b.audit()
 	})
+}
+
+func TestTheLoaderCarriesInTheLeastVersionOfEachPlayer(t *testing.T) {
+	t.Parallel()
+	a := startAsIs(t, mpegts, "master.m3u8")
+	var tabs []ownTab
+	for _, player := range ownPlayers {
+		tabs = append(tabs, a.view(player, "", with{"least": true}))
+	}
+	each(tabs, func(b ownTab) { b.choose(low) })
+	each(tabs, func(b ownTab) { b.carried(low, 2) })
+	each(tabs, func(b ownTab) { b.audit() })
 }
 
 // A range beyond the end of a file is answered with 416, which nginx sends in a way that a page on another origin cannot read.
@@ -128,7 +140,7 @@ func TestTheLoaderDoesNotBlameRangesForAShorterFile(t *testing.T) {
 	b := a.view("hls.js", "", nil)
 	b.choose(high)
 	b.carried(high, 1)
-	a.shorten(b.token, a.newest()+2)
+	a.shorten(b.token)
 	v := b.await("it to leave", func(v ownView) bool { return v.Mesh.State == "differs" || v.Mesh.State == "no_ranges" })
 	if b.audit(); v.Mesh.State != "differs" {
 		t.Errorf("it is in the state %s, and was told %q", v.Mesh.State, v.Warnings)
@@ -139,13 +151,13 @@ func TestTheLoaderGivesNothingOnceATokenIsRefused(t *testing.T) {
 	t.Parallel()
 	a := startAsIs(t, mpegts, "master.m3u8")
 	tabs := a.threePlayers()
-	from := a.newest() + 2
-	each(tabs, func(b ownTab) { a.refuse(b.token, from) })
+	first := map[string]int{}
+	each(tabs, func(b ownTab) { first[b.token] = a.refuse(b.token) })
 	each(tabs, func(b ownTab) {
-		eventually(t, "a refusal", func() bool { return a.drawn(b.token, from).requests >= 2 })
+		eventually(t, "a refusal", func() bool { return a.drawn(b.token, first[b.token]).requests >= 2 })
 	})
 	each(tabs, func(b ownTab) {
-		if v := b.look(); v.newest() >= from {
+		if v, from := b.look(), first[b.token]; v.newest() >= from {
 			t.Errorf("%s was given segment %d, and the CDN refuses it all from %d", b.token, v.newest(), from)
 		}
 	})
@@ -165,7 +177,7 @@ func TestTheLoaderStandsAsideForLowLatencyPartsAndACDNWithNoRanges(t *testing.T)
 		last := a.newest() + 3
 		each(tabs, func(b ownTab) {
 			b.reaches(last)
-			if v := b.audit(); v.Mesh.FromMesh > 0 || v.Mesh.Parents > 0 || !strings.Contains(fmt.Sprint(v.Warnings), c.warning) {
+			if v := b.check(b.awaitState(c.state)); v.Mesh.FromMesh > 0 || v.Mesh.Parents > 0 || len(v.Files) == 0 || !strings.Contains(fmt.Sprint(v.Warnings), c.warning) {
 				t.Errorf("%s has %+v, and was told %q", b.token, v.Mesh, v.Warnings)
 			}
 			b.close()
@@ -254,6 +266,21 @@ func TestTheLoaderObeysTheRolloutAndSharesOnlyWithConsent(t *testing.T) {
 		}
 		b.audit()
 	})
+}
+
+func TestTheLoaderFollowsABareAddressToANewBroadcast(t *testing.T) {
+	t.Parallel()
+	a := startAsIs(t, mpegts, "master.m3u8")
+	b := a.view("hls.js", "", with{"mesh": with{"link": a.origin.link.Trackers[0], "sharing": "on"}})
+	b.choose(high)
+	b.carried(high, 1)
+	a.origin.kill()
+	a.origin.args = append(a.origin.args, "--new")
+	a.origin.start()
+	b.reaches(a.newest() + 1)
+	from := b.look().Mesh.FromMesh
+	b.await("the new broadcast", func(v ownView) bool { return v.Mesh.FromMesh > from })
+	b.audit()
 }
 
 func TestTheLoaderFollowsAPauseASeekAndAChangeOfSource(t *testing.T) {

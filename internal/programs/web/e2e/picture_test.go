@@ -16,8 +16,11 @@ import (
 	"layermesh/internal/video/media/mediatest"
 )
 
-func (o *origin) encode(args ...string) {
-	start(o.t, exec.Command(layermesh, slices.Concat([]string{"encode", "--origin", o.admin, "--token-file", o.token, "--receipts", o.t.TempDir()}, args)...))
+func (o *origin) encode(args ...string) *exec.Cmd {
+	args = slices.Concat([]string{"encode", "--origin", o.admin, "--token-file", o.token, "--receipts", o.t.TempDir()}, args)
+	cmd := exec.Command(layermesh, args...)
+	start(o.t, cmd)
+	return cmd
 }
 
 // before runs a script in each of the tab's pages, before the page's own.

@@ -19,12 +19,12 @@ async function readUpTo(body, limit) {
  * @param {string} url
  * @param {number | Promise<number>} limit
  * @param {AbortController} request
- * @param {string} [range] its header, if it is to have one
+ * @param {Record<string, string>} [headers]
  */
-export async function get(url, limit, request, range) {
+export async function get(url, limit, request, headers) {
   try {
     // The browser's own cache would write every segment to disk, and none is wanted twice.
-    const { status, body } = await fetch(url, { signal: request.signal, cache: "no-store", headers: range ? { range } : {} });
+    const { status, body } = await fetch(url, { signal: request.signal, cache: "no-store", headers });
     return { status, bytes: (status === 200 || status === 206) && body ? await readUpTo(body, await limit) : new Uint8Array() };
   } catch (error) {
     request.abort();
@@ -42,6 +42,6 @@ export async function get(url, limit, request, range) {
  */
 export function fetchObject(url, limit, ended, range) {
   const request = new AbortController();
-  get(url, limit, request, range).then(({ status, bytes }) => ended(status, bytes), () => ended(0, new Uint8Array()));
+  get(url, limit, request, range ? { range } : {}).then(({ status, bytes }) => ended(status, bytes), () => ended(0, new Uint8Array()));
   return () => request.abort();
 }

@@ -1,6 +1,6 @@
 /** What the mesh is doing for the player. In every state but `carrying`, the player loads from its CDN as it would with no mesh. */
 export type State =
-  /** The player has not begun to play, or its files are not those of the link's stream. */
+  /** The player is filling its buffer, or is refused its files, or its files are not those of the link's stream. */
   | "idle"
   /** The origin has not answered, or carries no stream as it is. It is asked again. */
   | "no_list"
@@ -17,9 +17,9 @@ export type State =
   | "short_buffer"
   /** The player asks for low-latency parts, which are not shared. */
   | "low_latency"
-  /** The CDN gives this viewer other bytes than the origin signed. */
+  /** The CDN gives this viewer other bytes than the origin signed. It stays out from then on. */
   | "differs"
-  /** The CDN ignores or refuses range requests. */
+  /** The CDN ignores or refuses range requests. It tries again. */
   | "no_ranges"
   /** The CDN gives no ETag that this page may read. */
   | "no_etag"
@@ -71,14 +71,14 @@ export interface Options {
 /** Carries one player's video between viewers. It fires `state` when that changes, and `sharing` when `uploadLimit` does. */
 export class Mesh extends EventTarget {
   constructor(options: Options);
-  /** Takes an instance of hls.js 1. */
+  /** Takes an instance of hls.js 1.4 or later. An earlier player of any kind plays on untouched, in the state `unsupported`. */
   attachHls(hls: object): void;
   /**
-   * Takes a Shaka Player, and the library if that is not the global `shaka`.
+   * Takes a Shaka Player of 5.0 or later, and the library if that is not the global `shaka`.
    * If the site has registered a networking plugin of its own for HTTP, that must be given too.
    */
   attachShaka(player: object, shaka?: object, plugin?: (...request: never[]) => unknown): void;
-  /** Takes a player of video.js 8. */
+  /** Takes a player of video.js 8.10 or later. */
   attachVideojs(player: object): void;
   readonly state: State;
   sharing: Sharing;

@@ -5,7 +5,6 @@ package main
 import (
 	"syscall/js"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/files"
 	"layermesh/internal/core/stream"
@@ -25,11 +24,16 @@ func main() {
 	var list tracks.List
 	host.Call("joined", map[string]any{
 		"open": js.FuncOf(func(_ js.Value, args []js.Value) any {
-			opened, err := tracks.Open(link.Stream, fromJS(args[0]))
+			its, err := streamlink.Parse(args[0].String())
 			if err != nil {
 				return err.Error()
-			} else if opened.Edition >= list.Edition {
-				list = opened
+			}
+			opened, err := tracks.Open(its.Stream, fromJS(args[1]))
+			if err != nil {
+				return err.Error()
+			}
+			if opened.Edition >= list.Edition || its.Stream.Tag() != link.Stream.Tag() {
+				link, list = its, opened
 			}
 			return head(opened.Head)
 		}),
@@ -49,13 +53,7 @@ func find(list tracks.List, url string, offset int64) any {
 	if !found {
 		return nil
 	}
-	top := true
-	for _, other := range list.Tracks {
-		top = top && other.Kbps <= t.Kbps
-	}
-	return map[string]any{
-		"track": t.Name, "link": t.Link.String(), "name": name, "rate": float64(t.Kbps) * mesh.Kbps / 1000, "segment": t.Segment.Milliseconds(), "top": top,
-	}
+	return map[string]any{"track": t.Name, "link": t.Link.String(), "name": name, "segment": t.Segment.Milliseconds()}
 }
 
 func join(text string, upload float64, page events) map[string]any {

@@ -1,6 +1,7 @@
 // Decides which of a player's files to ask the mesh for, and which swarm to be in.
 
-import { now } from "../timers.js";
+import { Backoff, time } from "./backoff.js";
+import { folderOf, Folders } from "./folders.js";
 import { Line } from "./line.js";
 import { Stock } from "./stock.js";
 import { Swarm } from "./swarm.js";
@@ -8,52 +9,48 @@ import { Swarm } from "./swarm.js";
 // Times are in ms.
 // A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
 const SETTLED = 2;
+// A rendition's rate is that of its latest files, of which there are so many.
+const RATED = 3;
 // The mesh brings later files while the player waits for a range of this one. So joining needs a line of ROOM times the rendition's rate.
 // It leaves if the line is under LEAST_ROOM times that: as the mesh finds it, or as a request does that takes SLOW of a segment.
 const ROOM = 2, SLOW = 0.5, LEAST_ROOM = 1.5;
 // The peer is downloaded only by a line of so many bytes a ms, on which it takes about 3 s. A slower one would starve the player meanwhile.
 const LEAST_LINE = 400;
-// Until the peer can tell them apart, a file of under this share of the largest is taken for sound.
-const SOUND = 0.25;
 // It leaves once the mesh has brought so many segments, and for at least LEAST_WASTE, with none of use. A swarm that is silent costs nothing.
-const WASTED = 5, LEAST_WASTE = 10_000;
-// It then stays out for FIRST_REST, and twice as long each time, up to LONGEST_REST.
+// A player that is asking may only be behind the mesh, and has as long as the peer keeps a file.
+const WASTED = 5, LEAST_WASTE = 10_000, KEPT = 30_000;
+// After it has left, for any cause, it stays out for between these.
 const FIRST_REST = 4000, LONGEST_REST = 300_000;
-// The list may be out of date if a swarm has given no parent for so long, or if it has named none of the player's files.
+// The list may be out of date once the player has asked for files for so long, and the list or the swarm has known none of them.
 const LOST = 15_000;
-// A full mesh says nothing of the CDN's speed. So below the best rendition, one file in so many comes whole from there.
-const SAMPLE = 30;
+// A full mesh says nothing of the CDN's speed. So while the player is told of less than AMPLE times its best rendition's rate,
+// a file comes whole from there after each UNSAMPLED of video.
+const AMPLE = 1.5, UNSAMPLED = 7000;
 // The CDN is taken to refuse ranges once so many in a row have failed, though the whole file then came.
 const REFUSALS = 3;
-// Names are short, so the sound or an advert may have the same. Another folder is tried only after so many files with none from a proven one.
-const STRAYS = 3;
-
-const time = () => 1000 * now();
-
-/** @param {string} url */
-const folderOf = (url) => url.replace(/[^/?#]*([?#].*)?$/, "");
 
 export class Carrier {
   /** @type {LoaderState} */
   state = "idle";
   /** @type {Swarm | undefined} */
   swarm;
+  stock = new Stock();
+  #list; #upload;
   #counts = { played: 0, fromMesh: 0, fromCdn: 0, requests: 0, fromPeers: 0, fromOrigin: 0, served: 0, sent: 0 };
   #line = new Line();
-  stock = new Stock();
-  #largest = 0; #latest = 0; // sizes of files
-  #list; #upload;
-  #run = { link: "", files: SETTLED, rate: 0, segment: 0 }; // of the player's latest files. It has had several before there is a peer
-  #useful = { at: 0, received: 0 }; #parented = 0;
-  #asked = { any: 0, found: 0 };
-  #rest = FIRST_REST; #restUntil = 0;
-  #unsampled = 0; #refusals = 0; #strays = STRAYS;
-  #proven = "";
-  /** @type {{ swarm: Swarm, rate: number } | undefined} One that was left for a narrow line, and that line's former rate, until a file has had it to itself. */
-  #suspect;
+  #folders = new Folders();
+  #rest = new Backoff(FIRST_REST, LONGEST_REST);
+  #run = { link: "", files: SETTLED }; // of the player's latest files. It has had several before there is a peer
+  /** @type {number[]} Of those. */
+  #sizes = [];
+  #useful = { at: 0, received: 0 };
+  #asked = { any: 0, known: 0 }; // when the player last asked for a file, and for one that gave no cause to doubt the list
+  #unsampled = 0; // files
+  #refusals = 0;
+  #formerRate = 0; // the line's, if a swarm has been left as too much for it, until a file has had it to itself
   #tagged = true; // the latest file had an ETag, without which none can be unlocked
-  /** @type {Map<string, LoaderState>} Folders that the mesh is of no use for, and why. */
-  #barred = new Map();
+  /** @type {WeakMap<Errand, number>} Where in its file a range began that failed. */
+  #failedAt = new WeakMap();
 
   /**
    * @param {import("./list.js").List} list
@@ -71,7 +68,12 @@ export class Carrier {
   }
 
   get lost() {
-    return this.swarm ? time() - this.#parented > LOST : this.#asked.any - this.#asked.found > LOST;
+    return this.#asked.any - this.#asked.known > LOST;
+  }
+
+  // rate is the rendition's, in bytes a ms.
+  get #rate() {
+    return this.#sizes.reduce((sum, size) => sum + size / this.#sizes.length, 0) / this.stock.segment;
   }
 
   /** @param {Errand} errand */
@@ -81,17 +83,31 @@ export class Carrier {
 
   /** @type {Depot["take"]} */
   take(errand) {
-    const found = this.#list.included && this.#find(errand), folder = folderOf(errand.url), barred = this.#barred.get(folder);
-    this.#asked = { any: time(), found: found || errand.prompt ? time() : this.#asked.found };
-    if (errand.prompt) return void ((this.#run.files = 0), this.leave("low_latency"));
+    const found = this.#list.included && this.#find(errand);
+    this.#asked.any = time();
+    if (errand.prompt || !this.#list.core || (found && !this.swarm)) this.#asked.known = time();
+    if (errand.prompt) {
+      this.#run.files = 0;
+      return void this.leave("low_latency");
+    }
     this.#mindBuffer(errand);
-    if (found && barred && !this.swarm) this.state = barred;
-    if (!found || barred) return;
-    this.#strays = folder === this.#proven ? 0 : this.#strays + 1;
+    if (!found) return;
+    const folder = folderOf(errand.url, found.name);
+    if (this.#folders.isBarred(folder)) {
+      if (!this.swarm) this.state = "differs";
+      return;
+    }
+    const hopeful = this.#folders.isHopeful(folder);
     this.#follow(found);
     const { swarm } = this;
-    if (!swarm && this.#suspect) return this.#carry(this.#suspect.swarm, found, errand, false);
-    if (swarm) return this.#carry(swarm, found, errand, swarm.link === found.link && (folder === this.#proven || this.#strays >= STRAYS));
+    if (!swarm || this.stock.left(errand) <= 0) return;
+    const asks = hopeful && swarm.link === found.link && !swarm.awaits(found.name);
+    return this.#carry(swarm, found.name, errand, asks && !this.#wantsSample(errand));
+  }
+
+  /** @param {Errand} errand */
+  #wantsSample({ best = 0 }) {
+    return ++this.#unsampled * this.stock.segment > UNSAMPLED && this.#line.told < AMPLE * best;
   }
 
   // On a busy computer, the mesh may be why a player is losing ground.
@@ -102,14 +118,45 @@ export class Carrier {
     if (!this.swarm && this.stock.neverReady) this.state = "short_buffer";
   }
 
+  /** @type {Depot["overruns"]} */
+  overruns(errand) {
+    const late = this.stock.left(errand) < 0;
+    if (late && this.swarm) this.#stayOut("idle");
+    return late;
+  }
+
   /** @type {Depot["loaded"]} */
-  loaded(errand, bytes, receipt) {
-    const found = this.#find(errand);
-    this.#largest = Math.max(this.#largest, bytes);
-    if (errand.prompt || !(this.#list.core ? found : bytes >= SOUND * this.#largest)) return;
-    this.#line.measure((this.#latest = bytes), bytes, receipt);
+  loaded(errand, receipt) {
+    const found = this.#find(errand), { size } = receipt;
+    if (errand.prompt) return;
+    this.stock.received();
+    if (this.#list.core && !found) return;
     this.#tagged = Boolean(receipt.etag);
-    if (found) this.#count(bytes, 0, [bytes]);
+    this.#noteSize(size);
+    this.#mindFall(errand, receipt);
+    this.#line.measure(size, size, receipt);
+    if (!found) return;
+    this.#counts.played += size;
+    this.#countRequest(size);
+    const failedAt = this.#failedAt.get(errand);
+    if (failedAt === undefined) return;
+    // CORS often hides a CDN's answer that a range begins beyond the end of its file.
+    if (size <= failedAt) this.#bar(folderOf(errand.url, found.name));
+    else if (++this.#refusals >= REFUSALS) this.#stayOut("no_ranges");
+  }
+
+  // One slow request may be only a pause of the page's, so the player is hurried only at the second sign.
+  /** @type {Depot["loaded"]} */
+  #mindFall(errand, receipt) {
+    const former = this.#formerRate, { size } = receipt;
+    this.#formerRate = 0;
+    if (!former || this.#judgeLine(size, size, receipt, 0) !== "fallen") return;
+    errand.slowed(this.#line.rate, Math.max(former / this.#line.rate, 1), size);
+  }
+
+  /** @type {(size: number, bytes: number, timing: Timing, beside: number) => ReturnType<Line["judge"]>} */
+  #judgeLine(size, bytes, { wait, ms }, beside) {
+    return this.#line.judge({ bytes, beside, wait, ms }, SLOW * this.stock.segment, LEAST_ROOM * this.#rate, size);
   }
 
   /**
@@ -118,7 +165,7 @@ export class Carrier {
    */
   affordsPeer(segment) {
     this.stock.segment = segment;
-    const obstacle = this.#obstacle(Math.max(LEAST_LINE, (ROOM * this.#latest) / segment));
+    const obstacle = this.#obstacle(Math.max(LEAST_LINE, ROOM * this.#rate));
     if (this.state !== "low_latency") this.state = obstacle ?? "idle";
     return !obstacle;
   }
@@ -133,130 +180,162 @@ export class Carrier {
     if (!this.stock.ready) return this.stock.neverReady ? "short_buffer" : "idle";
   }
 
-  /** @type {(played: number, fromMesh: number, requests: number[]) => void} */
-  #count(played, fromMesh, requests) {
-    const counts = this.#counts;
-    counts.played += played;
-    counts.fromMesh += fromMesh;
-    counts.requests += requests.length;
-    for (const bytes of requests) counts.fromCdn += bytes;
+  /** @param {number} size */
+  #noteSize(size) {
+    this.#sizes = [...this.#sizes, size].slice(-RATED);
+  }
+
+  /** @param {number} bytes */
+  #countRequest(bytes) {
+    this.#counts.requests++;
+    this.#counts.fromCdn += bytes;
   }
 
   // follow keeps the viewer in the swarm of the player's rendition.
   /** @param {Found} found */
   #follow(found) {
-    const { link, rate, segment } = found, { core } = this.#list;
-    this.#run = { link, rate, segment, files: link === (this.#run.link || link) ? this.#run.files + 1 : 1 };
+    const { link, segment } = found, { core } = this.#list;
+    const same = link === (this.#run.link || link);
+    this.#run = { link, files: same ? this.#run.files + 1 : 1 };
     this.stock.segment = segment;
+    if (!same) this.#sizes = [];
     if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
     if (this.swarm) this.leave("joining");
-    if (time() < this.#restUntil) return;
-    const obstacle = this.#obstacle(ROOM * rate);
+    if (this.#rest.serving || !this.#sizes.length) return;
+    const obstacle = this.#obstacle(ROOM * this.#rate);
     if (obstacle) return void (this.state = obstacle);
     this.swarm = new Swarm(core, found, this.#upload(), (head) => this.#list.hear(head));
-    [this.state, this.#useful, this.#parented, this.#unsampled] = ["joining", { at: time(), received: 0 }, time(), 0];
+    this.state = "joining";
+    this.#useful = { at: time(), received: 0 };
+    this.#asked.known = time();
+    this.#unsampled = 0;
   }
 
   /**
+   * carry gives nothing if the player is to load the file by itself.
    * @template R
    * @param {Swarm} swarm
-   * @param {Found} found
+   * @param {string} name
    * @param {Errand<R>} errand
-   * @param {boolean} hopeful
-   * @returns {Promise<Got<R>>}
+   * @param {boolean} asks whether to ask the mesh
+   * @returns {Promise<Got<R> | undefined>}
    */
-  async #carry(swarm, { name, top, rate, segment }, errand, hopeful) {
-    const sample = hopeful && !top && ++this.#unsampled >= SAMPLE;
+  async #carry(swarm, name, errand, asks) {
     /** @type {import("./swarm.js").Wait} */
     let wait = { verdict: "not_carried", fromMesh: 0, ranges: [] };
-    if (hopeful && !sample && !swarm.awaits(name)) wait = await this.#wait(swarm, name, errand);
-    errand.signal.throwIfAborted();
-    if (wait.timeout && !wait.file) throw wait.timeout;
-    const gots = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
-    if (hopeful && swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url));
-    let suspected = 0;
-    if (!wait.file || !gots.length) {
-      [suspected, this.#suspect] = [this.#suspect?.rate ?? 0, undefined];
-      gots.push(await swarm.get(errand, undefined, errand.signal));
-    }
+    if (asks) wait = await this.#wait(swarm, name, errand);
+    const answers = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
+    for (const { bytes } of answers) this.#countRequest(bytes.length);
+    if (errand.signal.aborted) return;
+    if (swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url, name));
+    if (wait.failedAt !== undefined) this.#failedAt.set(errand, wait.failedAt);
+    if (wait.file) return { ...this.#handOver(swarm, wait.file, wait.fromMesh, answers), signed: true };
+    if (swarm !== this.swarm || wait.verdict !== "not_carried") return;
+    // The player would take the mesh's traffic for a slow line, so even a whole file is timed here.
+    const whole = await swarm.get(errand, undefined, errand.signal).catch(() => {});
+    if (!whole) return;
+    this.#countRequest(whole.bytes.length);
+    return this.#handOver(swarm, whole.bytes, 0, [whole]);
+  }
 
-    const bytes = wait.file ?? gots[gots.length - 1].bytes, longest = gots.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
-    // CORS often hides a CDN's answer that a range begins beyond the end of its file.
-    if (bytes.length <= (wait.failedAt ?? -1)) this.#bar(folderOf(errand.url), "differs");
-    else if (wait.verdict === "unanswered" && ++this.#refusals >= REFUSALS) this.#bar(folderOf(errand.url), "no_ranges");
-    if (longest.bytes.length >= bytes.length) this.#unsampled = 0;
-    this.#count(bytes.length, wait.fromMesh, gots.map((got) => got.bytes.length));
-    const was = this.#line.rate, signs = gots.map((got) => this.#line.judge(got, SLOW * segment, LEAST_ROOM * rate, bytes.length));
+  /**
+   * handOver counts a file, and works out how long it would have taken from the CDN.
+   * @template R
+   * @param {Swarm} swarm
+   * @param {Bytes} bytes
+   * @param {number} fromMesh
+   * @param {(Got<R> & { beside: number })[]} answers
+   * @returns {Got<R>}
+   */
+  #handOver(swarm, bytes, fromMesh, answers) {
+    const size = bytes.length, line = this.#line, former = line.rate;
+    const longest = answers.reduce((a, b) => (b.bytes.length >= a.bytes.length ? b : a));
+    if (longest.bytes.length >= size) this.#unsampled = 0;
+    this.#counts.played += size;
+    this.#counts.fromMesh += fromMesh;
+    if (fromMesh) this.#rest.succeed();
+    this.stock.received();
+    this.#noteSize(size);
+    const signs = answers.map((got) => this.#judgeLine(size, got.bytes.length, got, got.beside));
     if (signs.includes("fallen")) {
-      if (swarm === this.swarm) this.#giveWay(was);
-      // One slow request may be only a pause of the page's, so the player is left to weigh that.
-      return { ...longest, bytes, ms: bytes.length / this.#line.rate, fallen: suspected && Math.max(suspected / this.#line.rate, 1) };
+      if (swarm === this.swarm) this.#giveWay(former);
+      return { ...longest, bytes, ms: size / line.rate };
     }
     // With no mesh, it would have had the file before the CDN was late.
-    return { ...longest, bytes, wait: signs.includes("late") ? this.#line.wait : longest.wait, ms: this.#line.measure(bytes.length, longest.bytes.length, longest, longest.beside) };
+    const wait = signs.includes("late") ? line.wait : longest.wait;
+    return { ...longest, bytes, wait, ms: line.measure(size, longest.bytes.length, longest, longest.beside) };
   }
 
   /** @type {(swarm: Swarm, name: string, errand: Errand) => ReturnType<Swarm["want"]>} */
   #wait(swarm, name, errand) {
-    return this.stock.spend(errand, (left) => swarm.want(name, errand, () => (queueMicrotask(() => this.#mindLine()), left())));
+    return this.stock.spend(() => swarm.want(name, errand, () => {
+      queueMicrotask(() => this.#mindLine());
+      return this.stock.left(errand);
+    }));
   }
 
-  /** @type {(swarm: Swarm, verdict: Verdict, folder: string) => void} */
+  /** @type {(swarm: Swarm, verdict: Verdict, folder: string[]) => void} */
   #judge(swarm, verdict, folder) {
-    if (verdict === "differs" || verdict === "no_ranges") return this.#bar(folder, verdict);
+    if (verdict === "differs") return this.#bar(folder);
+    if (verdict === "no_ranges") return this.#stayOut(verdict);
     if (verdict !== "whole") return;
-    [this.state, this.#proven, this.#strays, this.#refusals] = ["carrying", folder, 0, 0];
-    [this.#useful, this.#rest] = [{ at: time(), received: swarm.received }, FIRST_REST];
+    this.state = "carrying";
+    this.#folders.prove(folder);
+    this.#refusals = 0;
+    this.#useful = { at: time(), received: swarm.received };
+    this.#asked.known = time();
   }
 
-  /** @type {(folder: string, why: LoaderState) => void} */
-  #bar(folder, why) {
-    this.#barred.set(folder, why);
-    this.#stayOut(why);
+  /** @param {string[]} folder */
+  #bar(folder) {
+    this.#folders.bar(folder);
+    this.#stayOut("differs");
   }
 
   /** @param {LoaderState} why */
   #stayOut(why) {
     this.leave(why);
-    [this.#restUntil, this.#rest] = [time() + this.#rest * (1 + Math.random()), Math.min(2 * this.#rest, LONGEST_REST)];
+    this.#rest.fail();
   }
 
   // The mesh finds a line full seconds before a request would, and its traffic would starve that request.
   #mindLine() {
     const download = this.swarm?.stats().download;
-    if (download && download < LEAST_ROOM * this.#run.rate) this.#giveWay(this.#line.rate);
+    if (download && download < LEAST_ROOM * this.#rate) this.#giveWay(this.#line.rate);
   }
 
   /** @param {number} rate that the line had */
   #giveWay(rate) {
-    this.#suspect = this.swarm && { swarm: this.swarm, rate };
+    this.#formerRate = rate;
     this.#stayOut("narrow");
   }
 
   everySecond() {
     this.#mindLine();
-    const { swarm } = this, { rate, segment } = this.#run, upload = this.#upload();
+    const { swarm } = this, { segment } = this.stock, upload = this.#upload();
     if (!swarm) return;
-    const { parents, leastUpload, refused } = swarm.stats();
-    if (parents) this.#parented = time();
+    const { leastUpload, refused } = swarm.stats(), useless = time() - this.#useful.at;
     if (refused) this.state = "no_ticket";
-    else if (this.state !== "carrying" || time() - this.#useful.at > WASTED * segment) this.state = "joining";
+    else if (this.state !== "carrying" || useless > WASTED * segment) this.state = "joining";
     // A browser acknowledges whatever it receives, so only leaving keeps to such a limit.
     if (upload > 0 && upload < leastUpload) return this.#stayOut("low_limit");
-    if (time() - this.#useful.at > LEAST_WASTE && swarm.received - this.#useful.received > WASTED * rate * segment) this.#stayOut("resting");
+    const asking = time() - this.#asked.any < WASTED * segment;
+    const wasted = swarm.received - this.#useful.received > WASTED * this.#rate * segment;
+    if (wasted && useless > (asking ? KEPT : LEAST_WASTE)) this.#stayOut("resting");
   }
 
   // The viewer may be back at live.
   moved() {
     this.stock.moved();
-    [this.#rest, this.#restUntil] = [FIRST_REST, 0];
+    this.#rest.forgive();
   }
 
   // The player has another source, or none.
   reset() {
     this.leave("idle");
     this.moved();
-    [this.#proven, this.#strays, this.#refusals, this.#run.files] = ["", STRAYS, 0, 0];
+    this.#refusals = 0;
+    this.#run.files = 0;
   }
 
   /** @param {LoaderState} why */
@@ -264,6 +343,7 @@ export class Carrier {
     this.swarm?.leave();
     const { fromPeers, fromOrigin, served, sent } = this.stats();
     Object.assign(this.#counts, { fromPeers, fromOrigin, served, sent });
-    [this.swarm, this.state] = [undefined, why];
+    this.swarm = undefined;
+    this.state = why;
   }
 }

@@ -1,6 +1,7 @@
 // Mesh: carries the video of somebody else's player between viewers. ../layermesh-loader.d.ts says what each member does.
 //
 //   hls.js, shaka.js, videojs.js  turn a player's request into an errand, and the answer back
+//   guard.js                      a whole file in time, or the player's own request
 //   carrier.js                    which files to wait for, and in which swarm
 //   stock.js                      for how long the player can wait
 //   swarm.js                      the peer in one swarm, whose ranges go by the player's own loader
@@ -18,6 +19,7 @@ import { attachHls } from "./hls.js";
 import { List } from "./list.js";
 import { attachShaka } from "./shaka.js";
 import { COMFORTABLE, inHand } from "./stock.js";
+import { Unsupported } from "./version.js";
 import { attachVideojs } from "./videojs.js";
 
 /** @type {Partial<Record<LoaderState, string>>} What a developer is told, once. */
@@ -53,13 +55,16 @@ export class Mesh extends EventTarget {
     take: (errand) => {
       if (this.#final) return;
       this.#watch(errand);
-      try {
-        return this.#carrier.take(errand);
-      } catch (error) {
-        this.#fail(error);
-      }
+      return this.#carrier.take(errand);
     },
-    loaded: (...file) => this.#final || (this.#carrier.loaded(...file), this.#loaded()),
+    overruns: (errand) => this.#carrier.overruns(errand),
+    loaded: (errand, receipt) => {
+      if (this.#final) return;
+      this.#carrier.loaded(errand, receipt);
+      this.#loaded();
+    },
+    // It is put off, so that nothing that goes wrong in leaving can come between the player and its request.
+    fail: (error) => queueMicrotask(() => this.#final || this.#fail(error)),
     destroy: () => this.destroy(),
   };
 
@@ -106,7 +111,12 @@ export class Mesh extends EventTarget {
   /** @param {() => () => void} attach */
   #attach(attach) {
     if (this.#detach || this.#final === "destroyed") throw new Error("a Mesh serves one player; make another");
-    this.#detach = attach();
+    try {
+      this.#detach = attach();
+    } catch (error) {
+      if (!(error instanceof Unsupported)) throw error;
+      this.#fail(error, "unsupported");
+    }
   }
 
   /** @param {Errand} errand */
@@ -139,13 +149,17 @@ export class Mesh extends EventTarget {
       startWorker();
       return /** @type {Promise<GoLoader>} */ ((await instantiate(await download(() => {}, owner, signal), owner, signal))({ link }));
     };
-    this.#list.follow(link, start, () => this.#carrier.lost, signal).catch((error) => signal.aborted || this.#fail(error));
+    this.#list.follow(link, start, this.#carrier, signal).catch((error) => signal.aborted || this.#fail(error));
     this.#everySecond();
   }
 
   #everySecond() {
     if (this.#final) return;
-    setTimeout(() => this.#everySecond(), 1000);
+    const due = performance.now() + 1000;
+    setTimeout(() => {
+      this.#carrier.stock.paused(performance.now() - due);
+      this.#everySecond();
+    }, 1000);
     this.#carrier.everySecond();
     this.#strained("");
     this.#bar.consent.everySecond({ ...this.#carrier.stats(), fromRelay: 0 });
@@ -167,7 +181,7 @@ export class Mesh extends EventTarget {
     const { state } = this, note = this.#notes[state];
     // It stays between swarms, so that the page does not jump.
     if (this.#carrier.swarm) this.#bar.show(this.#screen?.frame);
-    else if (["left_out", "differs", "no_ranges", "no_etag", "low_latency"].includes(state)) this.#bar.hide();
+    else if (["left_out", "differs", "no_etag", "low_latency"].includes(state)) this.#bar.hide();
     if (state === this.#said) return;
     if (note) console.warn(`layermesh: ${note}`);
     [this.#said, this.#notes[state]] = [state, ""];

@@ -6,11 +6,19 @@ const TELLING = 0.25;
 const SLOW_START = 4;
 // The middle one of so many samples is used, since it may be repeated for many files.
 const KEPT = 3;
+// The round trip is the least wait for a first byte, of so many.
+const WAITS = 16;
 
 export class Line {
   /** @type {number[]} Bytes a ms, after the first. */
   #rates = [];
-  wait = Infinity; // the least that a first byte has taken
+  /** @type {number[]} */
+  #waits = [];
+  told = 0; // the rate that the player last heard of, with the round trip
+
+  get wait() {
+    return Math.min(...this.#waits);
+  }
 
   // rate is 0 until there has been a sample.
   get rate() {
@@ -20,12 +28,12 @@ export class Line {
   /**
    * judge says whether a request was so slow that the line may have been full, and yet brought less than a rate.
    * If its body then came at that rate, or is too short to tell, the CDN may only have been late. Otherwise the line has fallen, and that is all it knows.
-   * @param {Got & { beside: number }} got with what the mesh brought meanwhile
+   * @param {Timing & { bytes: number, beside: number }} request with what the mesh brought meanwhile
    * @param {number} slow in ms
    * @param {number} rate
    * @param {number} size of the whole file
    */
-  judge({ bytes: { length }, beside, wait, ms }, slow, rate, size = length) {
+  judge({ bytes: length, beside, wait, ms }, slow, rate, size = length) {
     const took = wait + ms - Math.min(this.wait, wait);
     if (took <= slow || length + beside >= rate * took) return "sound";
     if (length >= rate * ms || length < TELLING * size) return "late";
@@ -41,15 +49,18 @@ export class Line {
    * @param {number} beside what the mesh brought meanwhile. That can excuse a slow answer, but a quick mesh is no sign of a quick CDN.
    */
   measure(size, bytes, { wait, ms }, beside = 0) {
-    const usual = size / this.rate, scale = size / bytes;
-    this.wait = Math.min(this.wait, wait);
+    // A line that has recovered is believed at once, as it would be with no mesh.
+    const usual = size / Math.max(this.rate, this.#rates.at(-1) ?? 0), scale = size / bytes;
+    let whole = Math.max(this.rate ? usual : ms * scale, 1);
+    this.#waits = [...this.#waits, wait].slice(-WAITS);
     if (bytes >= TELLING * size && bytes > 0) {
       const excused = Math.max(ms * (bytes / (bytes + beside)), Math.min(ms, bytes / this.rate)); // which is ms, if there is no rate
-      const [least, most] = bytes >= size ? [excused, excused] : [Math.max(excused, (excused - SLOW_START * wait) * scale), (excused + wait) * scale];
-      const whole = Math.max(Math.min(Math.max(usual, least), most), 1);
+      const least = bytes >= size ? excused : Math.max(excused, (excused - SLOW_START * wait) * scale);
+      const most = bytes >= size ? excused : (excused + wait) * scale;
+      whole = Math.max(Math.min(Math.max(usual, least), most), 1);
       this.#rates = [...this.#rates, size / whole].slice(-KEPT);
-      return whole;
     }
-    return Math.max(this.rate ? usual : ms * scale, 1);
+    this.told = size / (this.wait + whole);
+    return whole;
   }
 }

@@ -1,4 +1,6 @@
-// Ranges, for the players whose requests have a header for them.
+// Ranges of HTTP.
+
+export const OK = 200, PARTIAL = 206, UNSATISFIABLE = 416;
 
 // A player would take a short range for a slow line. So it hears of one's progress only so many ms after its first byte, when the line really is slow.
 export const OVERDUE = 1000;

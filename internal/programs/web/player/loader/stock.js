@@ -1,10 +1,12 @@
 // How much video the player has in hand, and so how long it can wait for the mesh, and whether it can afford the mesh at all.
 
-import { now } from "../timers.js";
+import { Backoff, time } from "./backoff.js";
 
-// Times are in ms. RESERVE of the player's buffer is never spent on waiting. It doubles with each stall that comes within BLAME of a wait.
+// Times are in ms. RESERVE of the player's buffer is never spent on waiting. It backs off, up to MOST_RESERVE, with each stall within BLAME of a wait.
 // The CDN is asked as each wait begins. The reserve and the last file then come to LEAST_IN_HAND, which outlasts a CDN that stands still for 2.5 s.
-const RESERVE = 1000, BLAME = 2000, LEAST_IN_HAND = 3000;
+const RESERVE = 1000, MOST_RESERVE = 16_000, BLAME = 2000, LEAST_IN_HAND = 3000;
+// On a busy computer it outlasts so many of the page's pauses, since a file must get through several steps. One of over MOST_RESERVE is sleep.
+const PAUSES = 2;
 // A wait takes at most this share of the player's own timeout.
 const OF_PATIENCE = 0.6;
 // Nothing is fetched for the mesh until the player is playing, with COMFORTABLE in hand.
@@ -12,12 +14,12 @@ export const COMFORTABLE = 2000;
 // On a busy computer the peer takes seconds to start, which a player that is still filling its buffer cannot spare.
 // It has caught up once it has PLENTY, or has OF_MOST of the most that it has had, and that has not grown by STEP for STEADY.
 const PLENTY = 6000, OF_MOST = 0.6, STEP = 500, STEADY = 3000;
-// One that has been playing for NEVER without that is too close to live.
+// That most is forgotten after NEVER. One that has been given as much video without catching up is too close to live.
 const NEVER = 20_000;
+// Until the list has come, a file is taken to last so long.
+const USUAL = 2000;
 // One that asks for so many files in a row with less than the reserve is losing ground.
 const LOSING = 2;
-
-const time = () => 1000 * now();
 
 /** @param {HTMLMediaElement} video */
 export function inHand({ buffered, currentTime }) {
@@ -30,12 +32,13 @@ export function inHand({ buffered, currentTime }) {
 
 export class Stock {
   segment = 0; // the length of a file, once that is known
-  #reserve = RESERVE; #waiting = 0; #waitedUntil = -Infinity;
+  #reserve = new Backoff(RESERVE, MOST_RESERVE);
+  #waiting = 0; #waitedUntil = -Infinity;
   #latest = 0; #most = 0; #rose = 0; // what it had at its latest request, the most that it has had, and when that last grew
-  #lackingSince = Infinity; #short = 0;
+  #lacked = 0; #short = 0;
 
   get #kept() {
-    return Math.max(this.#reserve, this.segment && LEAST_IN_HAND - this.segment);
+    return Math.max(this.#reserve.ms, this.segment && LEAST_IN_HAND - this.segment);
   }
 
   /**
@@ -60,7 +63,12 @@ export class Stock {
     this.#short = this.#spare(errand) < 0 && !this.#waiting ? this.#short + 1 : 0;
     this.#latest = inHand(video);
     if (this.#latest > this.#most + STEP) [this.#most, this.#rose] = [this.#latest, time()];
-    this.#lackingSince = this.ready ? Infinity : Math.min(this.#lackingSince, time());
+    else if (time() - this.#rose > NEVER) [this.#most, this.#rose] = [this.#latest, time() - STEADY];
+  }
+
+  // A player that is refused its files has little in hand too, but not for being close to live.
+  received() {
+    this.#lacked = this.ready ? 0 : this.#lacked + Math.min(this.segment || USUAL, NEVER / 4);
   }
 
   get ready() {
@@ -69,29 +77,44 @@ export class Stock {
   }
 
   get losing() { return this.#short >= LOSING; }
-  get neverReady() { return time() - this.#lackingSince > NEVER; }
+  get neverReady() { return this.#lacked > NEVER + PLENTY; }
 
   /**
-   * spend runs a wait, which it gives a way to learn how long is left.
-   * @template T
+   * left returns for how long a request may yet wait.
    * @param {Errand} errand
-   * @param {(left: () => number) => Promise<T>} wait
    */
-  spend(errand, wait) {
-    const latest = time() + OF_PATIENCE * (errand.patience ?? Infinity);
+  left(errand) {
+    return Math.min(this.#spare(errand), errand.began + OF_PATIENCE * (errand.patience ?? Infinity) - time());
+  }
+
+  /**
+   * @template T
+   * @param {() => Promise<T>} wait
+   */
+  async spend(wait) {
     this.#waiting++;
-    return wait(() => Math.min(this.#spare(errand), latest - time())).finally(() => ([this.#waiting, this.#waitedUntil] = [this.#waiting - 1, time()]));
+    try {
+      return await wait();
+    } finally {
+      this.#waiting--;
+      this.#waitedUntil = time();
+    }
   }
 
   // After a seek, the player may have another buffer than it had.
   moved() {
-    [this.#most, this.#lackingSince] = [0, Infinity];
+    this.#most = this.#lacked = 0;
+  }
+
+  /** @param {number} ms for which the page has stood still */
+  paused(ms) {
+    if (ms < MOST_RESERVE) this.#reserve.raise(RESERVE + PAUSES * ms);
   }
 
   // stalled reports whether waiting for the mesh may have been the cause.
   stalled() {
     const blamed = this.#waiting > 0 || time() - this.#waitedUntil < BLAME;
-    if (blamed) this.#reserve *= 2;
+    if (blamed) this.#reserve.fail();
     return blamed;
   }
 }

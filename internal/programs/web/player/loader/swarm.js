@@ -2,14 +2,10 @@
 
 import { putOff } from "../core.js";
 import { clearTimeout, setTimeout } from "../timers.js";
+import { PARTIAL, UNSATISFIABLE } from "./ranges.js";
 
-// Times are in ms. A deadline moves if the viewer pauses or seeks, so the peer is told it every TICK.
+// A deadline moves if the viewer pauses or seeks, so the peer is told it every so many ms.
 const TICK = 200;
-// The peer should have asked for a range well before a deadline. If it has not by GRACE after, it is not waited for.
-const GRACE = 200;
-// A range that takes longer than QUICK to fail has timed out, and the player is told so. After any other, the whole file is tried.
-const QUICK = 2000;
-const PARTIAL = 206, UNSATISFIABLE = 416;
 
 /**
  * @typedef {object} Wait The end of one.
@@ -17,9 +13,8 @@ const PARTIAL = 206, UNSATISFIABLE = 416;
  * @property {Bytes} [file]
  * @property {number} fromMesh
  * @property {(Got & { beside: number })[]} ranges
- * @property {unknown} [timeout] the player's own error
  * @property {number} [failedAt] where in the file a range that failed began
- * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "timeout" | "failedAt">, end(wait: Partial<Wait>): void }} Wanted
+ * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "failedAt">, end(wait: Partial<Wait>): void }} Wanted
  */
 
 export class Swarm {
@@ -42,8 +37,7 @@ export class Swarm {
     this.#peer = core.join(link, Math.min(upload, 0), {
       get: later((id, name, from, to, last) => this.#get(id, name, { from, to, open: last })),
       cancel: later((id) => this.#wanted.forEach(({ open }) => open.get(id)?.abort())),
-      // Go holds what it has handed over until its own collector runs, so the bytes are moved.
-      done: later((name, verdict, file, fromMesh) => this.#wanted.get(name)?.end({ verdict, file: file.length ? structuredClone(file, { transfer: [file.buffer] }) : undefined, fromMesh })),
+      done: later((name, verdict, file, fromMesh) => this.#done(name, verdict, file, fromMesh)),
       posted: later(posted),
     });
     this.#peer.setUpload(upload);
@@ -82,7 +76,6 @@ export class Swarm {
   }
 
   /**
-   * want never rejects.
    * @param {string} name
    * @param {Errand} errand
    * @param {() => number} left how many ms the player can still wait
@@ -103,15 +96,13 @@ export class Swarm {
           if (!wait.verdict && !this.#left.signal.aborted) this.#peer.unwant(name);
         },
       };
-      const tell = (first = false) => {
-        const ms = left();
-        if (!first && ms < -GRACE && !wanted.open.size) return wanted.end({});
+      const tell = () => {
         timer = setTimeout(tell, TICK);
-        this.#peer.want(name, ms);
+        this.#peer.want(name, left());
       };
       this.#wanted.set(name, wanted);
       errand.signal.addEventListener("abort", () => wanted.end({}));
-      tell(true);
+      tell();
     });
   }
 
@@ -121,7 +112,7 @@ export class Swarm {
    * @param {Span} span within the file
    */
   async #get(id, name, span) {
-    const wanted = this.#wanted.get(name), request = new AbortController(), began = performance.now();
+    const wanted = this.#wanted.get(name), request = new AbortController();
     if (!wanted) return;
     const { errand, open, so } = wanted, within = errand.span, { from } = span;
     if (within) span = { from: within.from + span.from, to: span.open ? within.to : within.from + span.to };
@@ -131,16 +122,26 @@ export class Swarm {
       // A whole file is asked for as the player would, in case its CDN marks only those.
       const got = await this.get(errand, !from && span.open && !within ? undefined : span, request.signal);
       so.ranges.push(got);
-      // All of a URL is not the file, if that is only a range of it.
-      [status, etag, bytes] = [got.status, got.etag, within && got.status !== PARTIAL ? got.bytes.subarray(within.from, within.to) : got.bytes];
+      ({ status, etag, bytes } = got);
+      if (within && status !== PARTIAL) throw new Error("all of a URL is not the file, if that is only a range of it");
     } catch (error) {
       // The file is shorter for this viewer, which the peer will see in an answer with no bytes.
-      status = /** @type {{ status?: number }} */ (error).status === UNSATISFIABLE ? PARTIAL : 0;
+      status = /** @type {{ status?: number }} */ (error)?.status === UNSATISFIABLE ? PARTIAL : 0;
       if (!request.signal.aborted) so.failedAt = from;
-      if (!request.signal.aborted && performance.now() - began > QUICK) so.timeout = error;
     }
     open.delete(id);
     if (!request.signal.aborted) this.#peer.answer(id, status, bytes, etag ?? "");
+  }
+
+  /** @type {SwarmEvents["done"]} */
+  #done(name, verdict, file, fromMesh) {
+    const wanted = this.#wanted.get(name);
+    // The key has only the last range's ETag. If another's differs, the file has changed meanwhile, or is not this viewer's.
+    const etags = new Set(wanted?.so.ranges.map(({ etag }) => etag));
+    if (verdict !== "whole") return wanted?.end({ verdict });
+    if (etags.size !== 1) return wanted?.end({ verdict: "differs" });
+    // Go holds what it has handed over until its own collector runs, so the bytes are moved.
+    wanted?.end({ verdict, file: structuredClone(file, { transfer: [file.buffer] }), fromMesh });
   }
 
   // leave ends every wait.

@@ -13,11 +13,11 @@ interface Timing { wait: number; ms: number }
 /** The ETag is missing if CORS hides it. */
 interface Receipt extends Timing { etag?: string | null }
 
-/** An answer by the player's own loader, and what that gave with it. If the line has fallen, by some factor, the player hears of it later than it would have. */
-interface Got<R = unknown> extends Receipt { bytes: Bytes; status: number; reply: R; fallen?: number }
+/** An answer by the player's own loader, and what that gave with it. If it is signed, the bytes are a whole file that the peer has checked. */
+interface Got<R = unknown> extends Receipt { bytes: Bytes; status: number; reply: R; signed?: boolean }
 
-/** A player's request for a file of video. */
-interface Errand<R = unknown> {
+/** A player's request for a file of video, as its adapter describes it. Rates are in bytes a ms. */
+interface PlayerRequest<R = unknown> {
   url: string;
   /** Set if the file is itself a range. */
   span?: Span;
@@ -30,23 +30,36 @@ interface Errand<R = unknown> {
   patience?: number;
   /** Whether the player would play it while it is still coming. */
   prompt?: boolean;
+  /** The rate that the player's best rendition declares. */
+  best?: number;
+  /** Makes a request by the player's own loader, with a range if one is given, and calls `heard` as bytes come. It rejects with any `status`. */
+  get(span: Span | undefined, signal: AbortSignal, heard: () => void): Promise<Got<R>>;
+  /** Tells the player that its line has fallen to a rate, by some factor, as a file of some size has shown. */
+  slowed(rate: number, factor: number, size: number): void;
+}
+
+/** The same, behind its guard. */
+interface Errand<R = unknown> extends PlayerRequest<R> {
+  began: number;
   signal: AbortSignal;
-  /** Makes the player's own request, with a range if one is given. It rejects with the player's own error, and its `status`. */
   get(span: Span | undefined, signal: AbortSignal): Promise<Got<R>>;
 }
 
-/** What a player's adapter is given. */
+/** What a player's adapter is given, for its guards. */
 interface Depot {
-  /** Returns nothing if the player is to load the file as it would with no mesh, and then to call `loaded`. */
-  take<R>(errand: Errand<R>): Promise<Got<R>> | undefined;
-  loaded(errand: Errand, bytes: number, receipt: Receipt): void;
+  /** Gives nothing, at once or later, if the player is to load the file as it would with no mesh. `loaded` then follows. */
+  take<R>(errand: Errand<R>): Promise<Got<R> | undefined> | undefined;
+  /** Takes word that nothing is coming, and reports whether the player can wait no longer. */
+  overruns(errand: Errand): boolean;
+  loaded(errand: Errand, receipt: Receipt & { size: number }): void;
+  fail(error: unknown): void;
   destroy(): void;
 }
 
 interface Head { rollout: number; edition: number; again: number; note: string }
 
-/** A file, as the list of tracks knows it. The rate is the rendition's, in bytes a ms, and a segment is in ms. */
-interface Found { track: string; link: string; name: string; rate: number; segment: number; top: boolean }
+/** A file, as the list of tracks knows it. A segment is in ms. */
+interface Found { track: string; link: string; name: string; segment: number }
 
 type Verdict = "whole" | "not_carried" | "unanswered" | "differs" | "no_ranges";
 
@@ -70,8 +83,8 @@ interface GoSwarm {
 }
 
 interface GoLoader {
-  /** Takes the list of tracks, or says what is wrong with it. */
-  open(list: Bytes): Head | string;
+  /** Takes a link's list of tracks, or says what is wrong with it. */
+  open(link: string, list: Bytes): Head | string;
   find(url: string, offset: number): Found | null;
   join(link: string, upload: number, events: SwarmEvents): GoSwarm;
   leave(): void;

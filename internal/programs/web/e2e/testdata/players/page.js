@@ -2,11 +2,12 @@
 
 performance.setResourceTimingBufferSize(10_000);
 const settings = JSON.parse(decodeURIComponent(location.hash.slice(1)));
+const version = settings.least ? "-least" : "";
 /** @type {Record<string, string[]>} */
 const LIBRARIES = {
-  "hls.js": ["hls.js/dist/hls.min.js"],
-  shaka: ["shaka-player/dist/shaka-player.compiled.js"],
-  "video.js": ["video.js/dist/video.min.js", "videojs-contrib-eme/dist/videojs-contrib-eme.min.js"],
+  "hls.js": [`hls.js${version}/dist/hls.min.js`],
+  shaka: [`shaka-player${version}/dist/shaka-player.compiled.js`],
+  "video.js": [`video.js${version}/dist/video.min.js`, "videojs-contrib-eme/dist/videojs-contrib-eme.min.js"],
 };
 const [{ Mesh }] = await Promise.all([settings.plain || import(settings.loader), ...LIBRARIES[settings.player].map((src) =>
   new Promise((onload) => document.head.append(Object.assign(document.createElement("script"), { src: `node_modules/${src}`, async: false, onload }))))]);
@@ -39,7 +40,9 @@ const players = {
         super.load(context, policy, { ...callbacks, onProgress });
       }
     };
-    hls.on("hlsError", (/** @type {any[]} */ ...[, { fatal, type, details }]) => (fatal || type === "networkError") && details !== "aborted" && seen.Errors.push(details));
+    hls.on("hlsError", (/** @type {any[]} */ ...[, { fatal, type, details, reason }]) => {
+      if ((fatal || type === "networkError") && details !== "aborted") seen.Errors.push(`${details} ${reason?.split("\n")[0] ?? ""}`);
+    });
     hls.attachMedia(video);
     return {
       load: (address) => hls.loadSource(address), estimate: () => hls.bandwidthEstimate, destroy: () => hls.destroy(),
@@ -72,7 +75,7 @@ const players = {
       const { vhs } = player.tech(true);
       vhs.xhr = new Proxy(vhs.xhr, {
         apply: (own, _, [options, callback]) => own(options, (/** @type {any[]} */ ...[error, xhr]) => {
-          if (!error && options.requestType === "segment") given(options.uri, xhr.response);
+          if (!error && /\d\.(ts|m4s)\b/.test(options.uri)) given(options.uri, xhr.response);
           callback(error, xhr);
         }),
       });
@@ -101,13 +104,23 @@ mesh?.addEventListener("state", () => seen.States.push(mesh.state));
 let underWay = false;
 video.addEventListener("timeupdate", () => (underWay ||= video.played.length > 0 && (inHand() >= 2 || Boolean(fetchedAt("/tracks|/link")))));
 // It may also wait for its decoder. That is a stall only if there is nothing left to decode.
-video.addEventListener("waiting", () => underWay && !video.seeking && inHand() < 0.5 && seen.Stalls.push(`at ${video.currentTime}, while ${mesh?.state}, after ${seen.Files.at(-1)?.URL}`));
+video.addEventListener("waiting", () => underWay && !video.seeking && inHand() < 0.5 &&
+  seen.Stalls.push(`at ${video.currentTime}, after ${seen.Files.at(-1)?.URL}, and these seconds, with what it had: ${course.slice(-12).join(", ")}`));
+let dryAt = 0, dryMs = 0;
+video.addEventListener("waiting", () => underWay && inHand() < 0.5 && (dryAt ||= performance.now()));
+video.addEventListener("playing", () => {
+  if (dryAt) dryMs += performance.now() - dryAt;
+  dryAt = 0;
+});
+/** @type {string[]} */
+const course = [];
+setInterval(() => course.push(`${(performance.now() / 1000).toFixed(1)} ${inHand().toFixed(1)} ${mesh?.state ?? ""}`), 1000);
 
 const player = await players[settings.player]();
 video.addEventListener("playing", () => (seen.FirstPictureMs ||= performance.now()));
 const report = () => ({
   ...seen, Mesh: mesh?.stats(), Time: video.currentTime, InHand: inHand(), Frames: video.getVideoPlaybackQuality().totalVideoFrames,
-  Height: video.videoHeight, Keys: Boolean(video.mediaKeys), Estimate: global.gone ? 0 : player.estimate() || 0,
+  DryMs: dryMs + (dryAt && performance.now() - dryAt), Height: video.videoHeight, Keys: Boolean(video.mediaKeys), Estimate: global.gone ? 0 : player.estimate() || 0,
 });
 const bar = (/** @type {string} */ id) => document.querySelector(".layermesh-sharing")?.shadowRoot?.getElementById(id);
 Object.assign(window, { bar, fetchedAt, mesh, own: player, picture: video, report });

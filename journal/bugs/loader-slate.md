@@ -1,0 +1,9 @@
+# loader-slate: a slate fixed a rendition's rate at a tenth
+
+**Found by** an independent test of the loader. A line that then fell stalled the player for 17 to 29 s of 40.
+
+**Cause.** The guard for narrow lines used the list's rate, which was the first that the encoder offered.
+
+**Mend.** A viewer takes the rate from its own last three files, and needs no new list for it. The list follows the stream too. A swarm's sure part of the origin's upload is still set when it starts, and it borrows the rest.
+
+**Test.** `TestTheLoaderGivesWayToThePlayersLineAndBuffer` (`slate`), `TestARenditionsRateFollowsTheStreamInTheSameSwarm`.
