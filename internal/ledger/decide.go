@@ -256,7 +256,8 @@ func (l *Ledger) turnEnds(f stream.Format, natural mesh.Time, p pace) mesh.Time 
 	if s.Turn.Feed == "" || (s.Turn.Handed+f.Delay > behind || s.Turn.Lags > 1) && natural <= behind+f.Segment && p.ready >= p.rested {
 		return 0
 	}
-	return max(l.turnSeen+f.Segment, l.member.raft.ledSince) + max(f.Segment/2, leastGrace)
+	// The silence may have been the origin's own.
+	return max(l.turnSeen+f.Segment, l.member.raft.ledSince, l.woke) + max(f.Segment/2, leastGrace)
 }
 
 // feedName returns one that is short enough for the log.

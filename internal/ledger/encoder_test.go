@@ -21,6 +21,7 @@ type encoder struct {
 	line    time.Duration // how long each request takes to send
 	source  string        // the name of its input's clock
 	began   time.Duration // when its first picture came, if it says
+	stamps  bool          // it says when it sent each request, so the ingest adds the time on the way to its age
 	target  int           // the member that it sends to
 
 	made, skipped int
@@ -107,6 +108,9 @@ func (e *encoder) ask(h ledger.Handover, then func(ledger.Receipt, error)) {
 			return // its connection was to one that has died
 		}
 		n.call(func(now mesh.Time) {
+			if e.stamps {
+				h.Age += w.now - sent
+			}
 			n.ledger.Submit(now, h, func(r ledger.Receipt, err error) {
 				if err == nil {
 					w.audit.acknowledge(h, r)

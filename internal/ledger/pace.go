@@ -99,8 +99,12 @@ func (s *state) coversLayers(f stream.Format, other turn, p pace) bool {
 	if ours > theirs+f.Segment/2 { // that much is the lead of its input
 		lag -= ours - theirs
 	}
+	if known { // which shows its lead, whatever the dates say
+		lag = s.Last.Due - f.Delay - s.Turn.Handed + f.Segment - d
+	}
+	mayRepeat := !known || dated && d < f.Segment*9/10
 	switch {
-	case s.Turn.Feed != "" && other.Index != 0 && !p.hasty && (!known || (d-f.Segment).Abs() > f.Segment/10 && dated) && lag > max(Patience(f)*9/10, f.Segment*3/2):
+	case s.Turn.Feed != "" && other.Index != 0 && !p.hasty && mayRepeat && lag > max(Patience(f)*9/10, f.Segment*3/2):
 		return true
 	case known:
 		return d <= f.Segment/10

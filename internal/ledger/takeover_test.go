@@ -139,3 +139,46 @@ func TestTakeOversDoNotAddUpToALongerDelay(t *testing.T) {
 		w.wantKept(t, false)
 	}
 }
+
+// Both encoders' requests wait in the frozen origin's sockets, and either may be read first.
+func TestAFrozenOriginDoesNotTakeItsOwnSilenceForTheFeeds(t *testing.T) {
+	for frozen := 1200 * ms; frozen <= 3*sec; frozen += 300 * ms {
+		w := newWorld(1, 1, format)
+		w.startAll()
+		active := w.addEncoder(sec)
+		w.run(5 * sec)
+		standby := w.addEncoder(750 * ms)
+		active.source, standby.source = "one", "another"
+		active.stamps, standby.stamps = true, true
+		for range 12 {
+			w.run(5090 * ms)
+			w.nodes[0].thaws = w.now + frozen
+			w.run(frozen)
+		}
+		if seq := standby.firstAfter(0); seq != 0 {
+			t.Errorf("with freezes of %v, the standby took over from a healthy encoder at %d", frozen, seq)
+		}
+	}
+}
+
+// The standby's copy of a playlist comes sooner, so both say that a segment took as long to make.
+func TestAStandbyWhoseSourceIsAheadKeepsItsLead(t *testing.T) {
+	for lead := 2; lead <= 5; lead++ {
+		w := newWorld(1, 1, format)
+		w.startAll()
+		w.run(10 * sec)
+		first := w.addEncoder(sec)
+		first.source, first.began = "playlist", w.now+ms
+		w.run(10 * sec)
+		second := w.addEncoder(300 * ms)
+		second.source, second.made = "playlist", first.made+lead
+		second.began = w.now - time.Duration(second.made)*sec - 700*ms
+		w.run(14950 * ms)
+		first.stopped = true
+		w.run(15 * sec)
+		want := fmt.Sprint(second.name, "/", first.kept[len(first.kept)-1].index+1)
+		if got := w.audit.video[second.firstAfter(first.receipt.Seq)]; !strings.HasPrefix(got, want) {
+			t.Errorf("with a lead of %d s, the standby took over with %q, not %s", lead, got, want)
+		}
+	}
+}

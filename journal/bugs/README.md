@@ -704,6 +704,8 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [ingest-1](ingest-1.md) | A request that was held up moved a match's edge, and caused take-overs. |
+| [ingest-2](ingest-2.md) | A standby whose source was ahead threw its lead away. |
 
 ## Exports and figures
 

@@ -200,6 +200,7 @@ func (c *Client) putting(s Segment, receipt string, more extras) request {
 		header.Set(layersHeader, join(s.Layers, func(l []byte) int { return len(l) }))
 		header.Set(ladderHeader, join(rates, func(kbps int) int { return kbps }))
 		header.Set(ageHeader, strconv.FormatInt(max(time.Since(s.Ready).Milliseconds(), 0), 10))
+		header.Set(sentHeader, strconv.FormatInt(node.Now().Milliseconds(), 10))
 		if s.Source.Name != "" {
 			header.Set(sourceHeader, fmt.Sprint(s.Source.Ticks, " ", s.Source.Name))
 		}

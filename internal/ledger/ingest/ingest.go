@@ -23,6 +23,7 @@ const (
 	layersHeader   = "Layermesh-Layers"
 	ladderHeader   = "Layermesh-Layers-Kbps"
 	ageHeader      = "Layermesh-Age-Ms"
+	sentHeader     = "Layermesh-Sent-Ms"
 	receiptHeader  = "Layermesh-Receipt"
 	formerHeader   = "Layermesh-Former-Receipts"
 	lengthHeader   = "Layermesh-Segment-Ms"
