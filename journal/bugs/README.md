@@ -678,6 +678,7 @@ The design decisions are in [the journal](../README.md).
 | [ladder-reboot](ladder-reboot.md) | An encoder that started with a rebooted origin never followed the ladder |
 | [ladder-restart](ladder-restart.md) | A restart put a ladder that had just fallen back up |
 | [chart-upgrade](chart-upgrade.md) | Helm upgrade could stop the broadcast |
+| [channel-rebuilt](channel-rebuilt.md) | Rebuilding the members lost the recordings of a channel that was off |
 
 ## The loader
 

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
+	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/allowance"
@@ -51,9 +53,9 @@ type house struct {
 	crowded func() bool // the public port is
 	places  *places.Map
 	lodgers *lodgers
-	replays *rate.Limiter   // see [library.Replays]
-	resting func() []string // see [Server.resting]
-	parent  *parent         // if it is the swarm of another's track
+	replays *rate.Limiter // see [library.Replays]
+	resting *resting
+	parent  *parent // if it is the swarm of another's track
 
 	// These are the channel's own parts of what all have in common.
 	stack *rtc.Share
@@ -178,7 +180,7 @@ func (c *Channel) assemble(o Options) {
 	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}
 	c.judge = &condition.Judge{
 		Seat: c.seat, Format: c.broadcast.Format, Doubt: c.fresh.Doubt,
-		LacksVideo: c.library.Lacks, LacksSummaries: c.tally.Lacking, SinceOverdue: c.intake.SinceOverdue, Withheld: c.roster.Withheld,
+		LacksVideo: c.lacksVideo, LacksSummaries: c.tally.Lacking, SinceOverdue: c.intake.SinceOverdue, Withheld: c.roster.Withheld,
 	}
 	if cfg.IsTrack() { // which keeps neither
 		c.judge.LacksVideo, c.judge.LacksSummaries = func() error { return nil }, func() bool { return false }
@@ -186,9 +188,9 @@ func (c *Channel) assemble(o Options) {
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
 		Link: c.tender.Text, Condition: c.condition, Swarms: c.swarms, Log: c.log, Running: c.ctx, Stop: c.fail,
-		Resting: c.restingAnywhere,
+		Resting: func(ctx context.Context) []string { return c.house.resting.anywhere(ctx, c.seat) },
 	}
-	c.seat.Handle("GET "+restingPath, http.HandlerFunc(c.serveResting))
+	c.house.resting.mount(c.seat)
 	c.seat.OnCensus(func(from string, message []byte) {
 		if c.seeding.IsPresent() {
 			c.tally.Met("http://" + from)
@@ -197,6 +199,8 @@ func (c *Channel) assemble(o Options) {
 	})
 	c.forViewers, c.forOperator = c.publicRoutes(), c.adminRoutes()
 }
+
+func (c *Channel) lacksVideo() error { return cmp.Or(c.library.Lacks(), c.house.resting.lacks()) }
 
 func (c *Channel) testify(t tracker.Testimony) {
 	if !c.cfg.IsTrack() {
@@ -226,6 +230,7 @@ func (c *Channel) start() error {
 	if !c.cfg.IsTrack() {
 		c.tasks.Go(func() { c.library.Run(c.ctx) })
 		c.tasks.Go(func() { c.tally.Run(c.ctx) })
+		c.tasks.Go(func() { chore.Every(c.ctx, mirrorEvery, func() { c.house.resting.mirror(c.ctx, c.seat) }) })
 	}
 	c.onClose(c.seeding.Leave)
 	c.house.port.OnCharge(c.seeding.Spent)

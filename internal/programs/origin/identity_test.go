@@ -106,8 +106,8 @@ func TestSecretsFromBeforeARenameDoNotDisplaceTheChannel(t *testing.T) {
 		must(folder.Import(cfg, &secrets))
 		for _, cfg.Tables = range [][]table{{{"name": "east"}}, {{"name": "east"}, {"name": "south"}}} {
 			s := start(t, cfg, false)
-			if south := s.named("south"); s.broadcast.Name != name || south != nil && south.failure() == nil || len(s.resting()) > 0 {
-				t.Errorf("with %v, east has %s, and %v are resting", cfg.Tables, s.broadcast.Name, s.resting())
+			if south := s.named("south"); s.broadcast.Name != name || south != nil && south.failure() == nil || len(s.resting.here()) > 0 {
+				t.Errorf("with %v, east has %s, and %v are resting", cfg.Tables, s.broadcast.Name, s.resting.here())
 			}
 			s.stop()
 		}

@@ -65,6 +65,7 @@ type Server struct {
 	lent          budget.Port
 	slots         []*slot // in the order of the settings
 	lodgers       lodgers
+	resting       *resting
 }
 
 // Start returns an origin that is serving viewers and taking segments, or a member that will once it has caught up with its group.
@@ -136,6 +137,7 @@ func (s *Server) openFolder(o *Options) (err error) {
 	if err := o.aim(s.cfg.ChannelNames()); err != nil {
 		return err
 	}
+	s.resting = newResting(s.cfg)
 	upload := budget.New(s.cfg.Upload())
 	for _, cfg := range channels {
 		if err := checkSecret(cfg, o.New && o.Channel == cfg.ChannelName()); err != nil {
@@ -310,7 +312,7 @@ func (s *Server) spentByUDP() (bytes int) {
 
 // warn tells the operator of settings that work, but not as may be expected.
 func (s *Server) warn(secure bool) {
-	if names := s.resting(); len(names) > 0 {
+	if names := s.resting.here(); len(names) > 0 {
 		s.log.Warn("some channels have data here, but are off or have no table, so they do not run", "channels", names)
 	}
 	if s.cfg.URL == "" && strings.Contains(s.public.URL, "//localhost:") {

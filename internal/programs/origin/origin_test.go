@@ -49,14 +49,22 @@ func start(t *testing.T, cfg settings.Config, begin bool) running {
 
 func startWith(t *testing.T, cfg settings.Config, o Options) running {
 	t.Helper()
+	r := startAny(t, cfg, o)
+	r.Channel = r.slots[0].channel.Load()
+	r.cfg = r.Channel.cfg
+	return r
+}
+
+// startAny is for a server whose first channel may not run.
+func startAny(t *testing.T, cfg settings.Config, o Options) running {
+	t.Helper()
 	o.Log = cmp.Or(o.Log, quiet)
 	ctx, cancel := context.WithCancel(t.Context())
 	s, err := Start(ctx, cfg, o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := s.slots[0].channel.Load()
-	r := running{s, c, c.cfg, sync.OnceValue(func() error { cancel(); return s.Wait() })}
+	r := running{Server: s, stop: sync.OnceValue(func() error { cancel(); return s.Wait() })}
 	t.Cleanup(func() { r.stop() })
 	return r
 }

@@ -1,57 +1,155 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"layermesh/internal/ledger/archive"
+	"layermesh/internal/programs/lineup"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/seat"
+	"layermesh/internal/programs/origin/settings"
 )
-
-// A channel is resting if it has a broadcast in the data folder, but is off, or has lost its table. Its ledger is closed, so no command reaches it.
 
 const (
-	// restingPath is where a member tells the others of its own.
+	// restingPath is where a member lists its resting channels for the others. Under it are their archives.
 	restingPath = "/resting"
-	// restingWithin is how long one has to do so. A dead member must not hold up its own replacement.
+	// restingWithin is how long it has for the list. A dead member must not hold up its own replacement.
 	restingWithin = 2 * time.Second
+	// mirrorEvery is how often a member asks for those that it has yet to compare with its own.
+	mirrorEvery = time.Second
 )
 
-// resting returns this member's.
-func (s *Server) resting() []string {
-	return slices.DeleteFunc(s.home.Stored(), func(name string) bool { return s.named(name) != nil })
+// resting is the channels that have data, but are off, or have lost their tables. Their ledgers are closed, so no command reaches
+// them. The members speak of them over the link of any channel that is running.
+type resting struct {
+	origin settings.Config
+	runs   []string
+
+	mirroring sync.Mutex
+	mirrored  map[[2]string]bool    // by channel and member
+	lack      atomic.Pointer[error] // see [resting.lacks]
 }
 
-func (c *Channel) serveResting(w http.ResponseWriter, _ *http.Request) {
-	json.NewEncoder(w).Encode(c.house.resting())
+var errUnasked = errors.New("it has yet to ask them for the recordings of the channels that are not running")
+
+func newResting(origin settings.Config) *resting {
+	r := &resting{origin: origin, runs: origin.ChannelNames(), mirrored: map[[2]string]bool{}}
+	if r.lack.Store(new(error)); len(r.kept()) > 0 && len(origin.Members) > 1 {
+		r.lack.Store(&errUnasked)
+	}
+	return r
 }
 
-// restingAnywhere returns those of every member that answers, since one that was rebuilt may never have had them.
-func (c *Channel) restingAnywhere(ctx context.Context) []string {
-	ctx, cancel := context.WithTimeout(ctx, restingWithin)
-	defer cancel()
-	others := c.seat.Others()
+func (r *resting) isRunning(name string) bool { return slices.Contains(r.runs, name) }
+
+// here returns this member's.
+func (r *resting) here() []string {
+	return slices.DeleteFunc(folder.Peek(r.origin.Data).Stored(), r.isRunning)
+}
+
+// kept returns those of which this member has a table or the secrets. One whose folder has been deleted stays so.
+func (r *resting) kept() []string {
+	home := folder.Peek(r.origin.Data)
+	return slices.DeleteFunc(slices.Concat(home.Channels(), r.origin.Listed(), []string{lineup.Main}), func(name string) bool {
+		cfg, _ := r.origin.Channel(name) // a table that is off may be wrong
+		isKnown := folder.Peek(cfg.Data).Has(folder.CurrentFile) || slices.Contains(r.origin.Listed(), name)
+		return r.isRunning(name) || !isKnown || cfg.ArchiveGB == 0
+	})
+}
+
+// mount answers the other members.
+func (r *resting) mount(at *seat.Seat) {
+	at.Handle("GET "+restingPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.here()) }))
+	at.Handle("GET "+restingPath+"/{channel}/", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		name := request.PathValue("channel")
+		if lineup.CheckName(name) != nil {
+			http.NotFound(w, request)
+			return
+		}
+		cfg, _ := r.origin.Channel(name) // only its folder matters
+		http.StripPrefix(restingPath+"/"+name, archive.Handler(archive.Disk(cfg.ArchiveRoot()))).ServeHTTP(w, request)
+	}))
+}
+
+// anywhere returns those of every member that answers, since one that was rebuilt may never have had them.
+func (r *resting) anywhere(ctx context.Context, at *seat.Seat) []string {
+	others := at.Others()
 	found := make([][]string, len(others))
 	var asking sync.WaitGroup
 	for i, member := range others {
-		asking.Go(func() { found[i] = askResting(ctx, c.seat, member) })
+		asking.Go(func() { found[i], _ = askResting(ctx, at, member) })
 	}
 	asking.Wait()
-	all := append(slices.Concat(found...), c.house.resting()...)
+	all := append(slices.Concat(found...), r.here()...)
 	slices.Sort(all)
 	return slices.Compact(all)
 }
 
-func askResting(ctx context.Context, at *seat.Seat, member string) (names []string) {
+func askResting(ctx context.Context, at *seat.Seat, member string) (names []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, restingWithin)
+	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, member+restingPath, nil) // a member's address has been checked
 	reply, err := at.Client().Do(request)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer reply.Body.Close()
-	_ = json.NewDecoder(reply.Body).Decode(&names) // what is not a list names none
-	return names
+	if reply.StatusCode != http.StatusOK {
+		return nil, nil
+	}
+	err = json.NewDecoder(reply.Body).Decode(&names)
+	return names, err
+}
+
+// lacks says what this member has yet to copy of the others', or returns nil. It never waits.
+func (r *resting) lacks() error { return *r.lack.Load() }
+
+// mirror copies the recordings that this member lacks. Otherwise they would go, disk by disk, as the members were rebuilt or restored.
+func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
+	st := at.Status()
+	if st.Problem != nil || !r.mirroring.TryLock() {
+		return
+	}
+	defer r.mirroring.Unlock()
+	var lack error
+	for _, m := range st.Members {
+		if m.InTouch && m.Address != at.Self() {
+			lack = cmp.Or(r.mirrorFrom(ctx, at, "http://"+m.Address), lack)
+		}
+	}
+	r.lack.Store(&lack)
+}
+
+func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) error {
+	wanted := slices.DeleteFunc(r.kept(), func(name string) bool { return r.mirrored[[2]string{name, member}] })
+	if len(wanted) == 0 {
+		return nil
+	}
+	theirs, err := askResting(ctx, at, member)
+	if err != nil {
+		return errUnasked
+	}
+	for _, name := range wanted {
+		if !slices.Contains(theirs, name) { // it may be still running there
+			continue
+		}
+		lack := fmt.Errorf("it has yet to copy the recordings of the channel %q, which is not running", name)
+		r.lack.Store(&lack)
+		cfg, _ := r.origin.Channel(name) // only its folder and the upload matter
+		if err := library.Mirror(ctx, cfg, archive.Remote{Client: at.Client(), Server: member + restingPath + "/" + name}); err != nil {
+			return fmt.Errorf("%w: %w", lack, err)
+		}
+		r.mirrored[[2]string{name, member}] = true
+	}
+	return nil
 }

@@ -56,6 +56,8 @@ type Change struct {
 	Add    string `json:"add,omitempty"`
 	// Alone, in place of all those, names the members that are gone for good. They must be all the others.
 	Alone []string `json:"alone,omitempty"`
+	// Whole says that a change of a tracker or relay is for every channel, running or not.
+	Whole bool `json:"-"`
 	// Without names the channels that are not running, and are to keep the old members.
 	Without []string `json:"without,omitempty"`
 	// Expires is as in [Order].

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/settings"
 )
@@ -32,7 +33,8 @@ func (f Folder) Stored() []string {
 
 // hasRun reports whether a channel's folder has more than a name, which is all that an import gives it.
 func (f Folder) hasRun() bool {
-	return f.Has(BroadcastsDir) || f.Has(CurrentFile) && f.Has(settings.ArchiveDir)
+	recorded, _ := archive.Labels(filepath.Join(f.Path, settings.ArchiveDir)) // the channel reports a folder that cannot be read
+	return f.Has(BroadcastsDir) || len(recorded) > 0
 }
 
 // NoteMain keeps the [settings.MainFile] true.

@@ -91,6 +91,15 @@ func (c Config) ChannelNames() (names []string) {
 	return names
 }
 
+// Listed returns those that have a table, whether or not they are off.
+func (c Config) Listed() (names []string) {
+	for _, table := range c.Tables {
+		name, _ := table[nameKey].(string)
+		names = append(names, name)
+	}
+	return names
+}
+
 // Beside returns the settings with a table for each of some channels that has none. They stand in for a file that a command was not given.
 func (c Config) Beside(names []string) Config {
 	c.guessed = true

@@ -27,7 +27,8 @@ func (c Config) lastMain() (table map[string]any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return table, toml.Unmarshal(text, &table)
+	err = toml.Unmarshal(text, &table)
+	return table, err
 }
 
 // mainIsGone reports whether its table has been taken out, or may have been.
