@@ -107,7 +107,9 @@ func (c *groupCmd) askOne(ctx context.Context, cfg settings.Config, change *cont
 	} else if change == nil {
 		return client.Group(ctx)
 	}
-	return client.Change(ctx, *change)
+	own := *change
+	own.Whole = c.Channel == ""
+	return client.Change(ctx, own)
 }
 
 func printGroup(stdout io.Writer, g control.Group) error {

@@ -679,6 +679,8 @@ The design decisions are in [the journal](../README.md).
 | [ladder-restart](ladder-restart.md) | A restart put a ladder that had just fallen back up |
 | [chart-upgrade](chart-upgrade.md) | Helm upgrade could stop the broadcast |
 | [channel-rebuilt](channel-rebuilt.md) | Rebuilding the members lost the recordings of a channel that was off |
+| [channel-relay](channel-relay.md) | A retired relay came back with a channel that was off |
+| [channel-lost](channel-lost.md) | A channel whose folder was lost went on air by itself |
 
 ## The loader
 

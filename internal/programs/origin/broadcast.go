@@ -64,6 +64,9 @@ func (c *Channel) choose(o Options) (err error) {
 		c.onClose(func() { c.folder.Close() })
 	}
 	c.broadcast, err = c.folder.Choose(c.cfg, o.New)
+	if err == nil && !o.New {
+		err = folder.CheckKept(c.cfg)
+	}
 	if err != nil {
 		return err
 	}

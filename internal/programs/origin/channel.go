@@ -55,7 +55,9 @@ type house struct {
 	lodgers *lodgers
 	replays *rate.Limiter // see [library.Replays]
 	resting *resting
-	parent  *parent // if it is the swarm of another's track
+	book    *book
+	known   func(servers.Server) bool // see [Server.knownBeside]
+	parent  *parent                   // if it is the swarm of another's track
 
 	// These are the channel's own parts of what all have in common.
 	stack *rtc.Share
@@ -128,6 +130,9 @@ func (c *Channel) openLedger(o Options) (err error) {
 	c.client = c.house.stack.NewClient()
 	c.onClose(c.client.CloseIdleConnections)
 	c.roster.Client = c.client
+	if !c.cfg.IsTrack() { // which follows its channel
+		c.roster.Origin = c.house.book.all
+	}
 	c.openDecisions(o)
 	c.roster.Publish(c.house.udp)
 	c.ingestToken, c.adminToken, err = c.house.home.Tokens()
@@ -188,6 +193,7 @@ func (c *Channel) assemble(o Options) {
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
 		Link: c.tender.Text, Condition: c.condition, Swarms: c.swarms, Log: c.log, Running: c.ctx, Stop: c.fail,
+		KnownBeside: c.house.known, Spread: c.learnBook,
 		Resting: func(ctx context.Context) []string { return c.house.resting.anywhere(ctx, c.seat) },
 	}
 	c.house.resting.mount(c.seat)
@@ -230,6 +236,7 @@ func (c *Channel) start() error {
 	if !c.cfg.IsTrack() {
 		c.tasks.Go(func() { c.library.Run(c.ctx) })
 		c.tasks.Go(func() { c.tally.Run(c.ctx) })
+		c.tasks.Go(func() { c.keepBook(c.ctx) })
 		c.tasks.Go(func() { chore.Every(c.ctx, mirrorEvery, func() { c.house.resting.mirror(c.ctx, c.seat) }) })
 	}
 	c.onClose(c.seeding.Leave)
@@ -240,6 +247,9 @@ func (c *Channel) start() error {
 	c.seeding.Step(c.ctx)
 	if err := c.tender.Update(c.ctx, c.seat.Status()); err != nil {
 		return err
+	}
+	if !c.cfg.IsTrack() {
+		register(c.house.home, c.cfg.Origin(), false, c.log)
 	}
 	c.tasks.Go(func() { c.seeding.Run(c.ctx) })
 	c.tasks.Go(func() {

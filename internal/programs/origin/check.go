@@ -20,7 +20,7 @@ import (
 // Check says why [Start] would refuse a channel with these settings, with its folder as it is. It changes
 // nothing, and may be called beside a running origin. It leaves out the ports and the certificate.
 func Check(cfg settings.Config) (saved Saved, err error) {
-	if err := cmp.Or(cfg.Validate(), cfg.Origin().CheckMain(), checkSecret(cfg, false)); err != nil {
+	if err := cmp.Or(cfg.Validate(), cfg.Origin().CheckMain(), folder.CheckKept(cfg), checkSecret(cfg, false)); err != nil {
 		return saved, err
 	}
 	if _, err := places.Load(cfg.Sites, cfg.Providers); err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/memnet"
@@ -18,6 +19,7 @@ import (
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
+	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/relay"
 	"layermesh/internal/programs/replica"
 )
@@ -188,5 +190,54 @@ func TestAChangeOfMembersIsRefusedWhileAChannelWithDataIsNotRunning(t *testing.T
 		}
 		change.Without = []string{"south"}
 		must(g.client(0).Change(t.Context(), change))
+	})
+}
+
+func TestAChannelThatHasLostItsFolderDoesNotBeginAgainByItself(t *testing.T) {
+	for name, lose := range map[string]func(t *testing.T, cfg *settings.Config, backup, north string){
+		"its own disk":    func(_ *testing.T, cfg *settings.Config, _, _ string) { must(0, os.RemoveAll(folderOf(*cfg, "south"))) },
+		"an older backup": func(_ *testing.T, cfg *settings.Config, backup, _ string) { cfg.Data = backup },
+		"the whole disk": func(t *testing.T, cfg *settings.Config, _, north string) {
+			must(0, os.RemoveAll(filepath.Join(cfg.Data, lineup.Folder)))
+			must(0, os.Remove(filepath.Join(cfg.Data, "channels.known")))
+			cfg.Tables[0]["broadcast"] = north
+		},
+	} {
+		memnet.Run(t, name, func(t *testing.T) {
+			cfg, backup := withChannels(t, "north"), t.TempDir()
+			_, north := fedOnce(t, cfg, "north")
+			must(0, os.CopyFS(backup, os.DirFS(cfg.Data)))
+			cfg.Tables = append(cfg.Tables, table{"name": "south"})
+			fedOnce(t, cfg, "south")
+			lose(t, &cfg, backup, north)
+			for range 2 {
+				s := start(t, cfg, false)
+				if err := s.named("south").failure(); err == nil || !strings.Contains(err.Error(), "set broadcast") {
+					t.Fatalf("its failure is %v", err)
+				}
+				s.stop()
+			}
+			cfg.Tables = append(cfg.Tables, table{"name": "added"})
+			s := startWith(t, cfg, Options{New: true, Channel: "south"})
+			s.on(t, "south")
+			s.on(t, "added")
+		})
+	}
+}
+
+func TestADoubtOrACommandOnOneChannelTakesNoRelayFromAnother(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := withChannels(t, "north", "south")
+		cfg.Relays = []string{newTenant(t).URL, newTenant(t).URL}
+		_, name := fedOnce(t, cfg, "south")
+		must(0, os.RemoveAll(filepath.Join(folderOf(cfg, "south"), folder.BroadcastsDir, name)))
+		s := start(t, cfg, false)
+		south := s.on(t, "south")
+		await(t, "it withholds them", func() bool { return len(south.roster.Withheld(south.seat.Status())) == 2 })
+		must(must(control.NewClient(south.cfg, "")).Change(t.Context(), control.Change{Role: control.RoleRelay, Retire: cfg.Relays[0]}))
+		time.Sleep(time.Second)
+		if relays := s.on(t, "north").tender.Link().Relays; len(relays) != 2 {
+			t.Errorf("the other lists %v", relays)
+		}
 	})
 }

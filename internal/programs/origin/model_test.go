@@ -379,7 +379,7 @@ func (o *operator) actions() map[string]func() {
 		"make a channel unlisted": o.hide,
 		"rename a channel":        o.rename,
 		"begin another broadcast": o.beginAnother,
-		//"change a relay":          o.changeRelay,
+		"change a relay":          o.changeRelay,
 		"replace a member":        o.replaceMember,
 		"back a member up":        o.backUp,
 		"rebuild a member":        o.rebuildOne,
@@ -426,5 +426,14 @@ func TestAChannelThatIsOffKeepsItsRecordingsWhileEveryMemberIsRebuilt(t *testing
 		}
 		o.bringBack()
 		wantEvery(t, awaitWhole(t, must(o.cfgs[0].Channel("south")), ""), south.recordings[0].last)
+	})
+}
+
+func TestAChannelThatReturnsTakesTheRelaysAsTheyAreNow(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 4))
+		for _, action := range []string{"switch a channel off", "change a relay", "change a relay", "change a relay", "bring a channel back"} {
+			o.do(action)
+		}
 	})
 }

@@ -101,6 +101,7 @@ func (s *Server) start(ctx context.Context, o Options) error {
 	if err := s.home.NoteMain(s.cfg); err != nil { // a full disk must not keep it off air
 		s.log.Warn("cannot record the main channel's table, so do not take that out", "error", err)
 	}
+	register(s.home, s.cfg, s.wasLost(o), s.log)
 	if err := s.startChannels(ctx, o); err != nil {
 		return err
 	}
@@ -163,12 +164,25 @@ func (o *Options) aim(names []string) error {
 	return nil
 }
 
+// wasLost reports whether this start is the recovery from a lost disk.
+func (s *Server) wasLost(o Options) bool {
+	return !o.New && !o.newKey && !s.home.Has(folder.RegisterFile) && s.find(func(sl *slot) bool { return folder.WasLost(sl.cfg) }) != nil
+}
+
+// register goes on whatever happens, since a full disk must not keep an origin off air.
+func register(home folder.Folder, origin settings.Config, wasLost bool, log *slog.Logger) {
+	if err := home.Register(origin, wasLost); err != nil {
+		log.Warn("cannot record the channels in the data folder", "error", err)
+	}
+}
+
 func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0].cfg.IsMain() }
 
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, places: s.places, lodgers: &s.lodgers}
 	common.resting, common.replays = s.resting, library.Replays(s.cfg.Upload())
+	common.book, common.known = openBook(s.home), s.knownBeside
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())

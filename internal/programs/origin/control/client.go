@@ -99,7 +99,11 @@ func (c *Client) Order(ctx context.Context, o Order) (dashboard.Listing, error) 
 // Change makes a change, and returns the servers after it.
 func (c *Client) Change(ctx context.Context, change Change) (Group, error) {
 	body, _ := json.Marshal(change) // it has only strings
-	g, err := call[Group](ctx, c, http.MethodPatch, GroupPath, body)
+	path := GroupPath
+	if change.Whole {
+		path += "?" + wholeQuery
+	}
+	g, err := call[Group](ctx, c, http.MethodPatch, path, body)
 	if err != nil || len(change.Alone) == 0 {
 		return g, err
 	}

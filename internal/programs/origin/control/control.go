@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/roster"
 	"layermesh/internal/programs/origin/seat"
@@ -29,6 +30,8 @@ import (
 const (
 	// GroupPath is where, on the admin port, the operator reads and changes the servers.
 	GroupPath = "/group"
+	// wholeQuery follows it for a [Change.Whole], unless the address names no channel.
+	wholeQuery = "all"
 	// ProgrammePath is where the operator does so for the programme.
 	ProgrammePath = "/programme"
 	// longestChange is ample for two addresses, or a title.
@@ -103,6 +106,9 @@ type Desk struct {
 	Swarms  Swarms
 	// Rescue has another member save what one has counted.
 	Rescue func(ctx context.Context, member string) error
+	// KnownBeside reports whether another channel has a tracker or relay, and Spread saves this one's commands for the others.
+	KnownBeside func(servers.Server) bool
+	Spread      func() error
 	// Resting returns the channels of which any member has data, but that it is not running.
 	Resting   func(context.Context) []string
 	Link      func() string // as it has been given out, or ""
@@ -116,7 +122,19 @@ type Desk struct {
 
 // Servers is the handler of [GroupPath].
 func (d *Desk) Servers() http.Handler {
-	return control(GroupPath, `{"role": "relay", "add": "https://relay1.example.org"}`, d.Change, d.Describe)
+	const example = `{"role": "relay", "add": "https://relay1.example.org"}`
+	own := control(GroupPath, example, d.Change, d.Describe)
+	whole := control(GroupPath, example, func(ctx context.Context, c Change) error {
+		c.Whole = true
+		return d.Change(ctx, c)
+	}, d.Describe)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has(wholeQuery) || !strings.Contains(r.RequestURI, lineup.Path("")) {
+			whole.ServeHTTP(w, r)
+		} else {
+			own.ServeHTTP(w, r)
+		}
+	})
 }
 
 // Programme is the handler of [ProgrammePath].
@@ -225,10 +243,26 @@ func (d *Desk) changeServer(e *errand, role servers.Role, c Change) (err error) 
 			return seat.Invalid("%v", err)
 		}
 	}
-	if c.Retire != "" && !d.Roster.Knows(retired) {
-		return seat.Invalid("%s is not a %s of this broadcast; see `layermesh group list`", retired.Address, c.Role)
+	if c.Retire != "" && !d.Roster.Knows(retired) && !(c.Whole && d.KnownBeside(retired)) {
+		return d.unknown(retired, c)
+	} else if !c.Whole {
+		return e.amend(func() (ledger.Amendment, error) { return d.Roster.Replace(retired, added) })
+	} else if err := e.amend(func() (ledger.Amendment, error) { return d.Roster.ReplaceEverywhere(retired, added) }); err != nil {
+		return err
 	}
-	return e.amend(func() (ledger.Amendment, error) { return d.Roster.Replace(retired, added) })
+	if err := d.Spread(); err != nil {
+		return fmt.Errorf("the change has been made, but a channel that is not running may miss it: %w", err)
+	}
+	return nil
+}
+
+// unknown refuses to retire a server that no running channel has.
+func (d *Desk) unknown(s servers.Server, c Change) error {
+	advice := "see `layermesh group list`"
+	if resting := d.Resting(d.Running); len(resting) > 0 {
+		advice += fmt.Sprintf(", and if it is only %s that has it, turn that on first", strings.Join(resting, " or "))
+	}
+	return seat.Invalid("%s is not a %s of this broadcast; %s", s.Address, c.Role, advice)
 }
 
 // changeMember adds, retires or replaces one. It returns once a new member has caught up, and has listed itself.

@@ -39,6 +39,8 @@ const (
 	QueueFile        = "queue"              // how far the door has booked, while it has a crowd
 	PullersFile      = "pullers"            // the addresses from which a CDN has fetched
 	UnlistedFile     = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
+	ServersFile      = "servers"            // what commands to the whole origin have done to the trackers and relays
+	RegisterFile     = "channels.known"     // each channel, and its broadcast
 	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )
 

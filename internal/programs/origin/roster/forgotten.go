@@ -83,12 +83,12 @@ func (d *draft) recover(f *forgotten, settings servers.List) {
 		switch {
 		case s.Role == servers.Member:
 		case !has(f.List, s) && (s.Role == servers.Relay || has(d.list, s)):
-			d.command(s, false, d.next(subject(s), true))
+			d.command(s, false, d.next(subject(s), false))
 		case has(d.list, s), has(settings, s):
 		case s.Role == servers.Relay:
 			d.memo.Withheld = with(d.memo.Withheld, s)
 		default:
-			d.command(s, true, d.next(subject(s), true))
+			d.command(s, true, d.next(subject(s), false))
 		}
 	}
 }
@@ -106,7 +106,7 @@ func (d *draft) doubt(isNews bool, doubts uint32) {
 
 // withhold keeps a relay off the list until a command adds it again.
 func (d *draft) withhold(s servers.Server) {
-	d.command(s, false, d.next(subject(s), true))
+	d.command(s, false, d.next(subject(s), false))
 	d.memo.Withheld = with(d.memo.Withheld, s)
 }
 
