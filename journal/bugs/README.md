@@ -681,6 +681,8 @@ The design decisions are in [the journal](../README.md).
 | [channel-rebuilt](channel-rebuilt.md) | Rebuilding the members lost the recordings of a channel that was off |
 | [channel-relay](channel-relay.md) | A retired relay came back with a channel that was off |
 | [channel-lost](channel-lost.md) | A channel whose folder was lost went on air by itself |
+| [channel-alone](channel-alone.md) | A channel went on alone beside a member where it was off |
+| [channel-export](channel-export.md) | A channel's export could fill the disk on which the others record |
 
 ## The loader
 

@@ -168,10 +168,13 @@ func (l *Link) dial(ctx context.Context, member, protocol string) (net.Conn, err
 	return c, nil
 }
 
-// explain puts into words the refusal of a member that is running only other channels.
+// ErrOtherChannels is the refusal of a member that is running only those.
+var ErrOtherChannels = errors.New("it is running, but this channel is not; see its dashboard, and that its settings list the channel")
+
+// explain puts that into words.
 func explain(err error) error {
 	if strings.HasSuffix(err.Error(), "tls: unrecognized name") { // package tls does not export its alerts
-		return errors.New("it is running, but this channel is not; see its dashboard, and that its settings list the channel")
+		return ErrOtherChannels
 	}
 	return err
 }

@@ -195,7 +195,10 @@ func TestAChangeOfMembersIsRefusedWhileAChannelWithDataIsNotRunning(t *testing.T
 
 func TestAChannelThatHasLostItsFolderDoesNotBeginAgainByItself(t *testing.T) {
 	for name, lose := range map[string]func(t *testing.T, cfg *settings.Config, backup, north string){
-		"its own disk":    func(_ *testing.T, cfg *settings.Config, _, _ string) { must(0, os.RemoveAll(folderOf(*cfg, "south"))) },
+		"its own disk": func(_ *testing.T, cfg *settings.Config, _, _ string) { must(0, os.RemoveAll(folderOf(*cfg, "south"))) },
+		"half of a rename": func(_ *testing.T, cfg *settings.Config, _, _ string) {
+			must(0, os.Rename(folderOf(*cfg, "south"), folderOf(*cfg, "east")))
+		},
 		"an older backup": func(_ *testing.T, cfg *settings.Config, backup, _ string) { cfg.Data = backup },
 		"the whole disk": func(t *testing.T, cfg *settings.Config, _, north string) {
 			must(0, os.RemoveAll(filepath.Join(cfg.Data, lineup.Folder)))

@@ -262,6 +262,20 @@ func (o *operator) changeRelay() {
 	must(0, o.command(at, change))
 }
 
+// editRelays takes one out of one member's settings. The others', and those of new machines, still have it.
+func (o *operator) editRelays() {
+	i := o.rng.IntN(len(o.members))
+	k := slices.IndexFunc(o.cfgs[i].Relays, func(relay string) bool { return slices.Contains(o.relays, relay) })
+	if k < 0 {
+		return
+	}
+	gone := o.cfgs[i].Relays[k]
+	isGone := func(relay string) bool { return relay == gone }
+	o.relays, o.cfgs[i].Relays = slices.DeleteFunc(o.relays, isGone), slices.DeleteFunc(slices.Clone(o.cfgs[i].Relays), isGone)
+	o.members[i].stop()
+	o.members[i] = o.launch(o.cfgs[i])
+}
+
 func (o *operator) replaceMember() {
 	i, address := o.rng.IntN(len(o.members)), ports.Loopback()
 	staying, cfg := (i+1)%len(o.members), o.machine(address)
@@ -380,6 +394,7 @@ func (o *operator) actions() map[string]func() {
 		"rename a channel":        o.rename,
 		"begin another broadcast": o.beginAnother,
 		"change a relay":          o.changeRelay,
+		"edit the relays":         o.editRelays,
 		"replace a member":        o.replaceMember,
 		"back a member up":        o.backUp,
 		"rebuild a member":        o.rebuildOne,
@@ -436,4 +451,22 @@ func TestAChannelThatReturnsTakesTheRelaysAsTheyAreNow(t *testing.T) {
 			o.do(action)
 		}
 	})
+}
+
+func TestNoChannelGoesOnAloneBesideAMemberWhereItIsOff(t *testing.T) {
+	for _, name := range []string{lineup.Main, "south"} {
+		memnet.Run(t, name, func(t *testing.T) {
+			o := newOperator(t, script.Rand(7, 5))
+			o.members[1].stop()
+			o.members[2].stop()
+			o.pick(func(c *modelChannel) bool { return c.name == name }).off = true
+			o.edit()
+			o.launch(o.cfgs[1])
+			client := must(control.NewClient(must(o.cfgs[0].ByName().Channel(name)), ""))
+			_, err := client.Change(t.Context(), control.Change{Alone: o.base.Members[1:]})
+			if err == nil || !strings.Contains(err.Error(), "though this channel is not") {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"layermesh/internal/core/servers"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/group"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
@@ -363,7 +364,9 @@ func (d *Desk) goAlone(ctx context.Context, gone []string) error {
 			return seat.Invalid("%s is still running, and knows more of the broadcast; run this there", st.Fuller)
 		}
 	}
-	if ctx.Err() != nil {
+	if i := slices.IndexFunc(gone, func(m string) bool { return errors.Is(d.Seat.Problem(m), group.ErrOtherChannels) }); i >= 0 {
+		return seat.Invalid("%s is still running, though this channel is not; turn that on there, or stop it", gone[i])
+	} else if ctx.Err() != nil {
 		return ledger.ErrExpired
 	}
 	d.Log.Warn("going on alone, on the operator's word that the other members are gone for good", "gone", gone)

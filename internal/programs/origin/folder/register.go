@@ -53,10 +53,13 @@ func (f Folder) Register(origin settings.Config, wasLost bool) error {
 	}
 	maps.DeleteFunc(all, func(name, _ string) bool { return !slices.Contains(listed, name) && !f.ofChannel(name).Has(".") }) // it was deleted
 	for _, name := range slices.Concat(f.Channels(), listed) {
-		if current, _ := f.ofChannel(name).Broadcast(settings.Config{}); current != "" { // the channel reports one that is damaged
-			maps.DeleteFunc(all, func(_, broadcast string) bool { return broadcast == current }) // it has been renamed
-			all[name] = current
+		current, _ := f.ofChannel(name).Broadcast(settings.Config{}) // the channel reports one that is damaged
+		if current == "" {
+			continue
+		} else if slices.Contains(listed, name) { // it may have been renamed
+			maps.DeleteFunc(all, func(_, broadcast string) bool { return broadcast == current })
 		}
+		all[name] = current
 	}
 	var lines []string
 	for _, name := range slices.Sorted(maps.Keys(all)) {

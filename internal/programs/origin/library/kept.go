@@ -16,6 +16,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -165,8 +166,11 @@ func listFolder(ctx context.Context, ledgers, disk archive.Source) (archive.Inve
 // RoomIn returns the bytes that may be written in a folder, and still leave an origin on the same disk room to record.
 func RoomIn(dir string, cfg settings.Config) (float64, error) {
 	free, err := store.Free(dir)
-	if store.SameDisk(dir, cfg.Data) || store.SameDisk(dir, cfg.ArchiveRoot()) {
-		free -= spareDisk
+	for _, name := range append(folder.Peek(cfg.Home()).Channels(), lineup.Main) {
+		own, _ := cfg.Origin().Channel(name) // only its folders matter
+		if store.SameDisk(dir, own.Data) || store.SameDisk(dir, own.ArchiveRoot()) {
+			return free - spareDisk, err
+		}
 	}
 	return free, err
 }

@@ -58,7 +58,7 @@ func (c Config) has(file string) bool {
 
 // CheckMain refuses to run the main channel on the settings at the top, in place of others that its table had.
 func (c Config) CheckMain() error {
-	if len(c.Tables) > 0 || !c.mainIsGone() {
+	if len(c.Tables) > 0 || !c.mainIsGone() || !c.has(CurrentFile) && !c.has(ArchiveDir) {
 		return nil
 	}
 	last, err := c.lastMain()
