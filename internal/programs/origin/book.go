@@ -19,7 +19,7 @@ import (
 // learnEvery is how soon a member knows of a command that another has taken.
 const learnEvery = 100 * time.Millisecond
 
-// book has the latest command about each tracker and relay that was given to the whole origin. Every channel follows it, and so one that
+// book has the latest command or edit about each tracker and relay that was for the whole origin. Every channel follows it, so one that
 // was not running takes the servers as they are now. It is only a copy of what the channels' ledgers have confirmed.
 type book struct {
 	home   folder.Folder
@@ -51,7 +51,8 @@ func (b *book) learn(decisions []roster.Decision) error {
 		case !d.Whole:
 		case i < 0:
 			all, b.unsaved = append(all, d), true
-		case d.At > all[i].At:
+		case d.Edited && !all[i].Edited: // no setting undoes a command
+		case d.At > all[i].At || all[i].Edited && !d.Edited:
 			all[i], b.unsaved = d, true
 		}
 	}

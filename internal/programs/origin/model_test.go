@@ -447,7 +447,12 @@ func TestAChannelThatIsOffKeepsItsRecordingsWhileEveryMemberIsRebuilt(t *testing
 func TestAChannelThatReturnsTakesTheRelaysAsTheyAreNow(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		o := newOperator(t, script.Rand(7, 4))
-		for _, action := range []string{"switch a channel off", "change a relay", "change a relay", "change a relay", "bring a channel back"} {
+		o.do("switch a channel off")
+		o.do("edit the relays")
+		edited := slices.IndexFunc(o.cfgs, func(cfg settings.Config) bool { return len(cfg.Relays) == 1 })
+		o.rebuild(edited)
+		o.check()
+		for _, action := range []string{"change a relay", "bring a channel back", "add a channel"} {
 			o.do(action)
 		}
 	})

@@ -114,7 +114,7 @@ func (r *Roster) takeEdits(d *draft, st ledger.Status) {
 		case wanted && inDoubt && s.Role == servers.Relay:
 			d.withhold(s)
 		default:
-			d.edit(s, wanted)
+			d.edit(s, wanted, d.next(name, r.common[s.Role]))
 		}
 	}
 	for name := range later { // which are off the list already
@@ -122,9 +122,9 @@ func (r *Roster) takeEdits(d *draft, st ledger.Status) {
 	}
 }
 
-func (d *draft) edit(s servers.Server, isListed bool) {
+func (d *draft) edit(s servers.Server, isListed bool, when stamp) {
 	d.set(s, isListed)
-	d.stamp(subject(s), d.next(subject(s), false))
+	d.stamp(subject(s), when)
 	if !isListed {
 		d.memo.Dropped = with(d.memo.Dropped, s)
 	}
@@ -179,7 +179,7 @@ func (r *Roster) witnessed(d draft) error {
 	return r.witness.Saw(seen, r.said(), r.edited)
 }
 
-// Decision is the last command about a tracker or relay, in a form that another channel can take.
+// Decision is the last command or edit about a tracker or relay, in a form that another channel can take.
 type Decision struct {
 	Role     servers.Role
 	Address  string // with no channel's path
@@ -187,14 +187,24 @@ type Decision struct {
 	Withheld bool   `json:",omitzero"` // it waits for a command
 	At       uint64 `json:",omitzero"` // in milliseconds, or 0 if it is from release 0.5 or before
 	Whole    bool   `json:",omitzero"` // it is for every channel of the origin
+	Edited   bool   `json:",omitzero"` // it is an edit of the settings, and so for those that have none of their own
 }
 
 // Decisions returns those in the signed list.
 func (r *Roster) Decisions() (all []Decision) {
 	d := r.signed()
-	for _, s := range d.memo.Commanded.Servers {
+	named := d.memo.Commanded
+	for _, s := range slices.Concat(d.memo.Dropped.Servers, without(d.list, isMember).Servers) {
+		if d.memo.Decided[subject(s)].At != 0 {
+			named = with(named, s)
+		}
+	}
+	for _, s := range named.Servers {
 		when := d.memo.Decided[subject(s)]
-		all = append(all, Decision{s.Role, lineup.Address(s.Address, lineup.Main), has(d.list, s), has(d.memo.Withheld, s), when.At, when.Whole})
+		all = append(all, Decision{
+			Role: s.Role, Address: lineup.Address(s.Address, lineup.Main), Listed: has(d.list, s), Withheld: has(d.memo.Withheld, s),
+			At: when.At, Whole: when.Whole, Edited: !has(d.memo.Commanded, s),
+		})
 	}
 	return all
 }
@@ -217,6 +227,10 @@ func (r *Roster) address(server string) string {
 // takeOrigins repeats the other channels' commands that are later than this one's decisions, and would change something.
 func (r *Roster) takeOrigins(d *draft) {
 	for _, c := range r.ofOrigin() {
+		if c.Edited {
+			r.takeRemoval(d, c)
+			continue
+		}
 		s := r.server(c)
 		own, named := d.memo.Decided[subject(s)].At, has(d.memo.Commanded, s)
 		if named && own == 0 && c.Listed { // a command with no date may have been the last thing to change the list
@@ -229,5 +243,18 @@ func (r *Roster) takeOrigins(d *draft) {
 		if d.command(s, c.Listed, stamp{c.At, c.Whole}); c.Withheld {
 			d.memo.Withheld = with(d.memo.Withheld, s)
 		}
+	}
+}
+
+// takeRemoval repeats an edit that took a server out of another channel. This one may never see the edit itself: it may be new,
+// or have been off until that member was rebuilt. An edit that adds one needs no help, since it is safe to miss.
+func (r *Roster) takeRemoval(d *draft, c Decision) {
+	s := r.server(c)
+	if c.Listed || !r.common[c.Role] || has(d.memo.Commanded, s) || c.At <= d.memo.Decided[subject(s)].At {
+		return
+	}
+	isSet := slices.ContainsFunc(slices.Collect(maps.Values(d.memo.Settings)), func(own servers.List) bool { return has(own, s) })
+	if has(d.list, s) || isSet && !has(d.memo.Dropped, s) {
+		d.edit(s, false, stamp{c.At, c.Whole})
 	}
 }

@@ -55,8 +55,9 @@ type Roster struct {
 
 	key      ed25519.PrivateKey
 	channel  string
-	alone    bool   // by its settings
-	url      string // of this origin, for viewers
+	common   map[servers.Role]bool // its settings list these for the whole origin
+	alone    bool                  // by its settings
+	url      string                // of this origin, for viewers
 	own      servers.Server
 	template streamlink.Link // with no servers
 	settings servers.List
@@ -94,6 +95,7 @@ type memo struct {
 func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*Roster, error) {
 	r := &Roster{Client: http.DefaultClient, key: b.Key, keys: cfg.RelayKeys, template: streamlink.Link{Stream: b.Identity(), ICE: cfg.ICE}}
 	r.channel, r.alone = cfg.ChannelName(), len(cfg.Members) < 2
+	r.common = map[servers.Role]bool{servers.Tracker: cfg.Inherits("trackers"), servers.Relay: cfg.Inherits("relays")}
 	var bad error
 	parse := func(setting, text string) string {
 		parsed, err := streamlink.ParseAddress(text)

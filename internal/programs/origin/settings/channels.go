@@ -43,6 +43,9 @@ func (c Config) HasOthers() bool { return c.several }
 // Origin returns the settings that a channel's were made from.
 func (c Config) Origin() Config { return *cmp.Or(c.origin, &c) }
 
+// Inherits reports whether the channel takes a setting from the top of the file.
+func (c Config) Inherits(key string) bool { return c.Origin().table(c.ChannelName())[key] == nil }
+
 // Part returns the upload that the channel is sure of, in bytes a second.
 func (c Config) Part() float64 {
 	all, _ := c.Origin().Channels() // they have been checked
