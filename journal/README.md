@@ -124,6 +124,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-sudden-crowd](a-sudden-crowd.md) | A sudden crowd takes no places that it would lose. |
 | [a-door-after-a-stall](a-door-after-a-stall.md) | Nobody is let in to wait for over 2 s, and turns outlast a restart. |
 | [own-servers-at-the-door](own-servers-at-the-door.md) | An origin or relay shows a signed token before TLS, and a CDN is known by its address. Either earns only a handshake. |
+| [a-turn-for-each-viewer](a-turn-for-each-viewer.md) | A pass names its turn, the door holds turns while it is away, and nobody is put off more than twice. |
 | [what-a-host-and-a-mesh-can-take](what-a-host-and-a-mesh-can-take.md) | The door measures its CPU, and a newcomer to a tight rush gives before it takes. How arrivals stand against their targets. |
 | [lateness-and-places](lateness-and-places.md) | Lateness and places. |
 | [shown-capacity](shown-capacity.md) | Capacity that has been shown. |

@@ -22,7 +22,7 @@ type portFlags struct {
 	Address string        `placeholder:"URL" help:"This server's own address in the link, if --host or --listen does not show which that is."`
 	Proxies []httpd.Proxy `placeholder:"ADDR" help:"Believe X-Forwarded-For from these addresses or ranges."`
 
-	Data          string `default:"layermesh-data" placeholder:"DIR" help:"Where the certificate for --host is kept, and a relay's key (default: ${default})."`
+	Data          string `default:"layermesh-data" placeholder:"DIR" help:"Where the certificate for --host is kept, a relay's key and a tracker's queue (default: ${default})."`
 	ACMEDirectory string `name:"acme-directory" default:"${acme}" placeholder:"URL" help:"The ACME directory of another authority."`
 	ACMEEmail     string `name:"acme-email" placeholder:"ADDRESS" help:"Where the authority may write to you."`
 	TLSCert       string `name:"tls-cert" and:"tls" xor:"certificate" placeholder:"FILE" help:"Serve https with a certificate of your own. A renewal needs no restart."`

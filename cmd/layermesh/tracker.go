@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"net"
+	"path/filepath"
 	"sync/atomic"
 
 	"layermesh/internal/core/door"
@@ -15,6 +17,8 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/lineup"
+	"layermesh/internal/programs/origin/folder"
+	"layermesh/internal/programs/origin/port"
 	"layermesh/internal/programs/replica"
 )
 
@@ -53,6 +57,9 @@ func (c *trackerCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
+	// Several trackers may have been started in one folder.
+	_, number, _ := net.SplitHostPort(listener.Addr().String())
+	defer port.KeepQueue(gate, filepath.Join(c.Port.Data, folder.QueueFile+"-"+number))()
 	reception, err := rtc.Receive(listener.Addr().String(), gate)
 	if err != nil {
 		return fmt.Errorf("%w; a tracker needs UDP at its port too, so choose another address with --listen", err)

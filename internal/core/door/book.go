@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -9,9 +10,10 @@ import (
 )
 
 const (
-	// A turn may be kept so early, and so late.
-	earliest = 250 * time.Millisecond
-	latest   = 5 * time.Second
+	// A turn may be kept so early, and so late. If the door has been away, it may be kept so long after its return, up to longestAway.
+	earliest    = 250 * time.Millisecond
+	latest      = 5 * time.Second
+	longestAway = 30 * time.Second
 	// LongestWait is the furthest that a turn is booked. Whoever is left over is told that, and must then ask again.
 	LongestWait = 30 * time.Minute
 	// A source that holds fewTurns is heavy. Heavy sources together have every second turn while others
@@ -31,6 +33,24 @@ const (
 type entry struct {
 	source mesh.Source
 	at     mesh.Time
+	quoted bool // as in a turn
+}
+
+// rank is how firmly a turn is held.
+type rank uint8
+
+const (
+	ordinary rank = iota
+	heldOver      // it is from before a stall or a restart, or its visit was cut short
+	putOff        // its holder has been, once
+	firm          // twice, or it has been brought forward
+)
+
+// turn is one that a source holds.
+type turn struct {
+	at     mesh.Time
+	rank   rank
+	quoted bool // it was reserved, so its holder has a pass that names just this time
 }
 
 // queue is entries in order of time.
@@ -54,7 +74,7 @@ type lane struct {
 type book struct {
 	light, heavy lane
 	late         lane          // turns that were put off
-	favoured     lane          // and those that were brought forward
+	favoured     lane          // and those that were brought forward, or put off twice
 	slack        time.Duration // the gaps that have been left for that, since the queue was last on time
 	missed       float64       // the part of recent turns that nobody kept
 }
@@ -65,7 +85,8 @@ func (b *book) add(now, from mesh.Time, key mesh.Source, s *source, each time.Du
 	if !b.hasRoom(now, at, s, each) {
 		return min(at, now+LongestWait)
 	}
-	return l.give(at, step, key, s)
+	l.next = at + step
+	return l.give(key, s, turn{at: at})
 }
 
 // place returns that turn, its lane, and for how long it would take the lane.
@@ -94,10 +115,20 @@ func (b *book) hasRoom(now, at mesh.Time, s *source, each time.Duration) bool {
 // until the queue has caught up. A gap is left at its end for that. These turns are loosely spaced, and any who are on time fill in.
 func (b *book) putOff(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {
 	from = max(now, from)
-	at := b.late.give(max(from, b.late.next), each+each/looseDivisor, key, s)
+	at := b.late.give(key, s, turn{at: max(from, b.late.next), rank: putOff})
+	b.late.next = at + each + each/looseDivisor
 	if more := (at-from)*looseDivisor/(looseDivisor+1) - b.slack; more > 0 {
 		b.leaveGap(more)
 	}
+	return at
+}
+
+// putOffAgain gives a turn ahead of the late lane, in which its holder has waited already. That lane's end makes room for it.
+func (b *book) putOffAgain(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {
+	at := b.favoured.give(key, s, turn{at: max(now, from, b.favoured.next), rank: firm})
+	b.favoured.next = at + each + each/looseDivisor
+	b.late.next = max(b.late.next+each, b.favoured.next)
+	b.leaveGap(each)
 	return at
 }
 
@@ -107,31 +138,24 @@ func (b *book) len() int {
 	return len(b.light.turns) + len(b.heavy.turns) + len(b.late.turns) + len(b.favoured.turns)
 }
 
-// give books a turn, after which the lane is taken for a while.
-func (l *lane) give(at mesh.Time, step time.Duration, key mesh.Source, s *source) mesh.Time {
-	l.turns, l.next = append(l.turns, entry{key, at}), at+step
-	i, _ := slices.BinarySearch(s.turns, at)
-	s.turns = slices.Insert(s.turns, i, at)
-	return at
+// give books a turn. It is nearly always the lane's last.
+func (l *lane) give(key mesh.Source, s *source, t turn) mesh.Time {
+	i, _ := slices.BinarySearchFunc(l.turns, t.at+1, func(e entry, at mesh.Time) int { return cmp.Compare(e.at, at) })
+	l.turns = slices.Insert(l.turns, i, entry{key, t.at, t.quoted})
+	s.turns = slices.Insert(s.turns, s.firstFrom(t.at+1), t)
+	return t.at
 }
 
-// keep uses up a source's turn, if one has come.
-func (b *book) keep(now mesh.Time, s *source) bool {
-	if len(s.turns) == 0 || s.turns[0] > now+earliest {
-		return false
-	}
-	s.turns = s.turns[1:]
-	return true
-}
+func (b *book) lanes() [4]*lane { return [...]*lane{&b.light, &b.heavy, &b.late, &b.favoured} }
 
-// past removes the turns that it is too late to keep, and yields each, kept or not.
-func (b *book) past(now mesh.Time) iter.Seq[entry] {
+// past removes the turns up to some time, and yields each, kept or not.
+func (b *book) past(by mesh.Time) iter.Seq[entry] {
 	return func(yield func(entry) bool) {
 		if len(b.late.turns)+len(b.favoured.turns) == 0 {
 			b.slack = 0
 		}
-		for _, q := range [...]*queue{&b.light.turns, &b.heavy.turns, &b.late.turns, &b.favoured.turns} {
-			for q.due(now-latest) && yield(q.pop()) {
+		for _, l := range b.lanes() {
+			for l.turns.due(by) && yield(l.turns.pop()) {
 			}
 		}
 	}
@@ -140,9 +164,10 @@ func (b *book) past(now mesh.Time) iter.Seq[entry] {
 // settle notes and reports whether a turn that is past was missed. Its source may have been forgotten, if it was not.
 func (b *book) settle(s *source, at mesh.Time) (missed bool) {
 	b.missed -= b.missed / showMemory
-	if missed = s != nil && len(s.turns) > 0 && s.turns[0] <= at; missed {
-		s.turns = s.turns[1:]
-		s.late = min(s.late, len(s.turns))
+	if s != nil {
+		_, missed = s.take(s.indexOf(at))
+	}
+	if missed {
 		b.missed += 1.0 / showMemory
 	}
 	if b.len() == 0 {

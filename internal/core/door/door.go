@@ -23,8 +23,15 @@ const (
 	gap = 50 * time.Millisecond
 	// If more turns have come than would take mostBehind, as after a stall, the queue runs late, in its order. One who has been
 	// put off once is not again, short of mostInside. Any longer, and it would give up on a visit that had been paid for.
+	// It then goes ahead of the rest, and is put off no more.
 	mostBehind = 1250 * time.Millisecond
 	mostInside = 2 * time.Second
+	// A door that has turns booked, and hears from nobody for leastAway, has stalled or been cut off.
+	leastAway = 2 * time.Second
+	// A caller may have been told a turn that is not in the book, as when its reservation was lost. Such callers have doubtShare of the door,
+	// saved up for excuseBurst.
+	doubtShare  = 0.1
+	excuseBurst = 5 * time.Second
 
 	// A source that has made over household calls within callMemory is many viewers, or a flood. It has half the patience.
 	household  = 8
@@ -77,27 +84,10 @@ type Door struct {
 	busy       mesh.Time // until when the visits that have begun will take
 	telling    mesh.Time // until when the share for telling is spoken for
 	explaining mesh.Time // and the one for explaining
+	excusing   mesh.Time // and for those who are not in the book
+	heard      mesh.Time // when anyone last was
+	back       mesh.Time // until when turns are held, since the door has been away
 	counts     Counts
-}
-
-// source is what is remembered of one, for as long as it has calls or turns.
-type source struct {
-	calls   int
-	unasked int       // refusals among those, for which it may ask
-	returns int       // 1 if it has kept or missed a turn among those, and may call again
-	putOff  int       // of those, the calls that had a turn
-	late    int       // turns that it holds in place of others
-	direct  bool      // it has returned a stamp, so it has UDP
-	spurned bool      // a socket of its own has been refused for that
-	repeats int       // answers that it may yet be given again
-	refused mesh.Time // when the first of a run of those that it has not asked for was
-	sooner  mesh.Time // until when it is told its first turn and not its last, since that was brought forward
-	turns   []mesh.Time
-}
-
-// mayReturn reports whether it may come in on the strength of a turn that is past, after so many more calls.
-func (s *source) mayReturn(more int) bool {
-	return s.returns > 0 && len(s.turns) == 0 && s.calls+more <= household
 }
 
 // Counts is what a door has done.
@@ -108,7 +98,10 @@ type Counts struct {
 
 // New returns a door with nobody waiting.
 func New(now mesh.Time, cfg Config) *Door {
-	return &Door{opened: now, patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, busy: now, telling: now - tellBurst, explaining: now - tellBurst}
+	return &Door{
+		opened: now, patience: cfg.Patience, pace: newPace(now, cfg), sources: map[mesh.Source]*source{}, heard: now,
+		busy: now, telling: now - tellBurst, explaining: now - tellBurst, excusing: now - excuseBurst,
+	}
 }
 
 // Call judges one from a source that has proved its address.
@@ -118,8 +111,11 @@ func (d *Door) Call(now mesh.Time, from mesh.Source) Verdict {
 	if s.direct && s.calls <= household && d.Crowded(now) && d.spurns(now, s) {
 		return Refuse
 	}
-	asks := s.unasked
-	if d.letIn(now, s, d.patienceFor(now, s)) {
+	asks, patience := s.unasked, d.patienceFor(now, s)
+	t, held := d.useTurn(now, s, s.anyones(now))
+	// A socket cannot show whose turn it is, so another viewer at its address may just have used its own.
+	held = held || d.busy-now >= patience && s.isShared() && now < s.kept && d.excuses(now, Socket, doubtShare)
+	if d.letIn(now, s, t, held, patience) {
 		return Enter
 	}
 	s.unasked = asks // this refusal earns one, whether or not it was put off
@@ -129,32 +125,29 @@ func (d *Door) Call(now mesh.Time, from mesh.Source) Verdict {
 // spurns reports whether to refuse the socket of a source that has UDP. Its viewer tries one if its data channel is slow to open.
 // After a stall thousands do, and each would take the place of three. So the first is put off, and any that already has been is refused.
 func (d *Door) spurns(now mesh.Time, s *source) bool {
-	switch {
-	case s.putOff > 0:
-	case s.spurned || !d.hasTurn(now, s):
-		return false
-	default:
+	if len(s.putOff) == 0 {
+		if s.spurned {
+			return false
+		}
+		_, held := d.useTurn(now, s, s.anyones(now))
+		if !held {
+			return false
+		}
 		s.spurned = true
-		d.putOff(s)
+		s.postpone(turn{})
 	}
 	d.pace.refusals++
 	d.counts.Refused++
 	return true
 }
 
-// putOff has a source that has used up its turn [Door.Ask] for one in the late lane.
-func (d *Door) putOff(s *source) {
-	s.putOff, s.unasked, s.returns, s.repeats = s.putOff+1, s.unasked+1, 0, mostRepeats
-}
-
-// letIn does so if the source would wait inside for less than some time, or if its turn has come and is not put off.
-func (d *Door) letIn(now mesh.Time, s *source, patience time.Duration) bool {
-	wasLate, inside := s.late > 0 || s.mayReturn(0), d.busy-now
-	switch turn := d.hasTurn(now, s); {
-	case !turn && inside >= patience:
+// letIn does so if the source would wait inside for less than some time, or if it held a turn, and that is not put off.
+func (d *Door) letIn(now mesh.Time, s *source, t turn, held bool, patience time.Duration) bool {
+	switch {
+	case !held && d.busy-now >= patience:
 		return false
-	case turn && inside > mostInside, turn && !wasLate && (inside >= mostBehind || inside >= earliest && d.book.late.next > now+earliest):
-		d.putOff(s)
+	case held && d.putsOff(now, s, t):
+		s.postpone(t)
 		return false
 	}
 	d.busy = max(d.busy, now) + d.pace.each()
@@ -162,15 +155,48 @@ func (d *Door) letIn(now mesh.Time, s *source, patience time.Duration) bool {
 	return true
 }
 
-// hasTurn uses up a source's turn, if that has come. With a turn goes one more call soon after, in case the visit is cut short.
-func (d *Door) hasTurn(now mesh.Time, s *source) bool {
-	if !d.book.keep(now, s) {
-		again := s.mayReturn(0)
-		s.returns = 0
-		return again
+// putsOff reports whether the door is too far behind to honour a turn now. A knock does not say which viewer at an address it is from,
+// so where there are several, the new turn could go to the wrong one. Theirs are put off only as a last resort.
+func (d *Door) putsOff(now mesh.Time, s *source, t turn) bool {
+	switch inside := d.busy - now; {
+	case t.rank == firm:
+		return false
+	case t.rank == putOff || s.isShared():
+		return inside > mostInside
+	case d.book.late.next > now+earliest:
+		return inside >= earliest
+	case t.rank == heldOver:
+		return inside > mostInside
+	default:
+		return inside >= mostBehind
+	}
+}
+
+// useTurn uses up the i'th of a source's turns, if it has that. With its last goes one more call soon after, in case the visit is cut short.
+func (d *Door) useTurn(now mesh.Time, s *source, i int) (t turn, held bool) {
+	t, held = s.take(i)
+	if !held {
+		held, s.returns = s.mayReturn(0), 0
+		return turn{rank: heldOver}, held
 	}
 	d.counts.Kept++
-	s.late, s.returns = max(s.late-1, 0), 1
+	s.returns, s.kept = 1, now+latestAgain
+	if now-t.at > latest { // this is that call
+		s.returns, t.rank = 0, max(t.rank, heldOver)
+	}
+	if now-t.at > mostBehind { // after a stall, all who have firm turns would come at once
+		t.rank = min(t.rank, putOff)
+	}
+	return t, true
+}
+
+// excuses reports whether a visit that is not in the book may count as having a turn. All such together have a share of the door.
+func (d *Door) excuses(now mesh.Time, way Way, share float64) bool {
+	if d.excusing > now {
+		return false
+	}
+	cost := float64(d.pace.each()) * costs[way].bytes / d.pace.usual.bytes
+	d.excusing = max(d.excusing, now-excuseBurst) + time.Duration(cost/share)
 	return true
 }
 
@@ -219,7 +245,7 @@ func (d *Door) Explain(now mesh.Time, from mesh.Source) bool {
 }
 
 // Ask returns how long a source is to wait before it calls again. If it is not ok, it must not be answered.
-// Each refusal earns one turn. A question that is repeated gets the last one again.
+// Each refusal earns one turn. A question that is repeated gets the same again, unless that may be another viewer's.
 func (d *Door) Ask(now mesh.Time, from mesh.Source) (wait time.Duration, ok bool) {
 	d.forget(now)
 	s := d.sources[from]
@@ -230,23 +256,29 @@ func (d *Door) Ask(now mesh.Time, from mesh.Source) (wait time.Duration, ok bool
 		s.unasked--
 		d.counts.Booked++
 		return d.turnFor(now, from, s) - now, true
-	case s.repeats > 0 && len(s.turns) > 0:
+	case s.repeats == 0 || len(s.turns) == 0:
+		return 0, false
+	case !s.isShared() || now < s.sooner:
 		s.repeats--
-		if now < s.sooner {
-			return max(s.turns[0]-now, 0), true
-		}
-		return max(s.turns[len(s.turns)-1]-now, 0), true
+		return max(s.turns[0].at-now, 0), true
+	case now < s.moved && d.excuses(now, Direct, doubtShare): // this may be the one that was put off
+		s.repeats--
+		d.counts.Booked++
+		return d.book.putOff(now, d.busy-UsualPatience, from, s, d.pace.lateTurn()) - now, true
 	}
 	return 0, false
 }
 
 func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
-	if s.putOff > 0 {
-		s.putOff--
-		s.late++
-		return d.book.putOff(now, d.busy-UsualPatience, from, s, d.pace.lateTurn())
+	if len(s.putOff) == 0 {
+		return d.book.add(now, d.firstFree(now), from, s, d.spacing(now))
 	}
-	return d.book.add(now, d.firstFree(now), from, s, d.spacing(now))
+	book := d.book.putOff
+	if s.putOff[0] >= putOff {
+		book = d.book.putOffAgain
+	}
+	s.putOff, s.moved = s.putOff[1:], now+UsualPatience
+	return book(now, d.busy-UsualPatience, from, s, d.pace.lateTurn())
 }
 
 // spacing returns the time from one turn to the next, at the end of the queue.
@@ -274,7 +306,7 @@ func (d *Door) note(now mesh.Time, from mesh.Source) *source {
 		d.sources[from] = s
 	}
 	s.calls++
-	d.calls = append(d.calls, entry{from, now})
+	d.calls = append(d.calls, entry{source: from, at: now})
 	return s
 }
 
@@ -286,16 +318,27 @@ func (d *Door) forget(now mesh.Time) {
 		s := d.sources[from]
 		s.calls--
 		s.unasked, s.returns = min(s.unasked, s.calls), min(s.returns, s.calls)
-		s.putOff = min(s.putOff, s.unasked)
+		s.putOff = s.putOff[:min(len(s.putOff), s.unasked)]
 		d.release(from, s)
 	}
-	for e := range d.book.past(now) {
+	for e := range d.book.past(d.lapsed(now)) {
 		s := d.sources[e.source]
 		if missed := d.book.settle(s, e.at); missed && now-e.at < callMemory && len(d.calls) < mostKept {
 			d.note(now, e.source).returns = 1 // its computer may only have stalled
 		}
 		d.release(e.source, s)
 	}
+}
+
+// lapsed returns the time up to which turns can no longer be kept.
+func (d *Door) lapsed(now mesh.Time) mesh.Time {
+	if now-d.heard > leastAway {
+		d.back = now + latest
+	}
+	if d.heard = now; now < d.back {
+		return now - longestAway
+	}
+	return now - latest
 }
 
 func (d *Door) release(from mesh.Source, s *source) {

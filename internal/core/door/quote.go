@@ -6,6 +6,7 @@ package door
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -23,8 +24,12 @@ const (
 	// A queue that is inherited is taken to have grown no more than mostGrowth times as fast as it was served.
 	// It is taken to have stopped mostHeld before the restart, since a queue that runs late loses less than one with a gap.
 	mostGrowth = 5
-	// A carrier's NAT inherits many turns. But a source may have hoarded quotes, so it has none after mostInherited calls.
-	mostInherited = 16 * household
+	// A source that was quoted in the light lane may reserve there until it has manyTurns, since its viewers can be quoted all at once.
+	manyTurns = 4 * fewTurns
+	// A carrier's NAT inherits many turns. But a source may have hoarded quotes, so after mostInherited calls it shares
+	// inheritedShare of the door with all such, as it would have done in the heavy lane.
+	mostInherited  = 8 * household
+	inheritedShare = 0.5
 	// A restarted tracker takes resumedFor to gather its census and its founders.
 	resumedFor = 20 * time.Second
 	// Its first quotes come in a burst, and many are never reserved. The places that those hold would leave a gap, but for resumedOverlap.
@@ -62,7 +67,7 @@ func (d *Door) Quote(now mesh.Time, from mesh.Source) time.Duration {
 func (d *Door) invites(now mesh.Time, s *source) bool {
 	patience := d.patienceFor(now, s)
 	switch {
-	case s.mayReturn(1), s.calls < household && len(s.turns) > 0 && s.turns[0] <= now: // it may have called in vain
+	case s.mayReturn(1), s.calls < household && len(s.turns) == 1 && s.turns[0].at <= now: // it may have called in vain
 		return true
 	case patience > gap:
 		return d.busy-now < patience/2
@@ -85,7 +90,11 @@ func (d *Door) Reserve(now mesh.Time, from mesh.Source, quoted mesh.Time) {
 	}
 	d.counts.Booked++
 	d.quotes.held = max(d.quotes.held-step, 0)
-	l.give(max(quoted, free-mostStale), 0, from, s)
+	end := free
+	if len(s.turns) < manyTurns {
+		end = max(d.book.light.next, d.firstFree(now))
+	}
+	l.give(from, s, turn{at: max(quoted, end-mostStale), quoted: true})
 	l.next = free + step
 }
 
@@ -97,22 +106,35 @@ func (d *Door) Resume(now mesh.Time, wait, spacing time.Duration) {
 	}
 }
 
-// Inherit comes before [Door.Come], once for each pass, for a source whose turn is now, by a quote that was given at some time. If that was before
-// this door opened, its host has restarted. The turn stands, and so will those of all who were quoted later, whom newcomers must follow.
-func (d *Door) Inherit(now mesh.Time, from mesh.Source, given, turn mesh.Time) {
-	if given >= d.opened {
-		return
+// Booking is a turn that its holder cannot prove.
+type Booking struct {
+	Source mesh.Source
+	At     mesh.Time
+}
+
+// Bookings returns all such that have yet to come. They were given by [Door.Ask], and a socket shows no pass.
+func (d *Door) Bookings(now mesh.Time) (all []Booking) {
+	for _, l := range d.book.lanes() {
+		for _, e := range l.turns {
+			if !e.quoted && e.at >= now {
+				all = append(all, Booking{e.source, e.at})
+			}
+		}
 	}
-	d.forget(now)
-	s := d.note(now, from)
-	if s.calls > mostInherited || d.book.len() >= mostKept {
-		return
-	}
-	s.late++
-	d.book.favoured.give(now, 0, from, s)
-	d.book.favoured.order()
-	if d.quotes.resumed == 0 && turn-given > d.patience {
-		d.estimateQueue(given, turn)
+	return all
+}
+
+// Restore takes those of the door before a restart. Their places in the queue are for [Door.Resume] to keep.
+func (d *Door) Restore(now mesh.Time, all []Booking) {
+	d.back = now + latest
+	slices.SortFunc(all, func(a, b Booking) int { return cmp.Compare(a.At, b.At) })
+	for _, b := range all {
+		if b.At < now-longestAway || b.At > now+LongestWait || d.book.len() >= mostKept {
+			continue
+		}
+		s := cmp.Or(d.sources[b.Source], new(source))
+		d.sources[b.Source] = s
+		d.book.light.give(b.Source, s, turn{at: b.At})
 	}
 }
 
@@ -130,9 +152,12 @@ func (d *Door) estimateQueue(given, turn mesh.Time) {
 	d.book.light.next = max(d.book.light.next, turn+min(time.Duration(growth*float64(d.opened-given-mostHeld)), LongestWait))
 }
 
+// Pass is what a caller was told, as its stamp proves. It is zero for one that was to walk in.
+type Pass struct{ Given, Turn mesh.Time }
+
 // Come is [Door.Call] for one that has been quoted this time. It reports whether the visit may begin.
 // If its turn has been put off, it may [Door.Ask] for the new one.
-func (d *Door) Come(now mesh.Time, from mesh.Source) bool {
+func (d *Door) Come(now mesh.Time, from mesh.Source, p Pass) bool {
 	d.forget(now)
 	s := d.note(now, from)
 	patience := mostBehind
@@ -142,10 +167,44 @@ func (d *Door) Come(now mesh.Time, from mesh.Source) bool {
 	} else if now < d.book.late.next {
 		patience = earliest
 	}
-	if !d.letIn(now, s, patience) {
+	t, held := d.usePass(now, s, p, patience)
+	if !d.letIn(now, s, t, held, patience) {
 		d.counts.Refused++
 		s.repeats = mostRepeats // in a stampede, the turn that was booked may be later than the one that was quoted
 		return false
 	}
+	return true
+}
+
+// usePass uses up the turn that a pass is for. One that is not in the book stands all the same, within a share of the door.
+func (d *Door) usePass(now mesh.Time, s *source, p Pass, patience time.Duration) (t turn, held bool) {
+	told, i := p != Pass{}, -1
+	if told {
+		i = s.named(p)
+	}
+	if i < 0 && !s.isShared() {
+		i = s.anyones(now)
+	}
+	t, held = d.useTurn(now, s, i)
+	switch {
+	case held || !told:
+	case p.Given < d.opened:
+		held = d.inherits(now, s, p)
+	case d.busy-now >= patience && d.excuses(now, Direct, doubtShare):
+		t, held = turn{}, true
+		d.book.leaveGap(d.pace.each())
+	}
+	return t, held
+}
+
+// inherits takes a pass from before a restart. Its turn stands, and so will those of all who were quoted later, whom newcomers must follow.
+func (d *Door) inherits(now mesh.Time, s *source, p Pass) bool {
+	if s.calls > mostInherited && !d.excuses(now, Direct, inheritedShare) {
+		return false
+	}
+	if d.quotes.resumed == 0 && p.Turn-p.Given > d.patience {
+		d.estimateQueue(p.Given, p.Turn)
+	}
+	s.returns = 1
 	return true
 }

@@ -48,7 +48,7 @@ func (st *street) runDirect() {
 				st.Reserve(c.at, c.source, c.told)
 			}
 			reserved[c.source], c.at = true, c.told+roundTrip
-		case st.Come(c.at, c.source):
+		case st.Come(c.at, c.source, Pass{}):
 			c.inside, c.came, c.at = true, c.at, st.free
 			st.free += max((directBytes-quoteBytes)*s/upload, st.slow)
 		default:
@@ -118,7 +118,7 @@ func TestAnOldQuoteJumpsLittleOfTheQueue(t *testing.T) {
 		d.Reserve(0, mesh.Source(i), time.Hour)
 	}
 	d.Reserve(0, 9999, 0)
-	if turn := d.sources[9999].turns[0]; turn < d.Wait(0)-mostStale-s {
+	if turn := d.sources[9999].turns[0].at; turn < d.Wait(0)-mostStale-s {
 		t.Errorf("its turn is at %v, in a queue of %v", turn, d.Wait(0))
 	}
 }
@@ -135,12 +135,12 @@ func TestAViewerThatStallsAtItsTurnDoesNotQueueAgain(t *testing.T) {
 		for i := range 5000 {
 			d.Reserve(0, mesh.Source(10_000+i), d.Wait(0))
 		}
-		if kept && !d.Come(turn, viewer) {
+		if kept && !d.Come(turn, viewer, Pass{}) {
 			t.Fatal("it was refused at its turn")
 		}
 		back := turn + 8*s
 		d.busy = back + 2*s
-		if wait := d.Quote(back, viewer); wait > 0 || !d.Come(back, viewer) {
+		if wait := d.Quote(back, viewer); wait > 0 || !d.Come(back, viewer, Pass{}) {
 			t.Errorf("one that stalled %s was quoted %v", name, wait)
 		}
 		if d.Quote(back, viewer) == 0 || d.Quote(back, stranger) == 0 {
@@ -177,7 +177,7 @@ func TestInACrowdTheFirstSocketOfAViewerWithUDPIsPutOff(t *testing.T) {
 		t.Fatal("it took the place of three")
 	}
 	wait, ok := d.Ask(0, 1)
-	if !ok || wait > s || !d.Come(wait, 1) || d.Call(wait+3*s, 1) != Enter {
+	if !ok || wait > s || !d.Come(wait, 1, Pass{}) || d.Call(wait+3*s, 1) != Enter {
 		t.Errorf("behind a firewall that passes only checks, it is not let in after %v", wait)
 	}
 }
@@ -187,7 +187,7 @@ func TestANewDoorKeepsTheTurnsOfTheOldAndPutsNewcomersBehindThem(t *testing.T) {
 	d := New(opened, Config{Upload: upload, Patience: UsualPatience})
 	for now, from := opened, mesh.Source(0); now < opened+10*s; now, from = now+s/100, from+1 {
 		d.busy = now + mostBehind // so that nobody could walk in
-		if d.Inherit(now, from, 40*s+(now-40*s)/growth, now); !d.Come(now, from) {
+		if !d.Come(now, from, Pass{40*s + (now-40*s)/growth, now}) {
 			t.Fatalf("a turn at %v is void", now)
 		}
 	}
@@ -195,21 +195,25 @@ func TestANewDoorKeepsTheTurnsOfTheOldAndPutsNewcomersBehindThem(t *testing.T) {
 		t.Errorf("the old queue ends at 160 s, and newcomers are told %v", end)
 	}
 	d.busy = opened + 10*s + mostBehind
-	if d.Inherit(opened+10*s, 9999, opened, opened+10*s); d.Come(opened+10*s, 9999) {
-		t.Error("a quote of its own, never reserved, is a turn")
+	if d.Come(opened+10*s, 9999, Pass{opened, opened + 10*s}) {
+		t.Error("a quote of its own, never reserved, goes before the queue")
 	}
 }
 
 func TestManyBehindOneAddressInheritTheirTurnsButNotWithoutEnd(t *testing.T) {
-	const opened = 100 * s
-	d, in := New(opened, Config{Upload: upload, Patience: UsualPatience}), 0
-	for now := opened; now < opened+5*s; now += s / 100 {
-		d.busy = now + mostBehind
-		if d.Inherit(now, 1, opened-10*s, now); d.Come(now, 1) {
-			in++
+	const opened, lasts = 100 * s, 20 * s
+	for _, rate := range []float64{100, 2000} {
+		d, came, in := New(opened, Config{Upload: upload, Patience: UsualPatience}), 0, 0
+		for now := opened; now < opened+lasts; now += time.Duration(float64(s) / rate) {
+			d.busy = now + mostBehind
+			d.Began(now, 0, Direct)
+			if came++; d.Come(now, 1, Pass{opened - 10*s, now}) {
+				in++
+			}
 		}
-	}
-	if in != mostInherited/2 {
-		t.Errorf("%d came in", in)
+		most := mostInherited + int(inheritedShare*directCapacity*(lasts+excuseBurst).Seconds()*1.1)
+		if in > most || came < most && in < came {
+			t.Errorf("of %d, %d came in, where %d may", came, in, most)
+		}
 	}
 }

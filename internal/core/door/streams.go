@@ -34,10 +34,8 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 	}
 	s := d.note(now, from)
 	s.repeats, s.sooner = mostRepeats, now+mostHeld
-	s.late++ // so it is not put off when the others' queue runs late
 	d.counts.Booked++
-	d.book.favoured.give(at, 0, from, s)
-	d.book.favoured.order()
+	d.book.favoured.give(from, s, turn{at: at, rank: firm}) // so it is not put off when the others' queue runs late
 	d.book.leaveGap(each)
 	if d.book.late.next > now { // those who have been put off will not be again, so their turns must leave room too
 		d.book.late.next += each
@@ -49,7 +47,7 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 func (d *Door) AskFor(now mesh.Time, from mesh.Source, stream uint64) (wait time.Duration, ok bool) {
 	d.forget(now)
 	s := d.sources[from]
-	if s == nil || s.unasked == 0 || s.putOff > 0 {
+	if s == nil || s.unasked == 0 || len(s.putOff) > 0 {
 		return d.Ask(now, from)
 	}
 	_, quoted, _ := d.book.place(now, d.firstFree(now), s, d.pace.each())
@@ -57,7 +55,7 @@ func (d *Door) AskFor(now mesh.Time, from mesh.Source, stream uint64) (wait time
 		return d.Ask(now, from)
 	}
 	s.unasked--
-	return max(s.turns[0]-now, 0), true
+	return max(s.turns[0].at-now, 0), true
 }
 
 // clockOf returns a stream's, and forgets those that have no queue.
@@ -68,11 +66,4 @@ func (d *Door) clockOf(now mesh.Time, stream uint64) *clock {
 		i, d.clocks = len(d.clocks), append(d.clocks, clock{stream, now})
 	}
 	return &d.clocks[i]
-}
-
-// order moves the turn that was given last to its place.
-func (l *lane) order() {
-	last := len(l.turns) - 1
-	i, _ := slices.BinarySearchFunc(l.turns[:last], l.turns[last], func(a, b entry) int { return cmp.Compare(a.at, b.at) })
-	l.turns = slices.Insert(l.turns[:last], i, l.turns[last])
 }

@@ -6,6 +6,7 @@ package link
 import (
 	"time"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/mesh"
 )
 
@@ -36,6 +37,9 @@ const (
 	turnLate       = 5 * time.Second
 	openTimeout    = 2500 * time.Millisecond
 	channelTimeout = 1500 * time.Millisecond
+	usualVisit     = 3000
+	talkShare      = 0.5
+	talkBurst      = time.Second
 )
 
 // appointment is a door's answer to a knock.
@@ -151,11 +155,26 @@ func (t *trackerServer) reserve(from mesh.Addr, turn mesh.Time) {
 // come has a channel wait at the gate, unless the door refuses it.
 func (t *trackerServer) come(from mesh.Addr) {
 	t.drop(t.sockets[from])
-	if t.tendDoor(); t.door != nil && !t.door.Come(t.link.now, mesh.Source(from)) {
+	if t.tendDoor(); t.door != nil && !t.door.Come(t.link.now, mesh.Source(from), door.Pass{}) {
 		t.tell(from, turnedAway, 0)
 		return
 	}
 	t.arrive(&socket{addr: from, channel: true})
+}
+
+// mayTalk reports whether a message on a channel can leave without waiting for a turn at the gate. A real tracker drops what is beyond
+// their share, and sends it again later. So those who are in cannot take the whole upload from those who are coming.
+func (t *trackerServer) mayTalk(s *socket, o *outgoing) bool {
+	cost := o.left + datagramHeaders
+	if s.sent += cost; t.door == nil || s.sent <= usualVisit-channelBytes {
+		return true
+	}
+	now := t.link.now
+	if len(s.unsent) > 0 || t.talking > now {
+		return false
+	}
+	t.talking = max(t.talking, now-talkBurst) + time.Duration(float64(t.sctp.gate.span(int(cost)))/talkShare)
+	return true
 }
 
 // post sends a message on a channel at once, with any acknowledgement that is owed.

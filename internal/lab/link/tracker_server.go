@@ -21,6 +21,7 @@ type trackerServer struct {
 	door           *door.Door // nil if visitors have no limit
 	ticket         mesh.Addr  // a restart loses the key to earlier ones
 	inbox          quota      // the origin's own
+	talking        mesh.Time  // until when the channels' share is spoken for
 
 	arrivals                 ring[*socket] // the gate's backlog
 	writers                  ring[*socket] // those with messages that wait for a turn
@@ -36,6 +37,7 @@ type socket struct {
 	told            bool          // it is let in only to be given its turn
 	admitted        bool          // it is no longer among the arrivals
 	unsent          []outgoing
+	sent            int32 // bytes of messages, if it is a channel
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
 	messages, inbox quota
@@ -178,7 +180,7 @@ func (t *trackerServer) entriesPerRound() int32 {
 
 // send has a message wait for its socket's turn.
 func (t *trackerServer) send(s *socket, o outgoing) {
-	if s.channel {
+	if s.channel && t.mayTalk(s, &o) {
 		t.post(s, o)
 		return
 	}
@@ -196,7 +198,11 @@ func (t *trackerServer) writeNext() {
 	if t.writers.pop(); len(s.unsent) == 0 {
 		return
 	}
-	t.sctp.post(&s.association, &s.unsent[0])
+	if s.channel {
+		t.post(s, s.unsent[0])
+	} else {
+		t.sctp.post(&s.association, &s.unsent[0])
+	}
 	if s.unsent = slices.Delete(s.unsent, 0, 1); len(s.unsent) > 0 {
 		*t.writers.push() = s
 	}

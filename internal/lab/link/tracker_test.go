@@ -169,3 +169,29 @@ func TestACrowdWithUDPIsQuotedTurnsAndComesInAtThem(t *testing.T) {
 		t.Errorf("at its turn, the last cost %d bytes: %v", spent(), w.diary[size:])
 	}
 }
+
+func TestASmallTrackerThatIsFullOfTalkersStillLetsOthersIn(t *testing.T) {
+	const talkers = 40
+	w := newTestMesh(Config{Upload: fast, Spare: 30_000}, Config{Upload: fast, Channels: true})
+	var in []mesh.Addr
+	talk := func(length time.Duration) {
+		for range length / (200 * ms) {
+			w.hello(in...)
+			w.run(200 * ms)
+		}
+	}
+	for i := range mesh.Addr(talkers) {
+		w.add(crowd+i, "crowd", Config{Upload: fast, Channels: true})
+		w.hello(crowd + i)
+		in = append(in, crowd+i)
+		w.run(200 * ms)
+	}
+	talk(20 * time.Second)
+	for range 30 {
+		w.hello(ann)
+		talk(time.Second)
+	}
+	if w.count("ann 100") == 0 {
+		t.Error("a newcomer was not answered in 30 s")
+	}
+}

@@ -3,6 +3,7 @@ package httpd
 // Visits that come by UDP pass through the same door as those on sockets, and are paid for from the same upload.
 
 import (
+	"math"
 	"net/netip"
 	"runtime"
 	"time"
@@ -17,8 +18,10 @@ const (
 	quoteBytes = 60
 	quoteShare = 0.25
 	quoteBurst = time.Second
-	// A visit by UDP may begin while the upload is overdrawn by directLead, so that downloads of the page cannot keep it from its turn.
-	directLead = 20 * time.Millisecond
+	// While both wait, connections have one byte for each directTimes of the visits by UDP, or if some are reserved, [reservedTimes] for
+	// each one. Whichever is owed may go while the upload is overdrawn by directLead, so that the other cannot keep it from its turn.
+	directTimes = 3
+	directLead  = 20 * time.Millisecond
 	// Answers to knocks come before visits, since a viewer that hears nothing calls by socket too, and again. So no visit begins while
 	// answers take over promptly, though none is held for over longestHold. Those that have waited then begin no faster than haste times the door's rate.
 	promptly    = 40 * time.Millisecond
@@ -70,19 +73,26 @@ func (g *Gate) Spacing() time.Duration {
 	return g.door.Spacing(node.Now())
 }
 
-// Inherit is [door.Door.Inherit], likewise.
-func (g *Gate) Inherit(ip netip.Addr, given, turn time.Duration) {
+// Bookings is [door.Door.Bookings].
+func (g *Gate) Bookings() []door.Booking {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.door.Inherit(node.Now(), fair.SourceOf(ip), given, turn)
+	return g.door.Bookings(node.Now())
+}
+
+// Restore is [door.Door.Restore].
+func (g *Gate) Restore(all []door.Booking) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.door.Restore(node.Now(), all)
 }
 
 // Come is [door.Door.Come], for one that would have so many ahead of it.
-func (g *Gate) Come(ip netip.Addr, ahead int) bool {
+func (g *Gate) Come(ip netip.Addr, p door.Pass, ahead int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.door.Behind(node.Now(), ahead+g.backlog.Len(), max(g.overdrawn(), 0))
-	return g.door.Come(node.Now(), fair.SourceOf(ip))
+	return g.door.Come(node.Now(), fair.SourceOf(ip), p)
 }
 
 // Answering takes how long a knock or a check has waited for the host to come to it.
@@ -106,22 +116,44 @@ func (g *Gate) tryBegin(came time.Duration, bytes int) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	wait := g.overdrawn()
-	if !g.lanes.reserved.busy() {
+	if !g.owesTCP() {
 		wait -= directLead
 	}
 	now := node.Now()
 	if wait = max(wait, g.working-now-directLead); wait <= 0 {
 		g.pay(bytes)
+		g.oweTCP(bytes)
 		g.working = max(g.working, now) + time.Duration(float64(g.door.Work(door.Direct))/haste)
 		g.door.Began(now, now-came, door.Direct)
 	}
 	return wait
 }
 
+// oweTCP takes bytes that UDP has had, while connections may have been waiting. It needs mu.
+func (g *Gate) oweTCP(bytes int) {
+	if g.lanes.reserved.busy() {
+		g.owed += bytes * reservedTimes
+	} else if g.lanes.busy() {
+		g.owed += bytes / directTimes
+	}
+	g.owed = min(g.owed, reservedRun)
+}
+
+// owesTCP reports whether connections go before visits by UDP. It needs mu.
+func (g *Gate) owesTCP() bool { return g.owed > 0 && g.lanes.busy() }
+
+// overdrawnForTCP is overdrawn, less any lead that they have. It needs mu.
+func (g *Gate) overdrawnForTCP() time.Duration {
+	if g.owesTCP() {
+		return g.overdrawn() - directLead
+	}
+	return g.overdrawn()
+}
+
 // overdrawn returns for how long the upload will be. It needs mu.
 func (g *Gate) overdrawn() time.Duration {
 	g.pay(0)
-	return time.Duration(-g.tokens / g.limits.Upload * float64(time.Second))
+	return time.Duration(math.Ceil(-g.tokens / g.limits.Upload * float64(time.Second)))
 }
 
 // Sent takes bytes that have left by UDP, of which some were paid for by [Gate.Begin]. A rush calls it for 40,000 packets a second, so it takes no lock.

@@ -106,13 +106,13 @@ func (ls *lanes) arrive(c *conn) {
 }
 
 // step either hands one source's quantum of turns to grant, or one arrival to admit.
-// Each reports false if that connection has gone, and then the next is tried.
-func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
+// Each reports false if that connection has gone, and then the next is tried. It returns the weight of that.
+func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {
 	if ls.reserved.busy() && (ls.ahead < reservedRun || !ls.light.busy() && !ls.heavy.busy()) {
-		ls.ahead = min(ls.ahead+ls.reserved.step(grant, admit), reservedRun)
-		return
+		weight = ls.reserved.step(grant, admit)
+		ls.ahead = min(ls.ahead+weight, reservedRun)
+		return weight
 	}
-	var weight int
 	if ls.light.busy() && (ls.lead <= 0 || !ls.heavy.busy()) {
 		weight = ls.light.step(grant, admit)
 		ls.lead = min(ls.lead+weight, mostLead)
@@ -121,6 +121,7 @@ func (ls *lanes) step(grant func(turn) bool, admit func(*conn) bool) {
 		ls.lead = max(ls.lead-weight, -mostLead)
 	}
 	ls.ahead = max(ls.ahead-reservedTimes*weight, -reservedRun)
+	return weight
 }
 
 func (l *lane) step(grant func(turn) bool, admit func(*conn) bool) (weight int) {

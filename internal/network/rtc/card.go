@@ -24,6 +24,9 @@ type card struct {
 	desk     deskName
 }
 
+// hasTurn reports whether its holder was told to wait. One whose wait is very short just calls.
+func (c card) hasTurn() bool { return c.pass.Booked() || c.pass.Wait() > turnEarly }
+
 func (c card) String() string {
 	verb := "call"
 	if c.reserves {

@@ -40,7 +40,7 @@ func (c *census) count(now mesh.Time, source mesh.Source) *tally {
 	if second := now / time.Second; second != c.second {
 		c.turn(second)
 	}
-	t := &c.counts[uint16(maphash.Comparable(c.seed, source))]
+	t := c.of(source)
 	t.recent = min(t.recent, mostBySource) + 1
 	return t
 }
@@ -65,6 +65,13 @@ func (c *census) mayAnswer(now mesh.Time, request *stun.Message, from netip.Addr
 	}
 	t.excess = int8(max(excess, -mostExcess))
 	return answered
+}
+
+// heed takes in that a source has returned a stamp, and so wanted the answer that had it. Or many viewers at one address would be taken for a forger.
+func (c *census) heed(source mesh.Source) { c.of(source).excess = -mostExcess }
+
+func (c *census) of(source mesh.Source) *tally {
+	return &c.counts[uint16(maphash.Comparable(c.seed, source))]
 }
 
 // recent is the calls and reservations that have been acted on, by their sources and user names.

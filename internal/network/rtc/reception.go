@@ -4,18 +4,19 @@ package rtc
 // docs/developers/transport.md has the steps. Until a source has returned a stamp, nothing is kept or computed for it, but for that stamp.
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"hash/maphash"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/stun/v4"
 
+	"layermesh/internal/core/door"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/fair"
 	"layermesh/internal/network/knock"
@@ -37,6 +38,8 @@ const (
 	// Many packets that are found waiting, when none has been read for leastStall, are old. To read them all takes under staleRead.
 	leastStall = 750 * time.Millisecond
 	staleRead  = 250 * time.Millisecond
+	// A viewer's second knock, with its repeats, is over within knocksWithin of its check.
+	knocksWithin = 2 * time.Second
 	// Beyond what a visit usually takes, all visitors together may be sent talkShare of the upload, saved up for talkBurst.
 	talkShare = 0.5
 	talkBurst = time.Second
@@ -47,8 +50,7 @@ type Door interface {
 	Knock(ip netip.Addr) (wait time.Duration, booked, ok bool)
 	Reserve(ip netip.Addr, quoted mesh.Time)
 	Favour(ip netip.Addr, quoted mesh.Time, stream uint64) bool
-	Inherit(ip netip.Addr, given, turn mesh.Time)
-	Come(ip netip.Addr, ahead int) bool
+	Come(ip netip.Addr, p door.Pass, ahead int) bool
 	Answering(waited time.Duration)
 	Begin(came mesh.Time, bytes int)
 	Sent(bytes, paid int)
@@ -69,19 +71,26 @@ type Reception struct {
 	// These belong to the socket's reader.
 	knocks, calls census
 	seen          recent
-	behind        mesh.Time // since when the port has had packets waiting, or 0
-	read          mesh.Time // when it last was
-	thawed        mesh.Time // and when after a stall, if those have been waiting ever since, or 0
+	unready       fair.Tally // sources that hold a turn for a stream which has yet to come back
+	behind        mesh.Time  // since when the port has had packets waiting, or 0
+	read          mesh.Time  // when it last was
+	thawed        mesh.Time  // and when after a stall, if those have been waiting ever since, or 0
 
 	mu sync.Mutex
-	// Passes are stamped by the desk with the least name, which is the same after a restart. Those of the one before it are still good.
-	stamper, former *knock.Stamper
-	stamping        *deskName
+	// The first stamps passes, and those of any are good. They are in order of their secrets, so the first is the same after a restart.
+	stampers []stamper
+	back     mesh.Time // when it last came back, or a stream did. Passes that were due before then are still good.
 
 	desks   map[deskName]*desk
 	guests  map[netip.AddrPort]*guest
 	pending fair.Table[*guest]
 	talk    fair.Bucket
+}
+
+// stamper is one that was made from a secret. Until there is any, the port has one of its own, with none.
+type stamper struct {
+	*knock.Stamper
+	secret string
 }
 
 // desk is one tracker, under one certificate.
@@ -91,17 +100,18 @@ type desk struct {
 	stream  uint64 // its tag
 }
 
-func newReception(socket *udp.Socket, door Door) *Reception {
+func newReception(socket *udp.Socket, gate Door) *Reception {
 	seed := maphash.MakeSeed()
 	r := &Reception{
-		socket: socket, door: door, opened: node.Now(), stamper: knock.NewStamper(), waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
+		socket: socket, door: gate, opened: node.Now(), back: node.Now(), stampers: []stamper{{Stamper: knock.NewStamper()}},
+		waiting: make(chan *guest, mostPending), closed: make(chan struct{}),
 		knocks: census{seed: seed}, calls: census{seed: seed}, seen: recent{seed: seed},
 		desks: map[deskName]*desk{}, guests: map[netip.AddrPort]*guest{},
 	}
 	for range min(runtime.GOMAXPROCS(0), mostInboxes) {
 		r.inboxes = append(r.inboxes, newInbox())
 	}
-	r.forKnocks, r.forChecks = newClerks(r.closed, door.Answering), newClerks(r.closed, door.Answering)
+	r.forKnocks, r.forChecks = newClerks(r.closed, gate.Answering), newClerks(r.closed, gate.Answering)
 	go r.usher()
 	return r
 }
@@ -148,16 +158,28 @@ func (r *Reception) Host(tag uint64, secret []byte, board *transport.SignalServe
 		return
 	}
 	name := deskOf(sha256.Sum256(certificate.Certificate[0]))
-	if r.desks[name] = d; r.stamping == nil || bytes.Compare(name[:], r.stamping[:]) < 0 {
-		r.stamper, r.former, r.stamping = knock.LastingStamper(secret), r.stamper, &name
+	if r.desks[name] == nil {
+		r.back = node.Now()
+	}
+	r.desks[name] = d
+}
+
+// Stamp has passes outlast a restart, if it is then given the same secret. That must not depend on which streams there are.
+func (r *Reception) Stamp(secret []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	lasting := r.stampers[:len(r.stampers)-1]
+	i, known := slices.BinarySearchFunc(lasting, string(secret), func(s stamper, secret string) int { return cmp.Compare(s.secret, secret) })
+	if !known && len(lasting) < mostDesks {
+		r.stampers = slices.Insert(slices.Clone(r.stampers), i, stamper{knock.LastingStamper(secret), string(secret)})
 	}
 }
 
-// stampers returns the one that gives passes, and the one that did before, or nil.
-func (r *Reception) stampers() [2]*knock.Stamper {
+// stamping returns those two fields.
+func (r *Reception) stamping() (all []stamper, back mesh.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return [...]*knock.Stamper{r.stamper, r.former}
+	return r.stampers, r.back
 }
 
 // Dismiss undoes Host. Closing the tracker ends the visits that it has.
@@ -175,7 +197,9 @@ func (r *Reception) Dismiss(board *transport.SignalServer) {
 func (r *Reception) hasRead() {
 	now := node.Now()
 	if now-r.read > leastStall {
-		r.thawed = now
+		r.mu.Lock()
+		r.thawed, r.back = now, now
+		r.mu.Unlock()
 	}
 	if r.behind, r.read = r.came(), now; !r.socket.Backlogged() {
 		r.behind, r.thawed = 0, 0
@@ -228,9 +252,10 @@ func (r *Reception) deskFor(name deskName) (d *desk, open bool) {
 	return r.desks[name], len(r.desks) > 0
 }
 
-// knock has one answered, unless its source has sent too many.
+// knock has one answered, unless its source has sent too many, or would give up a turn for the answer.
 func (r *Reception) knock(request *stun.Message, from udp.Path) {
-	if r.knocks.mayAnswer(node.Now(), request, from.Far.Addr()) {
+	now, ip := node.Now(), from.Far.Addr()
+	if r.unready.Debt(now, fair.SourceOf(ip)) == 0 && r.knocks.mayAnswer(now, request, ip) {
 		r.forKnocks.hand(r.came(), request, func(request *stun.Message) { r.answer(request, from) })
 	}
 }
@@ -240,7 +265,8 @@ func (r *Reception) answer(request *stun.Message, from udp.Path) {
 	now, ip := node.Now(), from.Far.Addr()
 	wait, booked, ok := r.door.Knock(ip)
 	if _, open := r.deskFor(deskName{}); ok && (open || booked) {
-		r.write(knock.Answer(request, ip, r.stampers()[0].Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
+		stampers, _ := r.stamping()
+		r.write(knock.Answer(request, ip, stampers[0].Issue(now, fair.SourceOf(ip), wait, booked)), from, 0)
 	}
 }
 
@@ -257,19 +283,14 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 	if !genuine || r.seen.has(now, source, username) || r.calls.count(now, source).recent > mostBySource {
 		return
 	}
-	name, given := string(username), turn-c.pass.Wait()
-	inherits := !c.reserves && given < r.opened && given < turn && !r.seen.has(now, source, c.pass[:])
-	taken := r.forChecks.hand(r.came(), request, func(request *stun.Message) {
-		if inherits {
-			r.door.Inherit(from.Far.Addr(), given, turn)
-		}
-		r.serve(request, c, name, from, turn, now)
-	})
-	if taken {
-		r.seen.add(source, username)
+	r.knocks.heed(source)
+	if d, _ := r.deskFor(c.desk); d == nil && c.hasTurn() && turn-c.pass.Wait() < r.opened { // its holder shows it again if its knock goes unanswered
+		r.unready.Add(now, source, knocksWithin, knocksWithin)
+		return
 	}
-	if taken && inherits {
-		r.seen.add(source, c.pass[:])
+	name := string(username)
+	if r.forChecks.hand(r.came(), request, func(request *stun.Message) { r.serve(request, c, name, from, turn, now) }) {
+		r.seen.add(source, username)
 	}
 }
 
@@ -277,12 +298,16 @@ func (r *Reception) check(request *stun.Message, c card, username []byte, from u
 func (r *Reception) serve(request *stun.Message, c card, username string, from udp.Path, turn, came mesh.Time) {
 	ip := from.Far.Addr()
 	d, _ := r.deskFor(c.desk)
+	var told door.Pass
+	if c.hasTurn() {
+		told = door.Pass{Given: turn - c.pass.Wait(), Turn: turn}
+	}
 	switch {
 	case c.reserves && d != nil && r.hasOthers(d) && r.door.Favour(ip, turn, d.stream):
 		r.acknowledge(request, from)
 	case c.reserves:
 		r.door.Reserve(ip, turn)
-	case d != nil && r.door.Come(ip, len(r.waiting)):
+	case d != nil && r.door.Come(ip, told, len(r.waiting)):
 		r.admit(newGuest(r, d, from, username, came), request)
 	}
 }
@@ -308,13 +333,17 @@ func (r *Reception) acknowledge(request *stun.Message, from udp.Path) {
 
 // verify reports whether a card's pass is good for what it asks. It returns the turn.
 func (r *Reception) verify(now mesh.Time, from mesh.Source, c card) (turn mesh.Time, ok bool) {
-	for _, s := range r.stampers() {
+	stampers, back := r.stamping()
+	if !c.hasTurn() {
+		back = r.opened
+	}
+	for _, s := range stampers {
 		switch {
-		case s == nil || ok:
+		case ok:
 		case c.reserves:
 			turn, ok = s.Turn(now, from, c.pass)
 		default:
-			turn, ok = s.Admits(now, r.opened, from, c.pass)
+			turn, ok = s.Admits(now, back, from, c.pass)
 			turn += c.pass.Wait()
 		}
 	}

@@ -95,6 +95,7 @@ func newLobby(t testing.TB, address string, upload float64) *lobby {
 		l.machine.net = l.board
 		l.board.Serve(&l.machine)
 	})
+	l.reception.Stamp([]byte("stamp"))
 	l.reception.Host(1, []byte("secret"), l.board)
 	l.publish(Fingerprint([]byte("secret")), l.port)
 	go httpd.Serve(t.Context(), l.gate, Handler(l.board), log)
@@ -323,7 +324,7 @@ func TestATurnOutlastsARestart(t *testing.T) {
 					ip := netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})
 					wait, _ := l.gate.Queue()
 					l.gate.Reserve(ip, node.Now()+wait)
-					l.gate.Come(ip, 100) // so that nobody walks in
+					l.gate.Come(ip, door.Pass{}, 100) // so that nobody walks in
 				}
 			}
 			fill(80)
@@ -428,7 +429,7 @@ func TestAViewerDoesNotWaitBehindAnotherStreamsCrowd(t *testing.T) {
 		}
 		wait := func(caller *Caller) time.Duration {
 			for i := range 50 { // or it would walk in for one of the crowd who has not come
-				l.gate.Come(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), 0)
+				l.gate.Come(netip.AddrFrom4([4]byte{10, 0, byte(i), 1}), door.Pass{}, 0)
 			}
 			told := make(chan time.Duration)
 			caller.Reserve(l.direct(), func(wait time.Duration) { told <- wait })

@@ -87,6 +87,16 @@ func TestAChildThatHasGivenTheOriginUpIsRecalled(t *testing.T) {
 	child.rejoin(w.restart(origin, kept))
 }
 
+func TestAChildThatGaveTheOriginUpInAStallIsRecalled(t *testing.T) {
+	origin, child := parentage(newWorld(t))
+	origin.loop.Do(func(mesh.Time) {
+		child.hangup(mesh.Origin)
+		time.Sleep(time.Second)
+	})
+	origin.want("closed", child.addr)
+	child.rejoin(origin)
+}
+
 func TestAnOriginThatIsStoppedLeavesItsConnectionsForTheNext(t *testing.T) {
 	w := newWorld(t)
 	origin, child := parentage(w)

@@ -7,6 +7,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"net/netip"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -48,8 +49,17 @@ func (sb *SignalServer) AcceptChannel(p Pipe, ip netip.Addr, n Nonce) Events {
 // TrackerSecret returns that from which a tracker's certificate for a stream is made. All members have one, and each lone tracker its own.
 // So the broadcaster knows every certificate before its tracker has started, and no lone tracker can pass for another.
 func TrackerSecret(broadcaster ed25519.PrivateKey, id stream.Identity, srv servers.Server) []byte {
+	return secretFor(broadcaster, be.AppendUint64([]byte("layermesh tracker\x00"), id.Tag()), srv)
+}
+
+// StampSecret returns that by which a tracker stamps its door's passes, for all of its streams.
+func StampSecret(broadcaster ed25519.PrivateKey, srv servers.Server) []byte {
+	return secretFor(broadcaster, []byte("layermesh door\x00"), srv)
+}
+
+func secretFor(broadcaster ed25519.PrivateKey, purpose []byte, srv servers.Server) []byte {
 	mac := hmac.New(sha256.New, broadcaster.Seed())
-	mac.Write(be.AppendUint64([]byte("layermesh tracker\x00"), id.Tag()))
+	mac.Write(purpose)
 	if srv.Role != servers.Member {
 		mac.Write([]byte(streamlink.ServerName(srv.Address)))
 	}
@@ -87,15 +97,15 @@ func (l *line) timeout() time.Duration {
 	return lineTimeout
 }
 
-// entrust has the origin give a lone tracker its secret.
+// entrust has the origin give a lone tracker its secrets.
 func (l *line) entrust() {
-	secret := TrackerSecret(l.e.id.key, l.e.site.link.Stream, servers.Server{Role: servers.Tracker, Address: l.url})
-	send(l.pipe, append([]byte{msgSecret}, secret...))
+	key, srv := l.e.id.key, servers.Server{Role: servers.Tracker, Address: l.url}
+	send(l.pipe, slices.Concat([]byte{msgSecret}, TrackerSecret(key, l.e.site.link.Stream, srv), StampSecret(key, srv)))
 }
 
-// entrusted takes it.
-func (sb *SignalServer) entrusted(v *visitor, secret []byte) {
-	if v.addr == mesh.Origin && len(secret) == sha256.Size && sb.Entrusted != nil {
-		sb.Entrusted(secret)
+// entrusted takes them.
+func (sb *SignalServer) entrusted(v *visitor, secrets []byte) {
+	if v.addr == mesh.Origin && len(secrets) == 2*sha256.Size && sb.Entrusted != nil {
+		sb.Entrusted(secrets[:sha256.Size], secrets[sha256.Size:])
 	}
 }

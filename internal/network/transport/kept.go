@@ -12,8 +12,12 @@ import (
 // A new connection takes nine round trips, in which nobody has new video. So the origin keeps what it needs to take
 // up its children's connections after a restart, and recalls each child on the old one. A child holds that open meanwhile.
 
-// recallWait is how long a child holds a connection for a recall. A native one is silent for no longer in any case.
-const recallWait = 15 * time.Second
+const (
+	// recallWait is how long a child holds a connection for a recall. A native one is silent for no longer in any case.
+	recallWait = 15 * time.Second
+	// A child gives up on an origin that has been silent for a little longer than leastAbsence.
+	leastAbsence = 750 * time.Millisecond
+)
 
 // Keepable is a [Conn] that another process can take up. A browser's is not.
 type Keepable interface {
@@ -94,6 +98,28 @@ func (e *Endpoint) Recall(now mesh.Time, kept []Kept) {
 	}
 }
 
+// absence is when an origin last came back from a stall, or from an outage of its line.
+type absence struct{ heard, ended mesh.Time }
+
+func (a *absence) hear(now mesh.Time) {
+	if a.heard != 0 && now-a.heard > leastAbsence {
+		a.ended = now
+	}
+	a.heard = now
+}
+
+// recallIfMissed follows a goodbye. A child that gave up on an origin which had only stalled would have to find it again
+// through a tracker, and in a rush that has a queue. So it is recalled, once. If it meant to leave, it hangs up again.
+func (c *conn) recallIfMissed(now mesh.Time) {
+	ended := c.e.absence.ended
+	if inBrowser || c.e.id.addr != mesh.Origin || c.e.withdrawn || now-ended > linger || c.recalled == ended {
+		return
+	}
+	c.recalled = ended
+	c.enter(recalling, now+linger)
+	send(c.pipe, []byte{msgResume})
+}
+
 // expectRecall readies a connection that has just been proved.
 func (c *conn) expectRecall() {
 	if pipe, ok := c.pipe.(Keepable); ok && c.addr == mesh.Origin {
@@ -101,7 +127,7 @@ func (c *conn) expectRecall() {
 	}
 }
 
-// hearRecall takes the origin's Resume, which says that it has restarted and has forgotten this child.
+// hearRecall takes the origin's Resume, which says that it has restarted or stalled, and has forgotten this child.
 // The machine is told of the connection even if it is between two dials, and hangs up if it has no use for it.
 func (c *conn) hearRecall(now mesh.Time) {
 	h := c.e.handshakes[c.addr]

@@ -177,7 +177,7 @@ func TestThePageOfOneChannelIsNotGivenATurnBehindAnothersCrowd(t *testing.T) {
 			for i, gate := 0, s.public.Gate; i < 3000; i++ {
 				ip := netip.AddrFrom4([4]byte{192, 0, byte(i >> 8), byte(i)})
 				wait, _ := gate.Queue()
-				if !gate.Come(ip, i) && !gate.Favour(ip, node.Now()+wait, s.broadcast.Identity().Tag()) {
+				if !gate.Come(ip, door.Pass{}, i) && !gate.Favour(ip, node.Now()+wait, s.broadcast.Identity().Tag()) {
 					gate.Reserve(ip, node.Now()+wait)
 				}
 			}

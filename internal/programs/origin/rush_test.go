@@ -24,7 +24,7 @@ import (
 // besiege gives a door a queue of minutes, and no gaps, until the test ends.
 func besiege(t *testing.T, gate *httpd.Gate) {
 	gate.Resume(10*time.Minute, time.Millisecond)
-	full := func() { gate.Come(netip.MustParseAddr("192.0.2.1"), 1e6) }
+	full := func() { gate.Come(netip.MustParseAddr("192.0.2.1"), door.Pass{}, 1e6) }
 	full()
 	go func() {
 		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {

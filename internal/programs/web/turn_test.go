@@ -43,7 +43,7 @@ func crowdedPage(t *testing.T, scheme string) (address string) {
 	}
 	for i := range 3000 {
 		ip := netip.AddrFrom4([4]byte{192, 0, byte(i >> 8), byte(i)})
-		if !gate.Come(ip, i) {
+		if !gate.Come(ip, door.Pass{}, i) {
 			gate.Reserve(ip, node.Now())
 		}
 	}

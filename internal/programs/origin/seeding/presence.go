@@ -101,6 +101,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 	g.children = recall.Start(cfg.Connections, g.loop, g.endpoint, cfg.Log)
 	s.present.Store(g)
 	if g.board != nil {
+		cfg.Stack.Reception().Stamp(transport.StampSecret(cfg.Key, servers.Server{Role: servers.Member}))
 		cfg.Stack.Reception().Host(id.Tag(), transport.TrackerSecret(cfg.Key, id, servers.Server{Role: servers.Member}), g.board)
 	}
 	return g
