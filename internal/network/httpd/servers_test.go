@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -120,28 +119,31 @@ func TestAServerPassesAFullDoorAndAStrangerAtItsAddressDoesNot(t *testing.T) {
 	})
 }
 
-// tapped keeps a copy of what is written.
+// tapped hands over a copy of each write.
 type tapped struct {
 	net.Conn
-	copy io.Writer
+	copies chan<- []byte
 }
 
-func (c tapped) Write(b []byte) (int, error) { return io.MultiWriter(c.copy, c.Conn).Write(b) }
+func (c tapped) Write(b []byte) (int, error) {
+	c.copies <- bytes.Clone(b)
+	return c.Conn.Write(b)
+}
 
 func TestATokenThatIsOverheardIsOfNoUse(t *testing.T) {
 	eachScheme(t, func(t *testing.T, p *fullPort) {
-		var heard bytes.Buffer
-		line := plain()
+		line, copies := plain(), make(chan []byte, 100)
 		line.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			return tapped{must(host.Dial(ctx, network, address)), &heard}, nil
+			return tapped{must(host.Dial(ctx, network, address)), copies}, nil
 		}
 		p.status(1, servertoken.NewTransport(p.key, line), "/visit")
-		if !servertoken.IsIn(heard.Bytes()) {
+		heard := <-copies
+		if !servertoken.IsIn(heard) {
 			t.Fatal("none was heard")
 		}
 		replay := must(http.NewRequest(http.MethodGet, "/", nil))
-		replay.Header.Set(servertoken.Header, heard.String())
-		if p.tokenChecker.Call(heard.Bytes()) || p.tokenChecker.Request(replay) {
+		replay.Header.Set(servertoken.Header, string(heard))
+		if p.tokenChecker.Call(heard) || p.tokenChecker.Request(replay) {
 			t.Error("it was taken again")
 		}
 	})
