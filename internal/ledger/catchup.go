@@ -84,7 +84,8 @@ func (m *member) catchUp(now mesh.Time) {
 		}
 	}
 	answers[m.self] = new(m.beacon(now))
-	keepToLineage(answers, slices.Concat(m.listed(), m.book.now.Members))
+	known := slices.Concat(m.listed(), m.book.now.Members)
+	keepToLineage(answers, slices.Concat(known, successors(answers, known, m.self)))
 	who, term := fullest(answers, m.self)
 	best := answers[who]
 	if best.Log.Last == 0 {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -10,6 +11,20 @@ import (
 
 // foreign reports whether two logs were begun apart.
 func (p position) foreign(q position) bool { return p.Last > 0 && q.Last > 0 && p.Lineage != q.Lineage }
+
+// successors returns the members of a group that is at work and counts this one among them, if none that it knows of has a log.
+// Those may all have been replaced. A retired machine never leads, so it is not taken for one of these.
+func successors(answers map[string]*beacon, known []string, self string) []string {
+	if slices.ContainsFunc(known, func(address string) bool { return answers[address] != nil && answers[address].Log.Last > 0 }) {
+		return nil
+	}
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		if a := answers[address]; a.Leads && slices.Contains(a.Members, self) && enough(answers, a.Members, a.Term) {
+			return a.Members
+		}
+	}
+	return nil
+}
 
 // keepToLineage leaves among the answers only logs of the lineage that most of the known members have. The holder of another counts as blank,
 // or if it is still running on that, as not having answered. An origin that knows of no other member heeds anyone, since it may have grown into a group.

@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"layermesh/internal/core/mesh"
@@ -133,4 +135,37 @@ func TestTheOnlyOriginCanTakeARetiredMembersAddress(t *testing.T) {
 	n.comeBack(n.disk, 0)
 	w.run(sec)
 	w.wantKept(t, false)
+}
+
+func TestABlankMemberCatchesUpThoughAllThatItsSettingsNameHaveBeenReplaced(t *testing.T) {
+	t.Parallel()
+	for _, powerCut := range []bool{false, true} {
+		w := onAir(1, 3)
+		w.audit.quorum = 0
+		first := w.nodes[0]
+		for _, old := range w.nodes[1:3] {
+			fresh := w.addNode(append(first.memberList(), fmt.Sprint("member", len(w.nodes))))
+			fresh.start()
+			w.run(sec)
+			if err := first.amend(ledger.Amendment{Remove: old.cfg.Self, Add: fresh.cfg.Self}); err != nil {
+				t.Fatal(err)
+			}
+			w.run(2 * sec)
+			old.kill()
+		}
+		first.kill()
+		first.swapDisk(&store.Mem{})
+		for _, n := range w.nodes[3:] {
+			if powerCut {
+				n.cutPower()
+				n.start()
+			}
+		}
+		first.start()
+		w.run(5 * sec)
+		wantProblem(t, first, nil)
+		if st := first.status(); st.Doubts > 0 || !slices.Equal(first.memberList(), []string{"member0", "member3", "member4"}) {
+			t.Errorf("it has %d doubts, and the members %v", st.Doubts, first.memberList())
+		}
+	}
 }

@@ -29,8 +29,6 @@ var replacements = groupPlan("replacements", 3, func(s *script) {
 			s.join(second+12, 8+i, middling) // with the first link
 		}
 	}
-	// The guide says to update every member's settings. This does the least that leaves each with one who is still a member.
-	s.at(70, func() { shell("sed -i s/%s/%s/ %s.toml", memberAddress(2), memberAddress(5), memberDisk(3)) })
 	s.at(74, func() { s.group.order(true, 4, "retire", "tracker", tracker) })
 	s.send(78, killed, trackerHost)
 	s.at(80, func() { s.link = s.group.presentLink(5) })
