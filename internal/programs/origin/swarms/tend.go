@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
@@ -148,7 +149,7 @@ func (k *Keeper) tend(tasks *sync.WaitGroup) {
 	_, _ = k.change(false, func(p *plan, st ledger.Status) error { // it is tried again
 		if !st.Leads {
 			return nil
-		} else if hasLayers(st) {
+		} else if hasLayers(st) || awaitsLayers(st) && k.isAbandoned(p, v, st.Time) {
 			p.Tracks, p.Differs, p.Note = nil, "", ""
 		}
 		for i := range p.Tracks {
@@ -156,6 +157,21 @@ func (k *Keeper) tend(tasks *sync.WaitGroup) {
 		}
 		return nil
 	})
+}
+
+// awaitsLayers reports whether the channel has a match to come, or an encoder that is waiting for one.
+func awaitsLayers(st ledger.Status) bool {
+	_, scheduled := st.Programme.Next()
+	live, _ := st.Programme.Live()
+	isWaiting := func(f ledger.Feed) bool { return st.Time < f.Heard+ledger.QuietSegments*max(st.Format.Segment, time.Second) }
+	return scheduled || live.State != 0 && live.First == 0 || slices.ContainsFunc(st.Feeds, isWaiting)
+}
+
+// isAbandoned reports whether nothing has lately come of the stream. A difference between its viewers is remembered for its whole time.
+func (k *Keeper) isAbandoned(p *plan, v *view, now mesh.Time) bool {
+	isFed := func(t Track) bool { return !v.running[t.Swarm].isUnfed() }
+	isSaid := p.Differs != "" && now <= p.Differed+withheldFor || p.Note != "" && now <= p.Noted+notedFor
+	return !isSaid && !k.isInBreak(v) && !slices.ContainsFunc(p.Tracks, isFed)
 }
 
 // review takes a track's swarm from it if that cannot go on, and otherwise keeps that up with the channel.
