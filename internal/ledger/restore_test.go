@@ -366,3 +366,15 @@ func (n *node) restartOn(disk *store.Mem) {
 	n.start()
 	n.w.run(100 * ms)
 }
+
+func TestAnImageThatNothingGivesAwayCountsWhatItLacksOfAMatchAsMissing(t *testing.T) {
+	w, n := inMatch(t)
+	forgotten := unwitnessed(w)
+	w.encoders[1].stopped = true
+	w.run(10 * sec)
+	n.obey(t, w.order(programme.End, ""))
+	w.run(10 * sec)
+	if m, _ := n.status().Programme.Latest(); m.Short < time.Duration(len(forgotten))*format.Segment {
+		t.Errorf("it has forgotten %d segments of %+v", len(forgotten), m)
+	}
+}

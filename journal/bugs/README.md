@@ -749,6 +749,9 @@ The design decisions are in [the journal](../README.md).
 | [orders-undated](orders-undated.md) | The upgrade from 0.4 deleted scheduled matches. |
 | [orders-emptied-list](orders-emptied-list.md) | A rolling upgrade from 0.4 dropped the CDN, relays and trackers. |
 | [orders-undone](orders-undone.md) | An old file undid `rollout 0`, or brought back a relay. |
+| [orders-stale-members](orders-stale-members.md) | A blank member whose `members` had all been replaced caught up for ever. |
+| [orders-trial](orders-trial.md) | After a trial of `--as-is`, the link had no page until kick-off. |
+| [orders-false-seal](orders-false-seal.md) | What a disk image can and cannot seal as whole. |
 | [orders-renamed-relay](orders-renamed-relay.md) | A renamed channel kept a relay's dead address. |
 | [busy-1](busy-1.md) | A busy computer's margin cost it whole segments. |
 | [busy-2](busy-2.md) | A viewer who skipped the end of a break stayed in it. |

@@ -10,4 +10,4 @@
 
 **Tests.** `TestBackupRestoredInPlaceReusesNoNumber`, `TestRestartAfterChmodLeavesNoGap`.
 
-**Left.** On Windows a copy passes for [an image](num-5.md).
+**Left.** On Windows a copy passed for [an image](num-5.md), until 6328350b went by the marker's number on its volume, which no copy keeps. That has been compiled, but never run on Windows.

@@ -14,3 +14,4 @@ have may be one that 0.5 removed and forgot, so it is named in a warning and lef
 **Cost.** While a member of 0.4 is away, viewers reach the trackers by their sockets, as they did with that release.
 
 **Tests:** `TestTheListHasNothingThatRelease04CannotReadUntilEveryMemberIsUpgraded`, `TestServersThatAnUpgradeDroppedComeBackFromTheSettings`.
+`make test-upgrades` runs real groups of both releases through random orders and upgrades.
