@@ -13,7 +13,8 @@ It is in `internal/programs/origin/decision`.
 
 1. The latest confirmed decision stands, through restarts and into the next broadcast.
 2. An edit is a decision only if it is shown to be later. Each member notes, on its own disk, what its settings said after it had seen each
-   decision. An edit counts if nothing has been decided of that subject since.
+   decision. An edit counts if nothing has been decided of that subject since. One that is found at a start, and would raise the rollout or bring
+   back a server, also needs every member's settings to agree.
 3. Where nothing has ever been decided, any member's setting counts.
 4. Where the last decision may have been lost, the mesh is off and relays are withheld.
 
@@ -37,7 +38,8 @@ The file's time is still used in one direction: a file that is older than the on
 ## What cannot be told apart
 
 An old file that is written anew, on a member whose disk is intact and has seen the last decision, has the same bytes, times and order of
-events as an edit to the same text. So it counts as one.
+events as an edit to the same text. In a group, the other members' settings outvote it. At an origin that is alone, or if it is written while
+the origin runs, it counts as the edit that it cannot be told from.
 
 ## A new broadcast
 
@@ -54,11 +56,13 @@ own rule.
 ## Wrong guesses
 
 - A note that survived its ledger was believed at first. `TestAMemberWithOtherSettingsAndAnEmptyDiskSaysSo` failed, and it is now void.
+- The first version let any edit through that the note allowed. One member's file, put back by a plain `cp`, then turned the mesh on.
 - Doubt was first counted against the new broadcast's members. One origin that began a group of three would have lost its relays.
 
 ## Costs
 
 - Two small files in each channel's folder, and one synced write to one of them for each decision.
 - An edit is ignored, with a warning, if a decision on its subject was made while that member was down, even if the edit was in fact later.
+- To bring back a removed server by the settings, a group must edit every member's. A command still does it at once.
 - A moved folder that begins a new broadcast now needs its relays and rollout again, as one that resumes did already.
 - A new broadcast lists no relay or tracker from the settings until every member has listed itself, which takes about 0.2 s.

@@ -11,6 +11,7 @@ snapshot and a learned entry alike. A difference in dates alone changes nothing,
 
 **Not tried:** leaving every order of 0.4 undated. In a mixed group, a dated order would then outrank a later one.
 
-**Cost.** None. Matches that 0.5 has deleted already cannot be recovered.
+**Cost.** A member of 0.4 keeps no seals, so a match that is played in a mixed group is later mended from the archive, and the next match's
+number then jumps. Matches that 0.5 has deleted already cannot be recovered.
 
 **Test:** `TestAMemberThatMissedOrdersOfRelease04UndoesNoneOfThem`, on 500 random logs.

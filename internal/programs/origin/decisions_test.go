@@ -53,7 +53,7 @@ func putBack(data, backup string) {
 }
 
 func TestAMemberThatReturnsUndoesNoDecision(t *testing.T) {
-	for _, how := range []string{"with an earlier edit", "from a backup", "with a blank disk"} {
+	for _, how := range []string{"with an earlier edit", "from a backup", "with a blank disk", "with an old file"} {
 		memnet.Run(t, how, func(t *testing.T) {
 			g, relay := newTeam(t, 3), newTenant(t).URL
 			with := func(cfg *settings.Config) { cfg.RolloutPercent, cfg.Relays = 50, []string{relay} }
@@ -76,9 +76,11 @@ func TestAMemberThatReturnsUndoesNoDecision(t *testing.T) {
 			if backup != "" {
 				g.edit(2, without)
 				g.members[2].stop()
-				putBack(g.cfgs[2].Data, backup)
 			}
-			if how == "with a blank disk" {
+			switch how {
+			case "from a backup":
+				putBack(g.cfgs[2].Data, backup)
+			case "with a blank disk":
 				forget(g.cfgs[2])
 			}
 			with(&g.cfgs[2])
@@ -86,8 +88,8 @@ func TestAMemberThatReturnsUndoesNoDecision(t *testing.T) {
 			g.awaitServing(2)
 			g.members[2].wantDecided(t, 0)
 
-			g.edit(2, without)
-			g.edit(2, with)
+			g.edit(0, with)
+			g.edit(1, with)
 			g.members[1].wantDecided(t, 50, relay)
 		})
 	}

@@ -4,6 +4,9 @@
 // a file may have been restored, or edited long before it is read. So each member notes on its own disk what its settings said after it had
 // seen each decision. If they now say something else, and nothing has been decided since, the edit is the later. Any other changes nothing.
 //
+// A member that starts with an old file, written anew, passes that test. So what it finds at a start may bring back what a decision
+// took away only once every member's settings agree.
+//
 // A disk that is blank has no note, and one that is old has an old note, so neither undoes anything. See journal/the-latest-decision-stands.md.
 package decision
 
@@ -68,6 +71,8 @@ type Witness struct {
 	file  string
 	note  atomic.Pointer[note] // or nil
 
+	running atomic.Bool // it has noted the settings that it started with
+
 	saving sync.Mutex
 	saved  []byte
 }
@@ -102,7 +107,8 @@ func (n *note) hasSeen(decided Set, subject string) bool {
 }
 
 // Judge returns the values of the edits that are later than any decision on their subjects, and the subjects of those that it overrules.
-func (w *Witness) Judge(decided Set, s Settings) (later map[string]string, overruled []string) {
+// The function reports whether a value would bring back what a decision took away, against another member's settings.
+func (w *Witness) Judge(decided Set, s Settings, disputed func(subject, value string) bool) (later map[string]string, overruled []string) {
 	n := w.note.Load()
 	if n == nil || n.void {
 		return nil, nil
@@ -116,7 +122,7 @@ func (w *Witness) Judge(decided Set, s Settings) (later map[string]string, overr
 		was, is := n.Settings.Values[subject], s.Values[subject]
 		switch {
 		case is.Value == was.Value, is.Depth < was.Depth:
-		case !restored && n.hasSeen(decided, subject):
+		case !restored && n.hasSeen(decided, subject) && (w.running.Load() || !disputed(subject, is.Value)):
 			later[subject] = is.Value
 		case is.Value != decided[subject].Value:
 			overruled = append(overruled, subject)
@@ -132,10 +138,14 @@ func (w *Witness) Saw(decided Set, s Settings, edited func() bool) error {
 	defer w.saving.Unlock()
 	n := &note{Broadcast: w.place.Broadcast, Seen: decided, Settings: s}
 	text, err := json.Marshal(n)
-	if err != nil || bytes.Equal(text, w.saved) || edited() {
+	isNews := !bytes.Equal(text, w.saved)
+	if err != nil || isNews && edited() {
 		return err
 	}
 	w.note.Store(n) // an old one on a full disk only overrules more
+	if w.running.Store(true); !isNews {
+		return nil
+	}
 	if err := store.Replace(w.place.Folder, w.file, text); err != nil {
 		return err
 	}

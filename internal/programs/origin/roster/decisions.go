@@ -95,7 +95,9 @@ func (d *draft) command(s servers.Server, isListed bool, when stamp) {
 // takeEdits makes the changes to this member's settings that are later than any decision, and leaves those that a command has named.
 func (r *Roster) takeEdits(d *draft, st ledger.Status) {
 	var later map[string]string
-	later, d.overruled = r.witness.Judge(d.decided(), r.said())
+	later, d.overruled = r.witness.Judge(d.decided(), r.said(), func(name, value string) bool {
+		return d.bringsBack(name, value) && !d.allSay(name, value, st)
+	})
 	if address, edited := later[cdnSubject]; edited {
 		d.list.CDN, d.memo.Dropped.CDN = address, d.list.CDN
 		d.stamp(cdnSubject, d.next(cdnSubject, false))
@@ -120,6 +122,13 @@ func (r *Roster) takeEdits(d *draft, st ledger.Status) {
 	for name := range later { // which are off the list already
 		d.stamp(name, d.next(name, false))
 	}
+}
+
+// bringsBack reports whether a value is one that a decision has taken away.
+func (d *draft) bringsBack(name, value string) bool {
+	last, is := d.decided()[name]
+	wasRemoved := is && last.Value == "" || name == cdnSubject && value == d.memo.Dropped.CDN
+	return wasRemoved && value != "" && value != last.Value
 }
 
 func (d *draft) edit(s servers.Server, isListed bool, when stamp) {
@@ -150,7 +159,7 @@ func (d *draft) takeUndecided(st ledger.Status) {
 			case is:
 			case s.Role == servers.Relay && st.Doubts > 0:
 				d.withhold(s)
-			case s.Role != servers.Relay || st.Last.Seq == 0 || d.allHave(s, st):
+			case s.Role != servers.Relay || st.Last.Seq == 0 || d.allSay(subject(s), listed, st):
 				d.set(s, true)
 			default: // releases up to 0.5 forgot a relay once no settings had it, so these may be old ones
 				d.overruled = append(d.overruled, subject(s))
@@ -159,9 +168,9 @@ func (d *draft) takeUndecided(st ledger.Status) {
 	}
 }
 
-// allHave reports whether a server is in every member's settings.
-func (d *draft) allHave(s servers.Server, st ledger.Status) bool {
-	lacks := func(own servers.List) bool { return !has(own, s) }
+// allSay reports whether every member's settings give a subject one value.
+func (d *draft) allSay(name, value string, st ledger.Status) bool {
+	lacks := func(own servers.List) bool { return valuesOf(own)[name].Value != value }
 	return len(d.memo.Settings) == len(st.Members) && !slices.ContainsFunc(slices.Collect(maps.Values(d.memo.Settings)), lacks)
 }
 

@@ -1,6 +1,7 @@
 package swarms
 
 import (
+	"slices"
 	"strconv"
 
 	"layermesh/internal/core/mesh"
@@ -116,12 +117,18 @@ func (k *Keeper) draft() draft {
 	if isFirst {
 		clear(decided)
 	}
-	later, overruled := k.witness.Judge(decided, said(d.settings))
+	later, overruled := k.witness.Judge(decided, said(d.settings), func(string, string) bool { return !isFirst && d.isDisputed() })
 	if value, edited := later[subject]; edited {
 		d.roll(value, d.status.Time)
 	}
 	d.judged, d.edited, d.overruled = true, len(later) > 0, len(overruled) > 0
 	return d
+}
+
+// isDisputed reports whether this member's settings would raise the rollout, against another's.
+func (d draft) isDisputed() bool {
+	wanted := d.settings.RolloutPercent
+	return wanted > d.Rollout && slices.ContainsFunc(d.status.Members, func(m ledger.Member) bool { return d.Settings[m.Address] != wanted })
 }
 
 // witnessed notes a draft that the ledger has confirmed, or that changes nothing.
@@ -130,7 +137,7 @@ func (k *Keeper) witnessed(d draft) {
 		return
 	}
 	if d.overruled {
-		k.cfg.Log.Warn("rollout_percent has changed, but perhaps before the rollout was last set, so that stands; use `layermesh rollout`",
+		k.cfg.Log.Warn("rollout_percent has changed, but may be older than the rollout, so that stands; use `layermesh rollout`",
 			"rollout", d.Rollout, "rollout_percent", d.settings.RolloutPercent)
 	}
 	_ = k.witness.Saw(d.decided(), said(d.settings), func() bool { return false }) // the ledger reports a disk that fails

@@ -135,8 +135,8 @@ func (k *Keeper) change(claims bool, edit func(*plan, ledger.Status) error) (pla
 		k.provide(&d.Tracks[i], st)
 	}
 	a := d.amendment(d.from, st.Time)
-	understood, _ := json.Marshal(readPlan(d.from))       // so that it leaves alone what a later release adds
-	unused := d.from.Version == 0 && !claims && !d.edited // most channels never need a plan
+	understood, _ := json.Marshal(readPlan(d.from))                       // so that it leaves alone what a later release adds
+	unused := d.from.Version == 0 && !claims && !d.edited && !d.overruled // most channels never need a plan
 	if st.Serving && (unused || bytes.Equal(a.Memo, understood)) {
 		k.witnessed(d)
 		return d.plan, nil

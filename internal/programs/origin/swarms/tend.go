@@ -163,7 +163,9 @@ func (k *Keeper) tend(tasks *sync.WaitGroup) {
 func awaitsLayers(st ledger.Status) bool {
 	_, scheduled := st.Programme.Next()
 	live, _ := st.Programme.Live()
-	isWaiting := func(f ledger.Feed) bool { return st.Time < f.Heard+ledger.QuietSegments*max(st.Format.Segment, time.Second) }
+	isWaiting := func(f ledger.Feed) bool {
+		return st.Time < f.Heard+ledger.QuietSegments*max(st.Format.Segment, time.Second)
+	}
 	return scheduled || live.State != 0 && live.First == 0 || slices.ContainsFunc(st.Feeds, isWaiting)
 }
 
