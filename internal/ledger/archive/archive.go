@@ -21,6 +21,9 @@ const saveEvery = time.Minute
 // ErrNoRoom says that a segment was not kept, since that would have left the disk too little space.
 var ErrNoRoom = errors.New("there is no room for the archive")
 
+// addsNothing is the [Stock.Limit] of an archive that keeps whatever it has, and takes no more.
+const addsNothing = math.MaxInt64
+
 // Config says where an archive is, and how large it may be. Sizes are in bytes.
 type Config struct {
 	Root    string
@@ -171,7 +174,7 @@ func (a *Archive) known() (all Inventory, scanned bool) {
 	defer a.mu.Unlock()
 	all = Inventory{}
 	for label, s := range a.shelves {
-		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0, Limit: cmp.Or(a.cfg.Limit, math.MaxInt64)}
+		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0, Limit: cmp.Or(a.cfg.Limit, addsNothing)}
 	}
 	return all, a.scanned
 }

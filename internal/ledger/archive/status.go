@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"layermesh/internal/network/programme"
@@ -165,18 +167,25 @@ func (k *Archivist) OnlyAt(address string) error {
 	for _, holds := range holdings {
 		staying = staying.With(holds.lasting())
 	}
-	return onlyIn(k.settled(going, staying), staying)
+	going = k.settled(going, staying).without(func(label Label) Spans { return staying[label].Held })
+	return onlyIn(going, slices.Collect(maps.Values(holdings)))
 }
 
-// onlyIn says what video some members lack of another's. What their limit has dropped does not count if its own is about to drop that too.
-func onlyIn(going, staying Inventory) error {
+// onlyIn says why the others lack the video that only one member has. It asks each by its own limit.
+func onlyIn(going Inventory, staying []Inventory) error {
 	var uncopied, dropped []lot
 	for label, stock := range going {
-		only, others := stock.Held.Without(staying[label].Held), staying[label]
-		uncopied = append(uncopied, lot{label, only.Without(others.Dropped)})
-		if stock.Limit > others.Limit {
-			dropped = append(dropped, lot{label, only.Among(others.Dropped)})
+		only, noRoom := stock.Held, Spans{All}
+		for _, holds := range staying {
+			other := holds[label]
+			if other.Limit == addsNothing {
+				continue
+			} else if other.Limit >= stock.Limit { // so the one that is going is about to drop those too
+				only = only.Without(other.Dropped)
+			}
+			noRoom = noRoom.Among(other.Dropped)
 		}
+		uncopied, dropped = append(uncopied, lot{label, only.Without(noRoom)}), append(dropped, lot{label, only.Among(noRoom)})
 	}
 	if only := length(dropped, going); only > 0 {
 		return fmt.Errorf("that member has %v of the archive that the others have no room for; raise archive_gb on one of them, or export it and stop that member to give it up", only)
