@@ -101,3 +101,44 @@ func TestAReplacementIsMadeWholeOrNotAtAll(t *testing.T) {
 		t.Error("none was made")
 	}
 }
+
+// shownAsNotDone reports whether a member that is asked now would say that no match has been scheduled.
+func (n *node) shownAsNotDone() (shown bool) {
+	n.call(func(now mesh.Time) {
+		n.ledger.Confirm(now, func(err error) { shown = err == nil && n.status().Programme.Count == 0 })
+	})
+	n.w.run(ledger.LongestRead + sec)
+	return shown
+}
+
+func TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone(t *testing.T) {
+	for _, members := range []int{1, 3} {
+		w := onAir(1, members)
+		w.encoders[0].stopped = true
+		w.run(20 * sec)
+		leader := w.leader()
+		for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.job != nil }) {
+			w.run(ms)
+		}
+		for _, n := range w.nodes {
+			n.drag = 40 * sec
+		}
+		if leader.ask(w.fixture("final")) == nil {
+			t.Fatal("the disk has not hung")
+		}
+		w.run(15 * sec)
+		shown := false
+		for _, n := range w.nodes {
+			shown, n.drag = n.shownAsNotDone() || shown, 0
+		}
+		w.run(40 * sec)
+		if members == 1 {
+			leader.cutPower()
+			leader.start()
+			w.run(5 * sec)
+		}
+		if notDone := w.leader().shownAsNotDone(); !notDone && (shown || members == 1) {
+			t.Errorf("with %d members, it was carried out late, and was shown as not done: %v", members, shown)
+		}
+	}
+}

@@ -33,7 +33,8 @@ type page struct {
 	Term  uint64
 	Entry *entry `json:",omitzero"` // none in a new leader's first
 
-	raw *pb.Entry
+	raw       *pb.Entry
+	withdrawn bool // see [member.withdrawOverdue]
 }
 
 // pack joins a line of JSON and what follows it. Entries and messages both have that form.

@@ -165,6 +165,8 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	switch kind := msg.GetType(); {
 	case m.raft.shuns(now, from, msg.GetTerm()):
 		return
+	case kind == pb.MsgReadIndex && m.book.hasUndecidedOrder():
+		return // it is asked again
 	case kind == pb.MsgPreVoteResp:
 		from.token = be.Uint64(data[4:])
 	case kind == pb.MsgVote && be.Uint64(data[12:]) != m.token:

@@ -145,6 +145,7 @@ func (l *Ledger) Receive(now mesh.Time, from string, message []byte) {
 
 // Saved takes the result of the job that the host was last given.
 func (l *Ledger) Saved(now mesh.Time, err error) {
+	l.member.withdrawOverdue(now)
 	l.member.saved(now, err)
 	l.settle(now)
 }

@@ -79,6 +79,11 @@ func (rs *reads) learn(answer raft.ReadState, boot uint64) {
 	}
 }
 
+// isCurrent reports whether the member has applied all that a read must see, and knows of no order that may yet be.
+func (m *member) isCurrent(r read) bool {
+	return m.raft != nil && (m.alone() || r.index != 0 && r.index <= m.book.at) && !m.book.hasUndecidedOrder()
+}
+
 // serveReads answers those that can be answered.
 func (l *Ledger) serveReads(now mesh.Time) {
 	m := &l.member
@@ -91,7 +96,7 @@ func (l *Ledger) serveReads(now mesh.Time) {
 		switch {
 		case l.rival:
 			r.answer(ErrRival)
-		case m.raft != nil && (m.alone() || r.index != 0 && r.index <= m.book.at):
+		case m.isCurrent(r):
 			r.answer(nil)
 		case now >= r.until || m.reads.hopeless != 0 && now >= m.reads.hopeless || r.index != 0 && m.saveError != nil:
 			r.answer(cmp.Or(l.problem(now), errUnconfirmed))

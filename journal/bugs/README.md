@@ -752,6 +752,8 @@ The design decisions are in [the journal](../README.md).
 | [orders-stale-members](orders-stale-members.md) | A blank member whose `members` had all been replaced caught up for ever. |
 | [orders-trial](orders-trial.md) | After a trial of `--as-is`, the link had no page until kick-off. |
 | [orders-false-seal](orders-false-seal.md) | What a disk image can and cannot seal as whole. |
+| [orders-late](orders-late.md) | An order that was shown as not done went on air half a minute later. |
+| [orders-only-copy](orders-only-copy.md) | `group retire` gave up the only copy of old matches. |
 | [orders-renamed-relay](orders-renamed-relay.md) | A renamed channel kept a relay's dead address. |
 | [busy-1](busy-1.md) | A busy computer's margin cost it whole segments. |
 | [busy-2](busy-2.md) | A viewer who skipped the end of a break stayed in it. |
