@@ -67,14 +67,16 @@ func TestAMemberIsNotRetiredWithVideoThatTheOthersHaveNoRoomFor(t *testing.T) {
 
 func TestWhatOneSmallArchiveHasDroppedIsStillMissedWhateverTheOthersLimits(t *testing.T) {
 	for advice, limit := range map[string]int64{"wait until": 100, "raise archive_gb": 0} {
-		simulated(t, func(t *testing.T) {
-			third := fill(t, config(t.TempDir(), "final", limit))
-			must(0, third.Learn(Inventory{final: {Catalogue: told(50)}}))
-			k := run(t, config(t.TempDir(), "final", 10), Union{}, fill(t, config(t.TempDir(), "final", 100), Span{1, 50}), third)
-			time.Sleep(time.Minute)
-			if err := k.OnlyAt("member0"); err == nil || !strings.Contains(err.Error(), advice) {
-				t.Errorf("beside a member with room for %d, it says %v", limit, err)
-			}
+		t.Run(advice, func(t *testing.T) {
+			simulated(t, func(t *testing.T) {
+				third := fill(t, config(t.TempDir(), "final", limit))
+				must(0, third.Learn(Inventory{final: {Catalogue: told(50)}}))
+				k := run(t, config(t.TempDir(), "final", 10), history(t, Span{41, 50}), fill(t, config(t.TempDir(), "final", 100), Span{1, 50}), third)
+				time.Sleep(time.Minute)
+				if err := k.OnlyAt("member0"); err == nil || !strings.Contains(err.Error(), advice) {
+					t.Errorf("beside a member with room for %d, it says %v", limit, err)
+				}
+			})
 		})
 	}
 }
