@@ -163,10 +163,8 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 		return
 	}
 	switch kind := msg.GetType(); {
-	case m.raft.shuns(now, from, msg.GetTerm()):
+	case m.ignores(now, from, msg):
 		return
-	case kind == pb.MsgReadIndex && m.book.hasUndecidedOrder():
-		return // it is asked again
 	case kind == pb.MsgPreVoteResp:
 		from.token = be.Uint64(data[4:])
 	case kind == pb.MsgVote && be.Uint64(data[12:]) != m.token:
@@ -178,6 +176,11 @@ func (m *member) step(now mesh.Time, from *peer, data []byte) {
 	from.flow.take(msg, be.Uint64(data[20:]))
 	_ = m.raft.Step(msg) // it refuses answers from those who are no longer members
 	m.follow(now, from, msg.GetTerm())
+}
+
+// ignores reports whether a message is not to be answered now. A read is asked for again.
+func (m *member) ignores(now mesh.Time, from *peer, msg *pb.Message) bool {
+	return m.raft.shuns(now, from, msg.GetTerm()) || msg.GetType() == pb.MsgReadIndex && m.book.hasUndecidedOrder()
 }
 
 // follow notes that the leader has been heard from, if a message of this term was its.
