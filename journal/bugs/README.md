@@ -754,6 +754,7 @@ The design decisions are in [the journal](../README.md).
 | [orders-false-seal](orders-false-seal.md) | What a disk image can and cannot seal as whole. |
 | [orders-late](orders-late.md) | An order that was shown as not done went on air half a minute later. |
 | [orders-only-copy](orders-only-copy.md) | `group retire` gave up the only copy of old matches. |
+| [orders-newest-first](orders-newest-first.md) | After a restore, the archive's limit deleted newer matches first. |
 | [orders-renamed-relay](orders-renamed-relay.md) | A renamed channel kept a relay's dead address. |
 | [busy-1](busy-1.md) | A busy computer's margin cost it whole segments. |
 | [busy-2](busy-2.md) | A viewer who skipped the end of a break stayed in it. |

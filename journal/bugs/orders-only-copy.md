@@ -7,6 +7,9 @@ copied anything, or at once if another member had `archive_gb = 0`.
 
 **Fix.** Each is asked by its own limit. Video is excused only if a member with at least as much room as the one that is going has dropped it.
 
-**Cost.** None.
+A reader found two more ways past the guard. A member that had yet to scan its archive listed it as if it would not be kept, and an error in a
+listing was ignored. The first is now listed like any other, and the second refuses.
 
-**Test:** `TestWhatOneSmallArchiveHasDroppedIsStillMissedWhateverTheOthersLimits`.
+**Cost.** A member with a folder that it cannot read must be stopped before it is retired.
+
+**Tests:** `TestWhatOneSmallArchiveHasDroppedIsStillMissedWhateverTheOthersLimits`, `TestAMemberIsNotRetiredUntilItsWholeArchiveHasBeenRead`.

@@ -166,7 +166,17 @@ func (a *Archive) List(ctx context.Context) (Inventory, error) {
 	if all, scanned := a.known(); scanned {
 		return all, nil
 	}
-	return Disk(a.cfg.Root).List(ctx)
+	all, err := Disk(a.cfg.Root).List(ctx)
+	for label, stock := range all {
+		all[label] = a.keeping(stock)
+	}
+	return all, err
+}
+
+// keeping returns a stock that says how long this archive keeps it.
+func (a *Archive) keeping(s Stock) Stock {
+	s.Lasting, s.Limit = a.cfg.Limit > 0 || len(s.Held) > 0, cmp.Or(a.cfg.Limit, addsNothing)
+	return s
 }
 
 func (a *Archive) known() (all Inventory, scanned bool) {
@@ -174,7 +184,7 @@ func (a *Archive) known() (all Inventory, scanned bool) {
 	defer a.mu.Unlock()
 	all = Inventory{}
 	for label, s := range a.shelves {
-		all[label] = Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped, Lasting: a.cfg.Limit > 0 || len(s.files) > 0, Limit: cmp.Or(a.cfg.Limit, addsNothing)}
+		all[label] = a.keeping(Stock{Catalogue: s.catalogue, Held: s.files.Without(s.damaged), Dropped: s.dropped})
 	}
 	return all, a.scanned
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/programme"
 )
 
 // A file takes a whole number of blocks, of usually this size.
@@ -18,18 +19,63 @@ func blocks(size int64) int64 { return (size + blockLen - 1) / blockLen * blockL
 // ranks divides every number of every broadcast into lots, in the order that the limit takes them:
 // untitled video before any match, and of each the oldest first. It needs the lock.
 func (a *Archive) ranks() []lot {
-	ended := func(label Label) mesh.Time {
-		if label == a.cfg.Current {
-			return mesh.Never
-		}
-		return a.shelves[label].catalogue.Last.Due
+	untitledOf := map[Label]Spans{}
+	for label, s := range a.shelves {
+		untitledOf[label] = s.catalogue.untitled()
 	}
 	var untitled, titled []lot
-	for _, label := range slices.SortedFunc(maps.Keys(a.shelves), func(p, q Label) int { return cmp.Or(cmp.Compare(ended(p), ended(q)), cmp.Compare(p, q)) }) {
-		spans := a.shelves[label].catalogue.untitled()
-		untitled, titled = append(untitled, lot{label, spans}), append(titled, lot{label, Spans{All}.Without(spans)})
+	for _, l := range a.byAge() {
+		untitled = append(untitled, lot{l.label, l.Among(untitledOf[l.label])})
+		titled = append(titled, lot{l.label, l.Without(untitledOf[l.label])})
 	}
 	return append(untitled, titled...)
+}
+
+// byAge divides every number into lots, the oldest first. It goes by matches, since a restored origin may resume a broadcast after a later one.
+func (a *Archive) byAge() (lots []lot) {
+	var all []period
+	for _, label := range slices.Sorted(maps.Keys(a.shelves)) {
+		all = append(all, a.periods(label)...)
+	}
+	slices.SortStableFunc(all, func(p, q period) int { return cmp.Compare(p.ended, q.ended) })
+	for _, p := range all {
+		if last := len(lots) - 1; last >= 0 && lots[last].label == p.label {
+			lots[last].Spans[0].Last = p.Last
+		} else {
+			lots = append(lots, lot{p.label, Spans{p.Span}})
+		}
+	}
+	return lots
+}
+
+// period is a match, with the numbers before it that are of no other, or else all that follow the last.
+type period struct {
+	label Label
+	Span
+	ended mesh.Time
+}
+
+// periods returns a broadcast's, in order. The current one's last is the newest of all.
+func (a *Archive) periods(label Label) (all []period) {
+	c := a.shelves[label].catalogue
+	if label == a.cfg.Current && a.hasLaterThan(c.Last.Due) { // a clock is wrong, or has been
+		return []period{{label, All, mesh.Never}}
+	}
+	next, ended := All.First, mesh.Time(0)
+	for _, m := range c.Programme().Matches {
+		if m.State == programme.Ended && m.Last >= next && m.Last < All.Last {
+			ended = max(ended, m.End)
+			all, next = append(all, period{label, Span{next, m.Last}, ended}), m.Last+1
+		}
+	}
+	if ended = max(ended, c.Last.Due); label == a.cfg.Current {
+		ended = mesh.Never
+	}
+	return append(all, period{label, Span{next, All.Last}, ended})
+}
+
+func (a *Archive) hasLaterThan(t mesh.Time) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.shelves)), func(s *shelf) bool { return s.catalogue.Last.Due > t })
 }
 
 // nextToGo returns the segment that the limit would take first, and the lots that rank no higher, with it at their end. It needs the lock.

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -79,4 +81,35 @@ func TestWhatOneSmallArchiveHasDroppedIsStillMissedWhateverTheOthersLimits(t *te
 			})
 		})
 	}
+}
+
+// unreadable is an archive that can list only some of what it has.
+type unreadable struct{ Source }
+
+func (u unreadable) List(context.Context) (Inventory, error) { return Inventory{}, os.ErrPermission }
+
+func TestAMemberIsNotRetiredUntilItsWholeArchiveHasBeenRead(t *testing.T) {
+	simulated(t, func(t *testing.T) {
+		cfg := config(t.TempDir(), "final", 100)
+		whole := fill(t, cfg, Span{1, 50})
+		k := run(t, config(t.TempDir(), "final", 0), history(t, Span{41, 50}), New(cfg), unreadable{whole})
+		time.Sleep(5 * time.Second)
+		if unscanned, unread := k.OnlyAt("member0"), k.OnlyAt("member1"); unscanned == nil || unread == nil {
+			t.Errorf("it says %v of one that has just started, and %v of one that cannot read its disk", unscanned, unread)
+		}
+	})
+}
+
+// A restored backup resumes a broadcast that is older than another in the archive.
+func TestTheLimitTakesTheOldestMatchThoughItsBroadcastHasBeenResumed(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	record(t, config(root, "final", 10), told(104, ended(1, "Yesterday", 101, 104)), Span{101, 104})
+	resumed := told(204, ended(1, "Last season", 1, 4), ended(2, "Today", 201, 204))
+	record(t, config(root, "semi", 10), resumed, Span{1, 4}, Span{201, 204})
+	wantHeld(t, Disk(root), semi, Span{3, 4}, Span{201, 204})
+	wantHeld(t, Disk(root), final, Span{101, 104})
+	fill(t, config(root, "semi", 10), Span{205, 208})
+	wantHeld(t, Disk(root), semi, Span{201, 208})
+	wantHeld(t, Disk(root), final, Span{103, 104})
 }

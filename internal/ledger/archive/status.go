@@ -154,6 +154,9 @@ func (k *Archivist) OnlyAt(address string) error {
 	if err != nil {
 		return err
 	}
+	if err := k.unlisted(address); err != nil {
+		return fmt.Errorf("that member cannot read all of its archive: %w; put that right, or stop it first to give that up", err)
+	}
 	holdings := map[string]Inventory{"": own}
 	for _, m := range k.from.Members.Now() {
 		if a := k.from.Members.last(m.Address); m.InTouch && a.answers {
@@ -169,6 +172,20 @@ func (k *Archivist) OnlyAt(address string) error {
 	}
 	going = k.settled(going, staying).without(func(label Label) Spans { return staying[label].Held })
 	return onlyIn(going, slices.Collect(maps.Values(holdings)))
+}
+
+// unlisted returns why a member that answers may hold more than it has said, or nil.
+func (k *Archivist) unlisted(address string) (err error) {
+	if address == "" {
+		k.locked(func() {
+			if err = k.unread; !k.scanned {
+				err = k.problems.following
+			}
+		})
+	} else if a := k.from.Members.last(address); a.answers {
+		err = a.problem
+	}
+	return err
 }
 
 // onlyIn says why the others lack the video that only one member has. It asks each by its own limit.
