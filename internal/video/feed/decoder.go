@@ -20,6 +20,7 @@ import (
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 	"layermesh/internal/video/ts"
 )
 
@@ -35,8 +36,6 @@ const (
 	undeclared = 2
 	// zeroMs is added to every time, since a feed's may go back to before its first, and Matroska's cannot be negative.
 	zeroMs = 10_000_000_000
-	// tsWrap is when a transport stream's clock begins again, in samples. ffmpeg counts on from there, but only if it has seen that happen.
-	tsWrap = (1 << 33) * media.SampleRate / 90_000
 	// captionSlack, in samples, is more than the rounding of captions' times.
 	captionSlack = 6 * samplesPerMs
 	// Those are counted captionRate to a second, and begin again at captionTurn.
@@ -61,13 +60,13 @@ type run struct {
 	awaitedWords bool
 	opened       time.Time
 	cues         timed.Queue
+	line         *timeline.Line
 	came         demux.Arrivals
 	isRecording  bool // though it may have no end
 	part         source.Part
-	isCut        atomic.Bool  // to that, by [run.skips] and [run.place]
-	reached      bool         // its first picture
-	near         atomic.Int64 // the last time that was unwrapped
-	gained       atomic.Bool  // a sound track has just been listed
+	isCut        atomic.Bool // to that, by [run.skips] and [run.place]
+	reached      bool        // its first picture
+	gained       atomic.Bool // a sound track has just been listed
 	allRead      atomic.Bool
 	jammed       atomic.Bool // the source is waiting for room for its sound
 }
@@ -98,7 +97,7 @@ func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
 func (r *run) prepare() {
 	r.opened, r.part = time.Now(), r.source.Part()
-	r.near.Store(tsWrap / 2) // so the first time is left as it is, in case the other track is MP4
+	r.line = timeline.New()
 	for kind := range r.tracks {
 		t, pieces := &r.tracks[kind], mostPieces
 		if r.Pace == source.Pushed || demux.Kind(kind) > demux.Sound {
@@ -326,25 +325,17 @@ func (r *run) ffmpeg(ctx context.Context, sound demux.Kind, args []string, codin
 	}
 	coding = cmp.Or(coding, new(demux.Coding))
 	writer.Go(func() { write(ctx, decoder.In); decoder.In.Close() })
-	c, start, rough := captioner{pass: r.tracks[demux.Picture].sieve.add}, coding.Start.Milliseconds()*samplesPerMs, coding.Rough
+	c := captioner{pass: r.tracks[demux.Picture].sieve.add}
 	_, err = demux.ReadMatroska(bufio.NewReader(decoder.Out), func(track demux.Output, ms int64, data []byte) {
 		at := (ms - zeroMs) * samplesPerMs
-		b := block{at: at + start, data: data, rate: track.Rate}
-		if track.Kind == demux.Picture && !track.Raw {
+		b := block{at: r.onLine(coding, at), data: data, rate: track.Rate, mapped: coding.Format != ""}
+		switch {
+		case track.Kind == demux.Picture && !track.Raw:
 			c.add(at, block{data: media.FindCaptions(data)}, false)
-			return
-		} else if coding.Format == "mpegts" || coding.Format == "" && start != 0 {
-			b.at = r.unwrap(b.at)
-		}
-		if sieve := &r.tracks[sound].sieve; track.Kind == demux.Sound {
-			if rough && sieve.last != nil {
-				if gap := b.at - (packet{sieve.last.at, sieve.last.data}).end(); max(gap, -gap) < leastLeap {
-					start, b.at = start-gap, b.at-gap
-				}
-			}
-			rough = false
-			sieve.add(b)
-		} else if len(data) == r.Size.PictureLen() {
+		case !coding.Bounds.Has(ticks(b.at)):
+		case track.Kind == demux.Sound:
+			r.tracks[sound].sieve.add(b)
+		case len(data) == r.Size.PictureLen():
 			c.add(at, b, true)
 		}
 	})
@@ -357,12 +348,13 @@ func (r *run) ffmpeg(ctx context.Context, sound demux.Kind, args []string, codin
 	return err
 }
 
-// unwrap returns a transport stream's time in whichever turn of its clock is nearest to the last time of either track. So a new turn is no jump.
-func (r *run) unwrap(at int64) int64 {
-	near := r.near.Load()
-	at = near + nearest(at-near, tsWrap)
-	r.near.Store(at)
-	return at
+// onLine returns the time on the timeline of what a decoder has made. A transport stream has room for only the last 33 bits of that.
+func (r *run) onLine(coding *demux.Coding, at int64) int64 {
+	shift := coding.Shift
+	if coding.Format == "mpegts" {
+		shift = r.line.Unwrap(ticks(at)) - ticks(at)
+	}
+	return at + shift*samplesPerMs/(timed.Second/1000)
 }
 
 // nearest returns the number nearest to 0 that differs from n by a whole number of turns.

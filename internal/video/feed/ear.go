@@ -19,9 +19,10 @@ type ear struct {
 	sounds   <-chan block
 	expected bool   // more is worth waiting for
 	head     *block // the next of it, which is not yet wanted
-	rewound  bool   // the pictures' clock has gone back, and the sound's is yet to
-	early    int    // for how many frames it has been the other way round
-	sound    soundtrack
+	// Only an input that ffmpeg takes apart by itself has no timeline, and so a clock that may go back.
+	rewound bool // the pictures' clock has gone back, and the sound's is yet to
+	early   int  // for how many frames it has been the other way round
+	sound   soundtrack
 }
 
 func earsFor(tracks []<-chan block) (ears []*ear) {
@@ -38,11 +39,12 @@ func (p *pacer) hear(e *ear, until int64, await func() bool) {
 			return
 		}
 		b := e.head
-		if e.rewound = e.rewound && b.leap == 0; e.rewound && b.at > now+leastLeap {
+		if e.rewound && b.leap == 0 && b.at > now+leastLeap {
 			continue // it is from before the clock went back
 		} else if b.at >= until {
+			e.rewound = e.rewound && b.leap == 0
 			return
-		} else if b.leap < 0 && b.at < now-doubtWait && e.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
+		} else if !b.mapped && !e.rewound && b.leap < 0 && b.at < now-doubtWait && e.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
 			e.early++
 			return
 		}

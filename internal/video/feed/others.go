@@ -167,14 +167,14 @@ func (r *run) decodeSubtitles(running *sync.WaitGroup) {
 		// They are all read in the order of their times, so the first cue of any shows that none is behind.
 		begin := sync.OnceFunc(func() {
 			for _, q := range queues {
-				q.Add(r.ctx, false)
+				q.Add(r.ctx)
 			}
 		})
 		defer begin()
 		r.readOutput([]string{"-copyts"}, asText(streams), func(out io.Reader) {
 			demux.ReadMatroska(out, func(t demux.Output, ms int64, data []byte) { // damage ends only the subtitles
 				const perMs = timed.Second / 1000
-				queues[t.Index].Add(r.ctx, false, subtitle.Cue{From: (ms - zeroMs) * perMs, To: (ms - zeroMs + t.Length) * perMs, Text: media.PlainText(string(data))})
+				queues[t.Index].Add(r.ctx, subtitle.Cue{From: (ms - zeroMs) * perMs, To: (ms - zeroMs + t.Length) * perMs, Text: media.PlainText(string(data))})
 				begin()
 			})
 		})
@@ -210,7 +210,7 @@ func (s *subtitles) await(patient context.Context, stop func()) {
 
 // read has the source put its tracks, says how that ended, and then ends those that it reads together.
 func (r *run) read(ended chan<- error) {
-	ended <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Comment: r.comment, Subtitle: r.subtitle, Note: r.note, Cues: &r.cues, Came: &r.came})
+	ended <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Comment: r.comment, Subtitle: r.subtitle, Note: r.note, Cues: &r.cues, Line: r.line, Came: &r.came})
 	r.allRead.Store(true)
 	for kind := range r.tracks {
 		if !r.tracks[kind].apart {

@@ -90,7 +90,7 @@ type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
-	stored   bool          // it is a film, in which no picture came late, and only a playlist can have lost any
+	stored   bool          // it is a film, in which no picture came late. One that only ffmpeg takes apart may have stills.
 	limits   ffmpeg.Clock  // by which patience runs out
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
@@ -105,6 +105,7 @@ type pacer struct {
 	stoodIn  int64  // frames of a gap, which no event has yet told of
 	skipped  int64  // of the source, since the last frame
 	clock    string // as in its moment
+	shift    int64  // in ticks, from that clock to the timeline
 
 	ctx          context.Context
 	ear          // of the main sound
@@ -214,6 +215,7 @@ func (p *pacer) frame() {
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
 		p.waiting[0], f.Events, f.Moment.Made, p.clock = block{}, append(f.Events, b.events...), b.moment.Made, b.moment.Clock
+		p.shift = ticks(b.at) - b.moment.Ticks
 		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
 		}
@@ -226,9 +228,9 @@ func (p *pacer) frame() {
 	silent := !p.sound.has(from, to)
 	f.Picture, f.Sound = p.shown, p.sound.take(from, to)
 	if p.next++; p.clock != "" {
-		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)
+		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)-p.shift
 	}
-	repeated := p.showings > steadyShowings && (!p.stored || p.jump == leastLoss && len(p.waiting) > 0)
+	repeated := p.showings > steadyShowings && (!p.stored || len(p.waiting) > 0 && p.waiting[0].mapped)
 	f.Events = append(f.Events, p.noteGap(repeated)...)
 	p.emit(f, repeated, silent)
 	p.skipped = 0

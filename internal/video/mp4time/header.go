@@ -26,7 +26,7 @@ func ReadHeader(header []byte) (Header, error) {
 		return Header{}, err
 	}
 	header = bytes.Clone(header)
-	timings, err := survey(header)
+	timings, _, err := survey(header)
 	if err != nil {
 		return Header{}, err
 	}

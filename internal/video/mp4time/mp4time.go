@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -21,6 +22,10 @@ type Timing struct {
 	delay    int64  // by its edit list's empty edits, at 90 kHz
 	skip     int64  // by its first other edit, in its own ticks
 	duration uint32 // of a sample that gives none
+	scale    uint32
+
+	handler, codec, language string
+	enabled                  bool
 }
 
 // EachSample passes on a track's samples, with their times.
@@ -48,77 +53,101 @@ func Rescale(ticks int64, perSecond uint32) int64 {
 	return ticks/scale*second + ticks%scale*second/scale
 }
 
-// survey returns each track's timing. Without the edit lists, reordered pictures would be a few frames behind the sound.
+// survey returns each track's timing, and their IDs in order. Without the edit lists, reordered pictures would be a few frames behind the sound.
 // It renames avc3 to avc1 in the header, since those differ only in where parameter sets may be.
-func survey(header []byte) (map[int]Timing, error) {
+func survey(header []byte) (timings map[int]Timing, order []int, err error) {
 	timings, scale, track := map[int]Timing{}, uint32(0), 0
-	_, err := mp4.ReadBoxStructure(bytes.NewReader(header), func(h *mp4.ReadHandle) (any, error) {
-		switch h.BoxInfo.Type.String() {
+	_, err = mp4.ReadBoxStructure(bytes.NewReader(header), func(h *mp4.ReadHandle) (any, error) {
+		name, t := h.BoxInfo.Type.String(), timings[track]
+		if n := len(h.Path); n > 1 && h.Path[n-2] == mp4.BoxTypeStsd() {
+			t.codec = name
+			timings[track] = t
+		}
+		switch name {
 		case "moov", "trak", "edts", "mdia", "minf", "stbl", "stsd", "mvex":
 			return h.Expand()
 		case "encv", "enca":
 			return nil, ErrDRM
 		case "avc3":
 			copy(header[h.BoxInfo.Offset+4:], "avc1")
-		case "mvhd", "tkhd", "elst", "trex":
+		case "mvhd", "tkhd", "elst", "trex", "mdhd", "hdlr":
 			box, _, err := h.ReadPayload()
 			switch b := box.(type) {
 			case *mp4.Mvhd:
 				scale = b.Timescale
 			case *mp4.Tkhd:
-				track = int(b.TrackID)
+				track, order = int(b.TrackID), append(order, int(b.TrackID))
 			case *mp4.Trex:
-				t := timings[int(b.TrackID)]
-				timings[int(b.TrackID)] = Timing{t.delay, t.skip, b.DefaultSampleDuration}
-			case *mp4.Elst:
-				t := timings[track]
-				for i := range b.Entries {
-					if t.skip = max(b.GetMediaTime(i), 0); b.GetMediaTime(i) >= 0 {
-						break
-					}
-					t.delay += Rescale(int64(b.GetSegmentDuration(i)), scale)
-				}
-				timings[track] = t
+				track = int(b.TrackID)
 			}
+			timings[track] = timings[track].with(box, scale)
 			return nil, err
 		}
 		return nil, nil
 	})
-	return timings, err
+	return timings, order, err
 }
 
-// eachTime passes on those of a segment's first track of each kind, if it can be read.
-func eachTime(header, data []byte, add func(isVideo bool, decoded, shown int64)) {
-	h, err := ReadHeader(header)
-	parts, damage := ReadParts(data)
-	if err != nil || damage != nil {
-		return
-	}
-	found := map[bool]bool{}
-	for _, track := range h.Tracks {
-		if isVideo := track.Codec.IsVideo(); !found[isVideo] {
-			_ = EachSample(parts, track, h.Timings[track.ID], func(decoded, shown int64, _ []byte) error {
-				add(isVideo, decoded, shown)
-				found[isVideo] = true
-				return nil
-			})
+// with adds what one of a track's boxes says, given the scale of the whole film.
+func (t Timing) with(box mp4.IBox, scale uint32) Timing {
+	switch b := box.(type) {
+	case *mp4.Tkhd:
+		t.enabled = b.CheckFlag(1)
+	case *mp4.Mdhd:
+		t.scale, t.language = b.Timescale, string([]byte{0x60 | b.Language[0], 0x60 | b.Language[1], 0x60 | b.Language[2]})
+	case *mp4.Hdlr:
+		t.handler = cmp.Or(t.handler, string(b.HandlerType[:]))
+	case *mp4.Trex:
+		t.duration = b.DefaultSampleDuration
+	case *mp4.Elst:
+		for i := range b.Entries {
+			if t.skip = max(b.GetMediaTime(i), 0); b.GetMediaTime(i) >= 0 {
+				break
+			}
+			t.delay += Rescale(int64(b.GetSegmentDuration(i)), scale)
 		}
 	}
+	return t
 }
 
-// FirstShown returns the time of a segment's first picture.
+// Track is one of pictures or of sound, whatever its codec, with the times of a segment's samples.
+type Track struct {
+	ID               int
+	IsVideo, Enabled bool
+	Codec, Language  string
+	Decoded, Shown   []int64
+}
+
+// Tracks returns those that a header lists, as far as it and a segment can be read.
+func Tracks(header, data []byte) (tracks []Track) {
+	if Check(header) != nil {
+		return nil
+	}
+	timings, order, _ := survey(bytes.Clone(header))
+	parts, _ := ReadParts(data)
+	for _, id := range order {
+		t := timings[id]
+		if t.handler != "vide" && t.handler != "soun" {
+			continue
+		}
+		track := Track{ID: id, IsVideo: t.handler == "vide", Enabled: t.enabled, Codec: t.codec, Language: t.language}
+		_ = EachSample(parts, &fmp4.InitTrack{ID: id, TimeScale: t.scale}, t, func(decoded, shown int64, _ []byte) error {
+			track.Decoded, track.Shown = append(track.Decoded, decoded), append(track.Shown, shown)
+			return nil
+		})
+		tracks = append(tracks, track)
+	}
+	return tracks
+}
+
+// FirstShown returns the time of a segment's first picture or, if it has none, of its first sound.
 func FirstShown(header, data []byte) (first int64, found bool) {
-	eachTime(header, data, func(isVideo bool, _, shown int64) {
-		if isVideo && (!found || shown < first) {
-			first, found = shown, true
+	for _, track := range Tracks(header, data) {
+		if len(track.Shown) > 0 && track.IsVideo {
+			return slices.Min(track.Shown), true
+		} else if len(track.Shown) > 0 && !found {
+			first, found = track.Shown[0], true
 		}
-	})
+	}
 	return first, found
-}
-
-// Decoded returns when each of a segment's pictures and packets of sound is.
-func Decoded(header, data []byte) (pictures, sound []int64) {
-	times := map[bool][]int64{}
-	eachTime(header, data, func(isVideo bool, decoded, _ int64) { times[isVideo] = append(times[isVideo], decoded) })
-	return times[true], times[false]
 }

@@ -7,10 +7,12 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/mp4time"
 )
 
-func (d *demuxer) readMP4(p *piece, header, data []byte) error {
+// readMP4 takes the tracks that have been put, with these codings.
+func (d *demuxer) readMP4(p *piece, header, data []byte, put [2]*demux.Coding) error {
 	h, err := mp4time.ReadHeader(header)
 	if err == mp4time.ErrDRM {
 		return err
@@ -25,7 +27,7 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 		var add func(decoded, shown int64, sample []byte) error
 		switch c := track.Codec.(type) {
 		case *codecs.H264:
-			if len(p.pictures) > 0 {
+			if len(p.pictures) > 0 || put[demux.Picture] == nil {
 				continue
 			}
 			if len(h.Sets) > 0 {
@@ -36,14 +38,14 @@ func (d *demuxer) readMP4(p *piece, header, data []byte) error {
 				if err := units.Unmarshal(sample); err != nil {
 					return fmt.Errorf("a picture is damaged: %w", err)
 				}
-				return d.addPicture(p, decoded, shown, units)
+				return d.addPicture(p, decoded+put[demux.Picture].Shift, shown+put[demux.Picture].Shift, units)
 			}
 		case *codecs.MPEG4Audio:
-			if len(p.packets) > 0 {
+			if put[demux.Sound] == nil || put[demux.Sound].Track != track.ID {
 				continue
 			}
 			add = func(_, at int64, sample []byte) error {
-				p.packets = append(p.packets, packet{at: at, data: sample, sound: soundOf(c.Config)})
+				p.packets = append(p.packets, packet{at: at + put[demux.Sound].Shift, data: sample, sound: soundOf(c.Config)})
 				return nil
 			}
 		default:

@@ -31,7 +31,7 @@ type picture struct {
 	decoded, shown int64
 	data           []byte       // as MP4 holds it
 	sets           *codecs.H264 // if it is a key frame, which only an IDR picture is
-	broken         bool         // its time does not follow on from the last one's
+	broken         bool         // it follows a gap, or is from another source than the last
 	moment         media.Moment
 }
 
@@ -40,7 +40,6 @@ type packet struct {
 	at    int64
 	data  []byte
 	sound sound
-	back  bool // the clock has gone back since the last
 }
 
 // sound is a format of AAC.
@@ -72,7 +71,7 @@ type piece struct {
 type demuxer struct {
 	cues     timed.Queue
 	sets     [][]byte // the latest parameter sets
-	segments demux.Segments
+	segments *demux.Segments
 	choose   func([]demux.Track) int
 	listed   bool     // a table of tracks has come
 	others   []string // the latest sound tracks that are not AAC
@@ -81,8 +80,8 @@ type demuxer struct {
 }
 
 // newDemuxer returns one that keeps to the sound track which is first chosen. If that is not AAC, it takes any copy that is.
-func newDemuxer(choose func([]demux.Track) int) *demuxer {
-	return &demuxer{choose: demux.Hold(func(tracks []demux.Track) int {
+func newDemuxer(segments *demux.Segments, choose func([]demux.Track) int) *demuxer {
+	return &demuxer{segments: segments, choose: demux.Hold(func(tracks []demux.Track) int {
 		i := choose(tracks)
 		if i < 0 || isAAC(tracks[i]) {
 			return i
@@ -96,49 +95,54 @@ func newDemuxer(choose func([]demux.Track) int) *demuxer {
 func isAAC(t demux.Track) bool { return t.Type == byte(astits.StreamTypeAACAudio) }
 
 func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
-	switch p.length, p.burst, p.live = ticks(s.Length), ticks(s.Burst), s.Live; {
+	p.length, p.burst, p.live = ticks(s.Length), ticks(s.Burst), s.Live
+	var fragments [2]*demux.Coding
+	d.video.begin(s.Break)
+	d.sound.begin(s.Break)
+	d.segments.Read(s, demux.Sink{Cues: &d.cues, Choose: d.list, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
+		switch {
+		case coding.Format != "mpegts":
+			fragments[kind] = coding
+		case kind == demux.Sound:
+			d.sound.add(packets)
+			d.sound.read(&p)
+		case coding.Type == byte(astits.StreamTypeH264Video):
+			d.video.add(packets)
+		default:
+			p.others = withName(p.others, coding.Type)
+		}
+	}})
+	p.others = append(p.others, d.others...)
+	switch {
 	case len(s.Header) > 0 && s.Header[0] != ts.SyncByte:
-		d.cues.AddCMAF(s.Header, s.Data, s.Length, s.Events)
-		err = d.readMP4(&p, s.Header, s.Data)
+		err = d.readMP4(&p, s.Header, s.Data, fragments)
 	case bytes.HasPrefix(s.Data, []byte("ID3")):
-		err = d.readPacked(&p, s)
+		if len(p.packets) == 0 {
+			err = errors.New("it is not AAC with timestamps")
+		}
+	case !d.listed || !demux.IsTS(s.Data) && !bytes.HasPrefix(s.Data, []byte{ts.SyncByte}):
+		err = errors.New("its segments are neither MPEG-TS nor CMAF")
 	default:
-		err = d.readTransport(&p, s)
+		err = d.readPictures(&p)
 	}
 	for i, pic := range p.pictures {
 		if rest := duration(timed.Since(pic.decoded, p.pictures[len(p.pictures)-1].decoded)); !s.Made.IsZero() {
-			p.pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: s.Clock, Ticks: pic.shown}
+			p.pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: s.Clock}
 		}
 	}
 	return p, err
 }
 
-// readTransport takes the pictures if they are H.264, and the sound if it is AAC.
-func (d *demuxer) readTransport(p *piece, s playlist.Segment) error {
-	d.video.begin(s.Break)
-	d.sound.begin(s.Break)
-	d.segments.Read(s, demux.Sink{Cues: &d.cues, Choose: func(tracks []demux.Track) int {
-		d.listed, d.others = true, nil
-		for _, t := range tracks {
-			d.others = withName(d.others, t.Type)
-		}
-		if i := d.choose(tracks); i >= 0 && isAAC(tracks[i]) {
-			return i
-		}
-		return -1
-	}, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
-		if kind == demux.Sound {
-			d.sound.put(p, coding, packets)
-		} else if coding.Type == byte(astits.StreamTypeH264Video) {
-			d.video.add(packets)
-		} else {
-			p.others = withName(p.others, coding.Type)
-		}
-	}})
-	if p.others = append(p.others, d.others...); !d.listed || !demux.IsTS(s.Data) && !bytes.HasPrefix(s.Data, []byte{ts.SyncByte}) {
-		return errors.New("its segments are neither MPEG-TS nor CMAF")
+// list takes the sound tracks that a segment has, and returns the one that is wanted, if that is AAC.
+func (d *demuxer) list(tracks []demux.Track) int {
+	d.listed, d.others = true, nil
+	for _, t := range tracks {
+		d.others = withName(d.others, t.Type)
 	}
-	return d.readPictures(p)
+	if i := d.choose(tracks); i >= 0 && isAAC(tracks[i]) {
+		return i
+	}
+	return -1
 }
 
 func withName(names []string, streamType byte) []string {
@@ -146,17 +150,6 @@ func withName(names []string, streamType byte) []string {
 		return append(names, name)
 	}
 	return names
-}
-
-// readPacked reads sound that has no container, but only ID3 tags.
-func (d *demuxer) readPacked(p *piece, s playlist.Segment) error {
-	at, found := demux.BareStart(s.Data)
-	data := d.cues.AddPacked(at, s.Data, s.Length, s.Events)
-	t := adtsTrack{elementary: elementary{data: data, marks: []mark{{stamp: &ts.Stamp{Shown: at}}}}}
-	if t.read(p); !found || len(p.packets) == 0 {
-		return errors.New("it is not AAC with timestamps")
-	}
-	return nil
 }
 
 func kindOf(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & 0x1f) }

@@ -5,8 +5,6 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"layermesh/internal/video/feed/demux"
-	"layermesh/internal/video/timed"
 	"layermesh/internal/video/ts"
 )
 
@@ -75,23 +73,12 @@ func (e *elementary) forget(n int) {
 // adtsTrack is AAC in ADTS (ISO/IEC 13818-7, 6.2). mediacommon reads only a run of whole frames, with no checksums.
 type adtsTrack struct {
 	elementary
-	coding *demux.Coding
-	shift  int64 // to be added to its times
-	rough  bool
 	timed  bool
 	from   int64 // the last stamp
 	frames int   // since then
 }
 
 var adtsRates = [16]int{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
-
-func (t *adtsTrack) put(p *piece, coding *demux.Coding, packets []byte) {
-	if coding != t.coding {
-		t.coding, t.shift, t.rough = coding, ticks(coding.Start), coding.Rough
-	}
-	t.add(packets)
-	t.read(p)
-}
 
 // read takes all the frames that are whole.
 func (t *adtsTrack) read(p *piece) {
@@ -108,10 +95,7 @@ func (t *adtsTrack) read(p *piece) {
 			break
 		}
 		if stamp := t.stamp(at); stamp != nil {
-			if gap := timed.Since(t.from+s.packets(t.frames), stamp.Shown+t.shift); t.rough && abs(gap) < second/2 {
-				t.shift -= gap
-			}
-			t.from, t.frames, t.timed, t.rough = stamp.Shown+t.shift, 0, true, false
+			t.from, t.frames, t.timed = stamp.Shown, 0, true
 		}
 		if t.lacks(at + size - 1) {
 			at, lost, t.timed = at+1, true, false

@@ -22,6 +22,7 @@ import (
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timeline"
 )
 
 const (
@@ -69,7 +70,7 @@ type Ladder struct {
 	remote     bool
 	log        *slog.Logger
 	stop       context.CancelFunc
-	near       int64
+	line       *timeline.Line // which the base makes
 	moment     media.Moment
 	zero       int64 // when the first segment began,
 	from, to   int64 // and the times of the one that is being emitted

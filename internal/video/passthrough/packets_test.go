@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timeline"
 	"layermesh/internal/video/ts"
 )
 
@@ -20,8 +21,9 @@ func usualSound(tracks []demux.Track) int { return demux.Usual(tracks, "") }
 
 // readAll returns what is in some segments, and how much was damaged.
 func readAll(segments ...[]byte) (s *source, damaged int) {
-	d := newDemuxer(usualSound)
-	s = &source{near: new(int64), heard: true, cues: &d.cues, log: slog.New(slog.DiscardHandler)}
+	line := timeline.New()
+	d := newDemuxer(demux.Leading(line), usualSound)
+	s = &source{line: line, heard: true, cues: &d.cues, log: slog.New(slog.DiscardHandler)}
 	for _, data := range segments {
 		p := must(d.read(playlist.Segment{Data: data}))
 		s.add(p)
@@ -90,7 +92,7 @@ func TestSoundGoesOnThoughOnlyItsClockJumps(t *testing.T) {
 		if jump == 0 {
 			want = got.packets
 		} else if !slices.EqualFunc(got.packets, want, sameSound) {
-			t.Errorf("after a jump of %d s, the sound ends at %d and not %d", jump, got.heardAt, want[len(want)-1].at)
+			t.Errorf("after a jump of %d s, the sound ends at %d and not %d", jump, got.packets[len(got.packets)-1].at, want[len(want)-1].at)
 		}
 	}
 }

@@ -22,9 +22,8 @@ const (
 	quiet = 2 * time.Second
 	// Once so many segments in a row have lacked a key frame, the ladder no longer fits.
 	mostMisfits = 5
-	// mostHeld bounds the pictures or packets that are read in search of a time. Those up to stale before it have been passed.
+	// mostHeld bounds the pictures or packets that are read in search of a time.
 	mostHeld = 4096
-	stale    = 60 * second
 	// A picture that stands for up to steadyShowings frames is only a source whose rate has changed.
 	steadyShowings = 3
 	// A stall may leave a live source a segment and mostSpare further behind than it was joined.
@@ -106,7 +105,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 		if late := time.Since(due); late > l.Segment/4 && !l.hurry && at.number > 0 {
 			due = time.Now().Add(l.Segment + refill)
 		}
-		l.near, at.whole = at.from, abs(at.to-at.from-nominal) <= base.slack()+nominal/1000
+		at.whole = abs(at.to-at.from-nominal) <= base.slack()+nominal/1000
 		l.enter(at)
 		length := l.Segment
 		if rate.isLong(at, nominal, base.frame) {
@@ -299,10 +298,9 @@ func (s *source) seek(ctx context.Context, at slot, slack int64, until time.Time
 	return n, end
 }
 
-// passed returns a queue without those at its head that are shortly before a time. Others may be from
-// after a jump that the base has yet to reach, but a live source must not be held up by a queue full of them.
+// passed returns a queue without those at its head that are before a time. A live source must not be held up by a queue full of others.
 func passed[T any](queue []T, at int64, live bool, timeOf func(T) int64) []T {
-	for len(queue) > 0 && (timeOf(queue[0]) < at && timeOf(queue[0]) > at-stale || live && len(queue) >= mostHeld) {
+	for len(queue) > 0 && (timeOf(queue[0]) < at || live && len(queue) >= mostHeld) {
 		queue = queue[1:]
 	}
 	return queue

@@ -22,7 +22,6 @@ type soundTrack struct {
 	at      int64 // when the next packet begins, in samples
 	until   int64 // the source's time at the end of the last slot
 	running bool  // the last packet was the source's
-	behind  bool  // the pictures' clock has gone back, and no sound has been found for them since
 	silent  bool  // most of the last segment's were missing
 }
 
@@ -49,24 +48,15 @@ func (t *soundTrack) kbps() int {
 // take returns the packets that begin within a slot, and for how long silence stands in for any that are missing.
 func (t *soundTrack) take(ctx context.Context, at slot, base *source, until time.Time) (_ media.Track, silence time.Duration) {
 	s, rate, one, slack := t.from, int64(t.format.rate), t.format.packets(1), max(base.slack(), astray)
-	// Sound from after the clock goes back may have this slot's times too. It is kept for its own pictures, if those are yet to come.
-	t.behind = t.behind || at.from < t.until
-	jumps := slices.ContainsFunc(base.pictures, func(p picture) bool { return p.broken && p.shown < at.to })
-	own := func() []packet {
-		if i := slices.IndexFunc(s.packets, func(p packet) bool { return p.back }); i >= 0 && jumps && !t.behind {
-			return s.packets[:i]
-		}
-		return s.packets
-	}
 	if s == nil {
 		s = &source{}
 	} else {
 		s.await(ctx, until, func() bool {
-			s.packets = s.packets[len(own())-len(passed(own(), at.from-slack, s.live, func(p packet) int64 { return p.at })):]
-			return len(s.packets) >= mostHeld && !s.live || len(own()) < len(s.packets) || covers(s.packets, at.from-slack, at.to+slack)
+			s.packets = passed(s.packets, at.from-slack, s.live, func(p packet) int64 { return p.at })
+			return len(s.packets) >= mostHeld && !s.live || slices.ContainsFunc(s.packets, func(p packet) bool { return p.at > at.to+slack })
 		})
 	}
-	if i := slices.IndexFunc(own(), func(p packet) bool { return p.at >= at.from }); i >= 0 && at.number == 1 {
+	if i := slices.IndexFunc(s.packets, func(p packet) bool { return p.at >= at.from }); i >= 0 && at.number == 1 {
 		t.at = (s.packets[i].at - at.from) % one * rate / second
 	}
 
@@ -76,11 +66,11 @@ func (t *soundTrack) take(ctx context.Context, at slot, base *source, until time
 	for ; t.at*media.VideoScale < (at.start+at.length)*rate; t.at += media.PacketSamples {
 		want, next := at.from+t.at*second/rate-at.start*second/media.VideoScale, 0
 		if !t.running || len(s.packets) == 0 || abs(s.packets[0].at-want) > slack {
-			next = slices.IndexFunc(own(), func(p packet) bool { return abs(p.at-want) <= one/2+1 })
+			next = slices.IndexFunc(s.packets, func(p packet) bool { return abs(p.at-want) <= one/2+1 })
 		}
 		data := media.Silence(t.format.channels)
 		if t.running = next >= 0 && (at.whole || want < at.to) && s.packets[next].sound == t.format; t.running {
-			data, s.packets, t.behind = s.packets[next].data, s.packets[next+1:], false
+			data, s.packets = s.packets[next].data, s.packets[next+1:]
 		} else if t.from != nil && want < at.to {
 			silence += duration(one)
 		}
@@ -88,15 +78,4 @@ func (t *soundTrack) take(ctx context.Context, at slot, base *source, until time
 	}
 	t.silent = ticks(silence) > at.length*second/media.VideoScale/2
 	return track, silence
-}
-
-// covers reports whether there is no more sound to wait for between two times: some is from soon after, or from after a jump.
-func covers(packets []packet, from, to int64) bool {
-	first := slices.IndexFunc(packets, func(p packet) bool { return p.at >= from && p.at < to+stale })
-	for i := first; i >= 0 && i < len(packets); i++ {
-		if packets[i].at > to || i > first && packets[i].back {
-			return true
-		}
-	}
-	return false
 }

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 )
 
 const (
@@ -32,7 +33,7 @@ type source struct {
 	variant playlist.Variant // unless it is only sound
 	in      <-chan fetched
 	stop    context.CancelFunc
-	near    *int64 // a time that all of the ladder's are unwrapped by
+	line    *timeline.Line
 	log     *slog.Logger
 	heard   bool // its sound is kept
 	missing bool // its pictures were not there for the last segment
@@ -43,7 +44,7 @@ type source struct {
 	others   []string
 	pieces   int   // so far
 	last     int64 // when the last picture is decoded
-	heardAt  int64 // and the last packet begins
+	clock    int   // and which of the source's that is by
 	frame    int64 // from one picture to the next
 	longest  int64 // of its segments
 	burst    int64 // by which it last grew
@@ -57,20 +58,30 @@ type source struct {
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
 func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, choose func([]demux.Track) int) *source {
 	ctx, stop := context.WithCancel(ctx)
-	out, d := make(chan fetched, readAhead), newDemuxer(choose)
+	segments := demux.Beside(l.line)
+	if len(l.renditions) == 0 {
+		l.line = timeline.New()
+		segments = demux.Leading(l.line)
+		context.AfterFunc(ctx, l.line.End)
+	}
+	out, d := make(chan fetched, readAhead), newDemuxer(segments, choose)
 	send := func(f fetched) {
 		select {
 		case out <- f:
 		case <-ctx.Done():
 		}
 	}
+	isBase, line := len(l.renditions) == 0, l.line
 	follower := l.reader.Follow(t)
 	follower.Warn = func(err error) { send(fetched{warning: err}) }
 	go func() {
 		defer close(out)
+		if isBase {
+			defer line.End()
+		}
 		d.readAll(ctx, follower, send)
 	}()
-	return &source{name: name, in: out, stop: stop, near: &l.near, log: l.log, heard: true, cues: &d.cues}
+	return &source{name: name, in: out, stop: stop, line: line, log: l.log, heard: true, cues: &d.cues}
 }
 
 // readAll sends each segment, until a finished playlist is over. A live one that ends is waited for.
@@ -148,15 +159,12 @@ func (s *source) add(p piece) {
 	if p.damaged > 0 {
 		s.log.Error("the source has a damaged segment, so pictures or sound are left out", "in", s.name, "places", p.damaged)
 	}
-	unwrap := func(t int64) int64 { return *s.near + timed.Since(*s.near, t) }
 	var steps, total int64
 	for _, pic := range p.pictures {
-		if *s.near == 0 {
-			*s.near = pic.decoded
-		}
-		pic.decoded, pic.shown = unwrap(pic.decoded), unwrap(pic.shown)
-		step := pic.decoded - s.last
-		if pic.broken = step <= 0 || step > longestStep; !pic.broken && s.last != 0 {
+		pic.decoded, pic.shown = s.line.Unwrap(pic.decoded), s.line.Unwrap(pic.shown)
+		step, clock := pic.decoded-s.last, s.clock
+		pic.moment.Ticks, s.clock = s.line.Source(pic.shown)
+		if pic.broken = step <= 0 || step > longestStep || s.clock != clock; !pic.broken && s.last != 0 {
 			steps, total = steps+1, total+step
 		}
 		s.pictures, s.last = append(s.pictures, pic), pic.decoded
@@ -165,9 +173,8 @@ func (s *source) add(p piece) {
 		s.frame = total / steps
 	}
 	for _, a := range p.packets {
-		if a.at = unwrap(a.at); s.heard {
-			a.back = s.heardAt != 0 && a.at < s.heardAt-longestStep/2
-			s.packets, s.heardAt = append(s.packets, a), a.at
+		if a.at = s.line.Unwrap(a.at); s.heard {
+			s.packets = append(s.packets, a)
 		}
 	}
 }

@@ -23,6 +23,9 @@ import (
 // A route's part says which kind of a manifest's tracks it is.
 const dashPictures, dashSound, dashText = "pictures", "sound", "text"
 
+// A film is played for up to lastSpare beyond its stated length, which its packager may have rounded down.
+const lastSpare span = 0.25
+
 // IsDASH reports whether some bytes begin a manifest.
 func IsDASH(head []byte) bool {
 	d := xml.NewDecoder(bytes.NewReader(head))
@@ -230,7 +233,11 @@ func parseDASH(text []byte, r route, from provenance) (list, error) {
 			return l, err
 		}
 		w := manifest.window(starts[i], ends[i], cmp.Or(from.now, time.Now()))
-		l.addPeriod(t.entries(w), starts[i].duration(), parseDate(manifest.Available))
+		end := ends[i]
+		if i == len(starts)-1 && manifest.Type != "dynamic" {
+			end = min(end, cmp.Or(manifest.Total, end)) + lastSpare
+		}
+		l.addPeriod(t.place(t.entries(w), starts[i], end), starts[i].duration(), parseDate(manifest.Available))
 		l.entries = latest(l.entries, w.most)
 		l.foreseen = t.isForeseen() && !l.ended
 	}

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 )
 
 // addressing is a SegmentTemplate or a SegmentList.
@@ -150,4 +151,24 @@ func (t dashTrack) entries(w window) (entries []entry) {
 		entries = append(entries, entry{data: t.piece(name, bytes, *t.First+s.index, s.at), header: header, length: seconds(s.length).duration(), at: seconds(s.at - t.Offset).duration()})
 	}
 	return entries
+}
+
+// place puts a period's entries on the presentation's clock, and leaves out any that lie outside it.
+// If that would be all, its manifest has left out their offset, and they are taken as they are.
+func (t dashTrack) place(entries []entry, start, end span) (within []entry) {
+	scale := max(t.Scale, 1)
+	offset := time.Duration(t.Offset/scale)*time.Second + (span(t.Offset%scale) / span(scale)).duration()
+	for _, e := range entries {
+		p := Placement{Placed: true, At: start.duration() + e.at, Offset: start.duration() - offset, Skip: max(-e.at, 0)}
+		if over := span((p.At + e.length).Seconds()) - end; over > 0 {
+			p.Excess = over.duration()
+		}
+		if e.placement = p; max(p.Skip, p.Excess) < e.length-time.Millisecond || e.length == 0 {
+			within = append(within, e)
+		}
+	}
+	if len(within) == 0 {
+		return entries
+	}
+	return within
 }

@@ -263,7 +263,7 @@ func (f *Follower) pass(e entry) {
 func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
 	s := Segment{
 		Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target),
-		Header: header, Data: data, Break: isBreak, Lost: f.lost, Live: !f.list.ended, Events: f.events(e),
+		Header: header, Data: data, Break: isBreak, Lost: f.lost, Live: !f.list.ended, Events: f.events(e), Placement: e.placement,
 	}
 	sum := sha256.Sum256(data)
 	if f.ragged == 0 || f.ragged >= mostRagged { // or else the whole of it would seem to be another

@@ -78,6 +78,7 @@ type entry struct {
 	period       int64
 	date         time.Time     // if the list has any
 	at           time.Duration // in DASH
+	placement    Placement     // likewise
 	gap          bool
 	cue          string // the names of any tags before it that are not carried
 }

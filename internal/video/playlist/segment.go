@@ -45,10 +45,20 @@ type Segment struct {
 	Live    bool          // the list had not ended
 	Events  []timed.Event // its date ranges
 
+	Placement
+
 	// These are only for a list that has been live.
 	Made  time.Time     // the latest at which it can have been finished
 	Burst time.Duration // how much the list last grew by at once
 	Clock string        // digests of it and of those that it follows on from, with commas between
+}
+
+// Placement is where a segment of DASH is on its presentation's clock (ISO/IEC 23009-1, 7.2.1).
+type Placement struct {
+	Placed       bool
+	At           time.Duration // as its manifest says
+	Offset       time.Duration // to be added to the times in it
+	Skip, Excess time.Duration // how much of it is before its period, and after
 }
 
 // fetcher gets what a follower's lists name.

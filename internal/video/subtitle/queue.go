@@ -10,29 +10,17 @@ import (
 	"layermesh/internal/video/timed"
 )
 
-const (
-	// mostHeld cues wait for their pictures. That is about half an hour of speech.
-	mostHeld = 512
-	// Pictures that go back by over leastRewind have another clock.
-	leastRewind = timed.Second / 2
-)
+// mostHeld cues wait for their pictures. That is about half an hour of speech.
+const mostHeld = 512
 
-// Queue holds the cues of one track. One goroutine adds to it, and another asks what is shown.
+// Queue holds the cues of one track, with their times on the timeline. One goroutine adds to it, and another asks what is shown.
 type Queue struct {
 	begun chan struct{}
 	begin func()
 	room  chan struct{}
-	last  int64 // the start of the last that was added
 
-	mu      sync.Mutex
-	cues    []held
-	shown   int64 // the last time that was asked about
-	rewound bool  // that has gone back, and no cue has yet followed it
-}
-
-type held struct {
-	Cue
-	rewinds bool // the feed's clock goes back before it, so it is not for the pictures that have its times now
+	mu   sync.Mutex
+	cues []Cue
 }
 
 // NewQueue returns an empty one.
@@ -45,8 +33,8 @@ func NewQueue() *Queue {
 // Begun is closed once there has been a call of Add, even with no cues.
 func (q *Queue) Begun() <-chan struct{} { return q.begun }
 
-// Add takes some cues, which may follow a break in their playlist. It waits while the queue is full.
-func (q *Queue) Add(ctx context.Context, afterBreak bool, cues ...Cue) {
+// Add takes some cues. It waits while the queue is full.
+func (q *Queue) Add(ctx context.Context, cues ...Cue) {
 	defer q.begin()
 	for _, c := range cues {
 		if c.Text == "" || c.To <= c.From {
@@ -61,12 +49,7 @@ func (q *Queue) Add(ctx context.Context, afterBreak bool, cues ...Cue) {
 			return
 		}
 		q.mu.Lock()
-		back := afterBreak && q.last != 0 && timed.Since(q.last, c.From) < 0
-		if back && q.rewound {
-			q.forget(len(q.cues))
-		}
-		q.cues = append(q.cues, held{c, back && !q.rewound})
-		q.last, q.rewound, afterBreak = c.From, q.rewound && !afterBreak, false
+		q.cues = append(q.cues, c)
 		q.mu.Unlock()
 	}
 }
@@ -75,19 +58,8 @@ func (q *Queue) Add(ctx context.Context, afterBreak bool, cues ...Cue) {
 func (q *Queue) At(now int64) string {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.shown != 0 && timed.Since(q.shown, now) < -leastRewind {
-		next := slices.IndexFunc(q.cues, func(c held) bool { return c.rewinds })
-		if q.rewound = next < 0; next >= 0 {
-			q.cues[next].rewinds = false
-			q.forget(next)
-		}
-	}
 	var lines []string
-	barred := false
-	q.cues, q.shown = slices.DeleteFunc(q.cues, func(c held) bool {
-		if barred = barred || c.rewinds; barred {
-			return false
-		}
+	q.cues = slices.DeleteFunc(q.cues, func(c Cue) bool {
 		over := timed.Since(c.To, now) >= 0
 		if !over && timed.Since(c.From, now) >= 0 && !slices.Contains(lines, c.Text) { // a cue is repeated in each segment that it spans
 			lines = append(lines, c.Text)
@@ -96,14 +68,6 @@ func (q *Queue) At(now int64) string {
 			<-q.room
 		}
 		return over
-	}), now
+	})
 	return media.PlainText(strings.Join(lines, "\n"))
-}
-
-// forget drops the first so many. The caller holds the lock.
-func (q *Queue) forget(count int) {
-	q.cues = q.cues[count:]
-	for range count {
-		<-q.room
-	}
 }

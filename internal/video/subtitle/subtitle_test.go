@@ -2,7 +2,6 @@ package subtitle
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -65,43 +64,14 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func shown(q *Queue, seconds ...int64) (all []string) {
-	for _, s := range seconds {
-		all = append(all, q.At(s*second))
-	}
-	return all
-}
-
 func TestEachCueIsShownOnceAtItsTimeThroughATurnOfTheClock(t *testing.T) {
 	q := NewQueue()
-	q.Add(t.Context(), false, Cue{1 * second, 4 * second, "one"}, Cue{1 * second, 4 * second, "one"}, Cue{9000 * second, 9001 * second, "stray"}, Cue{3 * second, 5 * second, "two"})
+	q.Add(t.Context(), Cue{1 * second, 4 * second, "one"}, Cue{1 * second, 4 * second, "one"}, Cue{9000 * second, 9001 * second, "stray"}, Cue{3 * second, 5 * second, "two"})
 	var got []string
 	for s := range int64(6) {
 		got = append(got, q.At(timed.Wrap+s*second))
 	}
 	if !slices.Equal(got, []string{"", "one", "one", "one\ntwo", "two", ""}) {
-		t.Errorf("got %q", got)
-	}
-}
-
-// A film's subtitles are read far ahead of its pictures, and an advert's times may be the programme's again.
-func TestCuesAfterABreakWaitForThePicturesClockToGoBackToo(t *testing.T) {
-	q := NewQueue()
-	q.Add(t.Context(), false, Cue{3 * second, 4 * second, "match"})
-	q.Add(t.Context(), true, Cue{2 * second, 3 * second, "advert"})
-	q.Add(t.Context(), true, Cue{4 * second, 5 * second, "later"})
-	if got := fmt.Sprint(shown(q, 1, 2, 3, 4, 5, 1, 2, 3, 4)); got != "[  match    advert  later]" {
-		t.Errorf("got %s", got)
-	}
-}
-
-// The first of a new clock may come when the pictures have just gone back, and must not then wait for that to happen again.
-func TestCuesThatFollowThePicturesBackAreNotHeld(t *testing.T) {
-	q := NewQueue()
-	q.Add(t.Context(), false, Cue{50 * second, 51 * second, "match"}, Cue{70 * second, 71 * second, "cut short"})
-	shown(q, 50, 60, 1, 2, 3)
-	q.Add(t.Context(), true, Cue{1 * second, 5 * second, "advert"})
-	if got := fmt.Sprint(shown(q, 4, 70)); got != "[advert ]" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -25,13 +25,6 @@ func (q *Queue) Merge(other *Queue) {
 	q.others = append(q.others, other)
 }
 
-// Shift says what must be added to a merged queue's times to give those of the pictures.
-func (q *Queue) Shift(by int64) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.shift = by
-}
-
 // Take returns the events for the pictures from one time until another, with their times counted from the first.
 // If pictures have been lost since the last call, their events come with the first.
 func (q *Queue) Take(from, to int64) []Event {
@@ -49,7 +42,7 @@ func (q *Queue) Take(from, to int64) []Event {
 	for _, other := range q.others {
 		other.mu.Lock()
 		// Its list may be read well after the pictures' own.
-		events = append(events, q.unheard(other, other.take(from-other.shift, to-other.shift, beforeStart))...)
+		events = append(events, q.unheard(other, other.take(from, to, beforeStart))...)
 		other.mu.Unlock()
 	}
 	return events

@@ -18,10 +18,10 @@ const (
 	mostQueued = 1 << 14
 	// A splice is sent several times. So many of the last are recognised.
 	recentSplices = 64
-	// A cue whose picture has gone is given to the next, if that is within mostLate. Any earlier, it may be for after the feed's clock has gone back.
+	// A cue whose picture has gone is given to the next, if that is within mostLate.
 	mostLate = 2 * Second
-	// The clock has jumped if it goes back by leastJump, or on by twice that. The times of decoded pictures may be out by up to slack.
-	leastJump, slack = Second / 2, Second / 10
+	// A cue may be up to slack after the start of its picture.
+	slack = Second / 10
 	// Those for up to beforeStart before the first picture are given to that, since a decoder waits for a key frame.
 	beforeStart = 30 * Second
 )
@@ -39,42 +39,35 @@ type Cue struct {
 	Data []byte
 }
 
-// stretch is a run of pictures with no jump of the clock. A time means something only within one, since a feed may come to it again.
-type stretch struct {
-	number      int
-	first, last int64
-}
-
-func (s stretch) holds(at int64) bool {
-	return Since(s.last, at) <= slack && Since(at, s.last) <= s.last-s.first+slack
-}
-
-// placed is a cue, with the first stretch that it may be for.
+// placed is a cue with its time on the timeline.
 type placed struct {
 	Cue
-	stretch int
-	passed  bool // that stretch came to its time, and has ended
+	own     int64 // by the feed's clock
+	passed  bool  // the feed came to that time, and its clock has jumped since
+	dormant bool  // it is before the present clock began, and so may be for another
 }
 
-// Queue holds cues until their pictures come. Whatever reads the feed adds them, and tells it of each picture as that is read.
-// They are taken when the pictures go out, which may be much later. Its zero value is empty, and it is safe for concurrent use.
+// Queue holds cues until their pictures come. Whatever reads the feed adds them, and tells it of each picture as that is read, by the feed's own times.
+// They are taken by the timeline's when the pictures go out, which may be much later. Its zero value is empty, and it is safe for concurrent use.
 type Queue struct {
-	mu        sync.Mutex
-	cues      []*placed
-	splices   []*placed // the latest, even if they have been taken
-	untimed   []Event   // for the next picture to be read, or so long after it
-	doubted   []Cue     // which are late, or repeats, unless the clock goes back at that picture
-	stretches []stretch // from the one that is being taken to the one that is being read
-	now, next int64     // when the last picture to be read is decoded, and the next should be
-	shown     int64     // and when that last is shown
+	mu      sync.Mutex
+	cues    []*placed
+	splices []*placed // the latest, even if they have been taken
+	untimed []Event   // for the next picture to be read, or so long after it
+	doubted []Cue     // which are late, or repeats, unless the clock jumps at that picture
+	shift   int64
+	jumped  bool // since the last picture
+
+	reading     bool
+	first, last int64 // of the pictures that have been read with that shift
+	now, shown  int64 // when the latest is decoded, and is shown
 
 	begun   bool
 	reached int64
 
 	others []*Queue // that are merged with it
 	given  []given
-	played int64 // how much has been taken, whatever the clock has done
-	shift  int64
+	played int64 // how much has been taken
 }
 
 func bounded[T any](all []T, most int) []T { return all[max(len(all)-most, 0):] }
@@ -86,21 +79,30 @@ func (q *Queue) Expect(events ...Event) {
 	q.untimed = bounded(append(q.untimed, events...), mostQueued)
 }
 
+// Shift says what puts the feed's times on the timeline, from its next picture on. A cue whose picture has yet to come goes by the new clock.
+func (q *Queue) Shift(by int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if Since(q.shift, by) == 0 {
+		return
+	}
+	for _, c := range slices.Concat(q.cues, q.splices) {
+		if c.passed = c.passed || q.reading && !c.dormant && Since(q.last, c.At) <= slack; !c.passed {
+			c.At, c.dormant = c.own+by, true
+		}
+	}
+	q.shift, q.jumped = by, true
+}
+
 // Read takes the times of the feed's next picture. If that stands for a run of them, it takes their length too.
 func (q *Queue) Read(decoded, shown int64, length time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if step, old := Since(q.next, decoded), q.reading(); old.number == 0 || step < -leastJump || step > 2*leastJump {
-		for _, c := range slices.Concat(q.cues, q.splices) {
-			if !c.passed && old.number > 0 && old.holds(c.At) {
-				c.stretch, c.passed = old.number, true
-			}
-		}
-		q.stretches = bounded(append(q.stretches, stretch{old.number + 1, shown, shown}), mostQueued)
+	q.now, q.shown = decoded+q.shift, shown+q.shift
+	if q.jumped || !q.reading {
+		q.resume()
 	}
-	s := &q.stretches[len(q.stretches)-1]
-	s.last += max(Since(s.last, shown+ticks(length)), 0)
-	q.now, q.next, q.shown = decoded, decoded+ticks(length), shown
+	q.last += max(Since(q.last, q.shown+ticks(length)), 0)
 	for _, e := range q.untimed {
 		q.doubted = append(q.doubted, Cue{e.Kind, shown + ticks(e.At), e.Data})
 	}
@@ -112,12 +114,15 @@ func (q *Queue) Read(decoded, shown int64, length time.Duration) {
 	q.untimed, q.doubted = nil, nil
 }
 
-// reading returns the stretch that is being read. Before the first picture, its number is 0.
-func (q *Queue) reading() (s stretch) {
-	if n := len(q.stretches); n > 0 {
-		s = q.stretches[n-1]
+// resume is for the first picture by a clock. It is given any cue whose own picture made way for an advert.
+func (q *Queue) resume() {
+	reach := min(Since(q.first, q.shown), beforeStart) + mostLate
+	for _, c := range slices.Concat(q.cues, q.splices) {
+		if ago := Since(c.At, q.shown); c.dormant && (ago <= reach || !q.reading) {
+			c.At, c.dormant = c.At+max(ago, 0), false
+		}
 	}
-	return s
+	q.first, q.last, q.reading, q.jumped = q.shown, q.shown, true, false
 }
 
 // Add takes cues as they come in the feed.
@@ -133,20 +138,21 @@ func (q *Queue) Add(cues ...Cue) {
 	}
 }
 
-func (q *Queue) isLate(c Cue) bool { return len(q.stretches) > 0 && Since(q.now, c.At) < -mostLate/2 }
+func (q *Queue) isLate(c Cue) bool { return q.reading && Since(q.now, c.At+q.shift) < -mostLate/2 }
 
 // repeats reports whether a splice is one that is known, and the feed has not come round to its time again.
 func (q *Queue) repeats(c Cue) bool {
 	return slices.ContainsFunc(q.splices, func(old *placed) bool {
-		return bytes.Equal(c.Data, old.Data) && duration(Since(old.At, c.At)).Abs() < time.Millisecond && (!old.passed || Since(q.reading().first, c.At) < 0)
+		isSame := bytes.Equal(c.Data, old.Data) && duration(Since(old.own, c.At)).Abs() < time.Millisecond
+		return isSame && (!old.passed || q.jumped || Since(q.first, c.At+q.shift) < 0)
 	})
 }
 
 // place queues a cue. One that is late is for the picture that has just been read.
 func (q *Queue) place(c Cue) {
-	p := placed{Cue: c, stretch: q.reading().number}
+	p := placed{Cue: Cue{c.Kind, c.At + q.shift, c.Data}, own: c.At}
 	if c.Kind == SCTE35 {
-		q.cancel(c)
+		q.cancel(p.Cue)
 		q.splices = bounded(append(q.splices, new(p)), recentSplices)
 	}
 	if q.isLate(c) {
@@ -157,7 +163,7 @@ func (q *Queue) place(c Cue) {
 
 // cancel forgets whatever a message takes back, if that had yet to happen when it came. So it may be announced again.
 func (q *Queue) cancel(c Cue) {
-	if s, _ := ParseSplice(c.Data); s.Timed && len(q.stretches) > 0 { // its own time may be that of what it cancels
+	if s, _ := ParseSplice(c.Data); s.Timed && q.reading { // its own time may be that of what it cancels
 		c.At = q.now
 	}
 	for _, event := range eventsOf(c.Data) {
@@ -176,22 +182,14 @@ func (q *Queue) cancel(c Cue) {
 
 // take is [Queue.Take] for its own cues, of which those that are so late are still given.
 func (q *Queue) take(from, to, late int64) (events []Event) {
-	back, left := int64(beforeStart), 0
-	if step := Since(q.reached, from); q.begun {
-		if back = max(step, 0) + late; step < -leastJump {
-			left = min(1, len(q.stretches))
-		}
+	back := int64(beforeStart)
+	if q.begun {
+		back = max(Since(q.reached, from), 0) + late
 	}
 	q.begun, q.reached = true, to
-	i := slices.IndexFunc(q.stretches[left:], func(s stretch) bool { return s.holds(from) })
-	if i >= 0 { // or else only the times can be gone by
-		q.stretches = q.stretches[left+i:]
-	}
 	q.cues = slices.DeleteFunc(q.cues, func(c *placed) bool {
 		at := Since(from, c.At)
-		if i >= 0 && c.passed && c.stretch < q.stretches[0].number {
-			at = 0
-		} else if i >= 0 && c.stretch > q.stretches[0].number || at < -back || at >= Since(from, to) {
+		if c.dormant || at < -back || at >= Since(from, to) {
 			return false
 		}
 		events = append(events, Event{c.Kind, duration(max(at, 0)), c.Data})

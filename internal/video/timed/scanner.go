@@ -99,14 +99,7 @@ func (q *Queue) AddCMAF(header, data []byte, length time.Duration, events []Even
 		}
 	})
 	q.Add(cues...)
-	start, found := mp4time.FirstShown(header, data)
-	if !found {
-		_, sound := mp4time.Decoded(header, data)
-		if len(sound) > 0 {
-			start, found = sound[0], true
-		}
-	}
-	if found {
+	if start, found := mp4time.FirstShown(header, data); found {
 		q.Expect(events...)
 		q.Read(start, start, length)
 	}

@@ -119,11 +119,12 @@ func TestEachSpliceGoesOutOnceUnlessItIsCancelled(t *testing.T) {
 			if section := sections[c.before[n]]; section != nil {
 				s.Packet(ts.Parse(ts.Pack(2, section)), &q)
 			}
+			q.Shift(int64(n)*second/10 - at(n))
 			q.Read(at(n), at(n), 0)
 		}
 		var got []string
 		for n := range 50 * len(c.starts) {
-			for _, e := range q.Take(at(n), at(n)+second/10) {
+			for _, e := range q.Take(int64(n)*second/10, int64(n+1)*second/10) {
 				got = append(got, fmt.Sprint(n, ":"))
 				for name, section := range sections {
 					if bytes.Equal(section, e.Data) {

@@ -11,7 +11,7 @@ func Head(streamID byte, stamp *Stamp) []byte {
 	if stamp != nil {
 		head[7], head[8] = 0xc0, 10
 		for i, at := range []int64{stamp.Shown, stamp.Decoded} {
-			head = append(head, []byte{0x31, 0x11}[i]|byte(at>>30&7)<<1, byte(at>>22), byte(at>>14)|1, byte(at>>7), byte(at<<1)|1)
+			head = appendTime(head, []byte{0x31, 0x11}[i], at)
 		}
 	}
 	return head

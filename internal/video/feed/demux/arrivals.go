@@ -83,7 +83,7 @@ func (a *Arrivals) Take(at int64) (m media.Moment, run time.Duration, found bool
 	}
 	p := a.pictures[i]
 	quickest := a.quickest[sort.Search(len(a.quickest), func(i int) bool { return a.quickest[i].number >= p.number })]
-	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock, Ticks: at}, p.run + p.until(at), true
+	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock}, p.run + p.until(at), true
 }
 
 // Run returns how much of the feed has been read.

@@ -7,13 +7,6 @@ import (
 	"github.com/asticode/go-astits"
 )
 
-// aside is a sound track of a transport stream that is carried as a commentary. Its clock may jump by itself, as the main sound's may.
-type aside struct {
-	to       Sink
-	clocks   clocks
-	gathered []byte
-}
-
 // SoundTo returns a sink that takes only one sound track.
 func SoundTo(choose func([]Track) int, put func(*Coding, []byte)) Sink {
 	return Sink{Choose: choose, Put: func(kind Kind, coding *Coding, data []byte) {
@@ -25,24 +18,19 @@ func SoundTo(choose func([]Track) int, put func(*Coding, []byte)) Sink {
 
 // setAside asks which of the sound tracks are commentaries.
 func (t *transport) setAside() {
-	before := t.asides
+	for _, s := range t.asides {
+		s.aside.flush()
+	}
 	t.asides = nil
 	for i, s := range t.sound {
 		if t.to.Comment == nil {
 			return
 		} else if put := t.to.Comment(i, false); put != nil {
-			if !slices.Contains(before, s) {
-				s.aside = aside{}
+			if s.aside == nil {
+				s.aside = &voice{track: t.clocks.other(), offset: t.offset}
 			}
-			s.aside.to, t.asides = SoundTo(nil, put), append(t.asides, s)
+			s.aside.put, t.asides = put, append(t.asides, s)
 		}
-	}
-}
-
-func (s *tsTrack) flushAside() {
-	if a := &s.aside; len(a.gathered) > 0 {
-		a.clocks.put(s.coding, a.gathered, a.to)
-		a.gathered = nil
 	}
 }
 

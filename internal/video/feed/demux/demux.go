@@ -7,12 +7,11 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
+	"sync/atomic"
 
-	"layermesh/internal/video/mp4time"
-	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/subtitle"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 )
 
 // Kind is that of a track.
@@ -28,10 +27,36 @@ const (
 type Coding struct {
 	Format string // ffmpeg's name for the wrapping; if empty, the packets are pieces of a stream that only ffmpeg can take apart
 	Header []byte
-	Stream string        // ffmpeg's specifier for the track, if that has been chosen and the header lists others
-	Start  time.Duration // to be added to its times
-	Rough  bool          // that is only about right, so the sound should be joined to any that ends near where it begins
-	Type   byte          // in a transport stream
+	Stream string  // ffmpeg's specifier for the track, if that has been chosen and the header lists others
+	Track  int     // its ID, in MP4
+	Shift  int64   // the ticks that put its times on the timeline, in a format that does not have them so already
+	Bounds *Bounds // if set, only what is within those is to be played
+	Type   byte    // in a transport stream
+}
+
+// unbounded is later than any time.
+const unbounded = 1 << 61
+
+// Bounds are those of a period of DASH, on the timeline. Its end may be learnt while it is being decoded.
+type Bounds struct{ from, until atomic.Pointer[int64] }
+
+// narrow takes any that a track has, by its own times.
+func (b *Bounds) narrow(from, until, shift int64) {
+	if from > -unbounded {
+		b.from.Store(new(from + shift))
+	}
+	if until < unbounded {
+		b.until.Store(new(until + shift))
+	}
+}
+
+// Has reports whether a time is within them.
+func (b *Bounds) Has(at int64) bool {
+	if b == nil {
+		return true
+	}
+	from, until := b.from.Load(), b.until.Load()
+	return (from == nil || at >= *from) && (until == nil || at < *until)
 }
 
 // Sink takes what a feed holds.
@@ -39,6 +64,7 @@ type Sink struct {
 	Put    func(Kind, *Coding, []byte)
 	Choose func([]Track) int // which to put, or -1
 	Cues   *timed.Queue      // if set, is given each before its picture is put
+	Line   *timeline.Line    // if set, is made of its times
 	Came   *Arrivals         // likewise, each picture's time
 
 	// The rest are optional. Comment returns where to put another of the tracks that Choose was last given, or nil if that is not wanted.
@@ -55,7 +81,7 @@ const HeadLen, mostPiece = 1024, 1 << 16
 func Read(from io.Reader, to Sink) error {
 	r := bufio.NewReaderSize(from, mostPiece)
 	if head, _ := r.Peek(HeadLen); IsTS(head) {
-		t := new(transport)
+		t := &transport{clocks: leading(to.Line)}
 		defer t.end()
 		return t.read(r, to)
 	} else if IsFLV(head) {
@@ -72,125 +98,6 @@ func Read(from io.Reader, to Sink) error {
 		}
 		to.both(whole, bytes.Clone(buffer[:n]))
 	}
-}
-
-// Segments takes apart those of one playlist. The zero value takes the times in MP4 at their word.
-type Segments struct {
-	pair   *pair
-	has    [2]bool // the tracks that it reads for that
-	beside []*pair // with each commentary that has a list of its own
-	ts     transport
-	coding *Coding
-}
-
-// Read puts a segment of MPEG-TS, of MP4, of WebM, or of bare sound.
-func (s *Segments) Read(segment playlist.Segment, to Sink) {
-	header, data := segment.Header, segment.Data
-	to.Came.From(segment)
-	for kind, has := range s.has {
-		if has {
-			defer s.pair.begin(Kind(kind), segment)()
-		}
-	}
-	for _, p := range s.beside {
-		defer p.begin(Picture, segment)()
-	}
-	defer s.shiftCues(to.Cues)
-	isBare := bytes.HasPrefix(data, []byte("ID3"))
-	if !isBare && (len(header) == 0 || header[0] == syncByte) {
-		if s.coding = nil; to.Cues != nil {
-			to.Cues.Expect(segment.Events...)
-		}
-		s.ts.read(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), mostPiece), to)
-		return
-	}
-	if segment.Break || s.coding == nil || !bytes.Equal(s.coding.Header, header) {
-		s.coding = &Coding{Format: "mp4", Header: header}
-		if at, found := BareStart(data); isBare && found {
-			s.coding = &Coding{Start: time.Duration(at) * time.Second / timed.Second}
-		} else if bytes.HasPrefix(header, []byte("\x1a\x45\xdf\xa3")) {
-			s.coding.Format = "matroska"
-		}
-	}
-	addCues(segment, to.Cues)
-	s.measure(header, data, to.Came)
-	for piece := range slices.Chunk(data, mostPiece) {
-		s.ts.clocks.put(s.coding, piece, to)
-		to.Put(Picture, s.coding, piece)
-	}
-}
-
-// shiftCues moves those of the sound's own list as far as the sound has been moved.
-func (s *Segments) shiftCues(cues *timed.Queue) {
-	if cues != nil && s.has[Sound] && !s.has[Picture] {
-		cues.Shift(s.ts.clocks.shift)
-	}
-}
-
-// addCues queues those of a segment that is not MPEG-TS.
-func addCues(s playlist.Segment, to *timed.Queue) {
-	if to == nil {
-		return
-	}
-	if at, found := BareStart(s.Data); found && len(s.Header) == 0 {
-		to.AddPacked(at, s.Data, s.Length, s.Events)
-	} else {
-		to.AddCMAF(s.Header, s.Data, s.Length, s.Events)
-	}
-}
-
-// measure gives the pair the times in a segment that is not MPEG-TS.
-func (s *Segments) measure(header, data []byte, came *Arrivals) {
-	if s.pair == nil {
-		return
-	}
-	pictures, sound := mp4time.Decoded(header, data)
-	if at, found := BareStart(data); found && len(header) == 0 && s.has[Sound] {
-		sound = []int64{at, at + s.pair.rulers[Sound].length()}
-	}
-	for _, at := range pictures {
-		if s.has[Picture] {
-			s.pair.picture(at)
-			s.showBeside(at)
-			came.Note(at)
-		}
-	}
-	if s.coding.Format == "matroska" { // its decoder reports any damage
-		_, _ = ReadMatroska(io.MultiReader(bytes.NewReader(header), bytes.NewReader(data)), func(track Output, ms int64, _ []byte) {
-			if track.Kind == Picture {
-				came.Note(ms * (timed.Second / 1000))
-			}
-		})
-	}
-	if s.has[Sound] && len(sound) > 0 { // which can be moved only as a whole
-		s.ts.clocks.shift = s.pair.sound(sound[0], func() {})
-		for _, at := range sound[1:] {
-			s.pair.rulers[Sound].advance(at)
-		}
-	}
-}
-
-// End puts whatever has been held back.
-func (s *Segments) End() {
-	if s.ts.end(); s.has[Picture] {
-		s.pair.end()
-	}
-	for _, p := range s.beside {
-		p.end()
-	}
-}
-
-// BeginsFragment reports whether a decoder of MP4 could begin at a piece.
-func BeginsFragment(piece []byte) bool {
-	return len(piece) >= 8 && slices.Contains([]string{"styp", "sidx", "prft", "emsg", "moof"}, string(piece[4:8]))
-}
-
-// BareStart returns when a segment of bare sound begins, in ticks (RFC 8216, 3.4).
-func BareStart(data []byte) (at int64, found bool) {
-	if _, stamp, _ := bytes.Cut(data, []byte("com.apple.streaming.transportStreamTimestamp\x00")); len(stamp) >= 8 {
-		return int64(unsigned(stamp[:8]) % timed.Wrap), true
-	}
-	return 0, false
 }
 
 func (s Sink) both(coding *Coding, data []byte) {
@@ -214,3 +121,5 @@ func unsigned(b []byte) (n uint64) {
 	}
 	return n
 }
+
+func abs(n int64) int64 { return max(n, -n) }

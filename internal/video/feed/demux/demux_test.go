@@ -96,7 +96,7 @@ func FuzzSegments(f *testing.F) {
 	f.Add([]byte{}, transportStream(0x1b, 0x0f))
 	f.Add([]byte("moov"), []byte("ID3 com.apple.streaming.transportStreamTimestamp\x0012345678"))
 	f.Fuzz(func(t *testing.T, header, data []byte) {
-		segments, to := new(Segments), new(taken).sink(t, 0)
+		segments, to := Leading(nil), new(taken).sink(t, 0)
 		segments.Read(playlist.Segment{Header: header, Data: data}, to)
 		segments.Read(playlist.Segment{Data: header, Break: true}, to)
 	})

@@ -7,8 +7,6 @@ import (
 	"io"
 	"slices"
 	"time"
-
-	"layermesh/internal/video/timed"
 )
 
 // enhanced gives Matroska's names for the codecs of Enhanced RTMP, which ffmpeg reads in FLV only from 6.1.
@@ -32,7 +30,7 @@ type FLV struct {
 	To       Sink
 	metadata []byte        // which has the frame rate
 	tracks   [2][]flvTrack // by their numbers, as far as they have been seen
-	clocks   clocks
+	stamps   Stamps
 }
 
 type flvTrack struct {
@@ -51,7 +49,7 @@ func IsFLV(head []byte) bool { return bytes.HasPrefix(head, []byte("FLV\x01")) }
 // readFLV puts a file's tags until it fails. Each follows the length of the one before.
 func readFLV(from io.Reader, to Sink) error {
 	f, head, r := FLV{To: to}, make([]byte, tagHeadLen), bufio.NewReaderSize(from, longestSought)
-	defer f.clocks.release(to)
+	defer f.stamps.End()
 	_, err := io.ReadFull(r, head[:fileHeadLen])
 	for err == nil {
 		seekTag(r)
@@ -101,7 +99,8 @@ func (f *FLV) Add(tag byte, at time.Duration, body []byte) error {
 	if codec == []byte{Picture: avc, Sound: aac}[kind] {
 		packet = body[1]
 	}
-	f.put(kind, at, 0, string(codec), packet, body, wrapTag(tag, at, body), func(header []byte) *Coding {
+	wrap := func(at time.Duration) []byte { return wrapTag(tag, at, body) }
+	f.put(kind, at, 0, string(codec), packet, body, wrap, func(header []byte) *Coding {
 		start := [][]byte{Picture: append([]byte("FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00"), f.metadata...), Sound: []byte("FLV\x01\x04\x00\x00\x00\x09\x00\x00\x00\x00")}[kind]
 		if header != nil {
 			start = append(start, wrapTag(tag, 0, header)...)
@@ -119,20 +118,21 @@ func (f *FLV) addEnhanced(kind Kind, at time.Duration, packet byte, body []byte)
 	if len(body) < 4 || packet > undelayedPacket {
 		return nil
 	}
-	codec, body := string(body[:4]), body[4:]
+	codec, body, delay := string(body[:4]), body[4:], time.Duration(0)
 	if enhanced[kind][codec] == "" {
 		return fmt.Errorf("it has the codec %q, which cannot be taken over RTMP; have the sender use H.264 and AAC", codec)
 	} else if packet == undelayedPacket {
 		packet = codedPacket
 	} else if packet == codedPacket && (codec == "avc1" || codec == "hvc1") && len(body) >= 3 {
-		at, body = at+time.Duration(int32(unsigned(body[:3])<<8)>>8)*time.Millisecond, body[3:]
+		delay, body = time.Duration(int32(unsigned(body[:3])<<8)>>8)*time.Millisecond, body[3:]
 	}
-	f.put(kind, at, number, codec, packet, body, Block(at, body), func(header []byte) *Coding { return Matroska(enhanced[kind][codec], header, 0) })
+	wrap := func(at time.Duration) []byte { return Block(at+delay, body) }
+	f.put(kind, at, number, codec, packet, body, wrap, func(header []byte) *Coding { return Matroska(enhanced[kind][codec], header, 0) })
 	return nil
 }
 
 // put gives a track another coding if its codec or its header has changed.
-func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet byte, body, wrapped []byte, coding func(header []byte) *Coding) {
+func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet byte, body []byte, wrap func(time.Duration) []byte, coding func(header []byte) *Coding) {
 	f.tracks[kind] = append(f.tracks[kind], make([]flvTrack, max(0, number+1-len(f.tracks[kind])))...)
 	t := &f.tracks[kind][number]
 	if packet == headerPacket && (t.codec != codec || t.header != string(body)) {
@@ -140,12 +140,7 @@ func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet 
 	} else if t.codec != codec {
 		*t = flvTrack{codec, "", coding(nil)}
 	}
-	if ticks := at.Milliseconds() * (timed.Second / 1000); packet == codedPacket && kind == Picture && number == 0 {
-		f.To.Came.Note(ticks)
-		f.clocks.picture(ticks, f.To)
-		f.To.Put(Picture, t.coding, wrapped)
-	} else if packet == codedPacket && kind == Sound && number == f.To.Choose(Untagged(len(f.tracks[Sound]))) {
-		f.clocks.sound(ticks, func() {})
-		f.clocks.put(t.coding, wrapped, f.To)
+	if packet == codedPacket && (kind == Picture && number == 0 || kind == Sound && number == f.To.Choose(Untagged(len(f.tracks[Sound])))) {
+		f.stamps.Put(kind, at, t.coding, wrap, f.To)
 	}
 }

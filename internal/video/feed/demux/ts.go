@@ -55,13 +55,13 @@ type transport struct {
 	sound      []*tsTrack
 	asides     []*tsTrack // those of them that are commentaries
 	taken      [2]*tsTrack
-	gathered   [2][]byte
 	cues       timed.Scanner
-	clocks     clocks
-	// If the other track is in another stream, these are those of a [pair].
-	shown     func(at int64)
-	heard     func(at int64, flush func()) (shift int64)
-	alsoShown func(at int64) // for the pairs of any commentaries
+	clocks     *clocks
+	offset     int64  // to be added to every time, in DASH
+	gathered   []byte // of the pictures
+	shifter    ts.Shifter
+	shift      int64
+	main       voice
 }
 
 type tsTrack struct {
@@ -70,11 +70,21 @@ type tsTrack struct {
 	codec  string
 	coding *Coding
 	pes    ts.PES
-	aside  aside
+	aside  *voice // once it has been a commentary
+}
+
+// begin comes before each segment of a playlist.
+func (t *transport) begin(offset int64) {
+	t.offset, t.main.offset = offset, offset
+	for _, s := range t.asides {
+		s.aside.offset = offset
+		s.aside.track.Begin(t.clocks.seam)
+	}
 }
 
 // read may be called for one segment after another.
 func (t *transport) read(r *bufio.Reader, to Sink) error {
+	t.main.track, t.main.put = t.clocks.sound, func(coding *Coding, data []byte) { t.to.Put(Sound, coding, data) }
 	if t.to = to; t.tables == nil {
 		t.tables, t.last = map[uint16]*ts.Sections{astits.PIDPAT: {}}, map[uint16]*ts.Packet{}
 	}
@@ -116,7 +126,7 @@ func (t *transport) add(packet []byte) {
 		if at, _ := s.pes.Add(p); at != nil {
 			t.timePicture(at.Decoded, at.Shown)
 		}
-		t.gathered[Picture] = append(t.gathered[Picture], packet...)
+		t.gathered = t.shifter.Append(t.gathered, packet, t.shift)
 	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
 		t.addSound(t.sound[i], p, packet)
 	}
@@ -124,51 +134,31 @@ func (t *transport) add(packet []byte) {
 
 // timePicture takes the times of the next.
 func (t *transport) timePicture(decoded, shown int64) {
+	t.shift = t.offset + t.clocks.picture(decoded+t.offset, shown+t.offset, t.flush)
 	if t.to.Cues != nil {
+		t.to.Cues.Shift(t.shift)
 		t.to.Cues.Read(decoded, shown, 0)
 	}
-	t.to.Came.Note(decoded)
-	if t.clocks.picture(decoded, t.to); t.shown != nil {
-		t.shown(decoded)
-	}
-	if t.alsoShown != nil {
-		t.alsoShown(decoded)
-	}
+	t.to.Came.Note(decoded + t.shift)
 	for _, s := range t.asides {
-		s.aside.clocks.picture(decoded, s.aside.to)
+		s.aside.track.Look()
 	}
 }
 
 func (t *transport) addSound(s *tsTrack, p ts.Packet, packet []byte) {
-	at, _ := s.pes.Add(p)
+	stamp, data := s.pes.Add(p)
 	if slices.Contains(t.asides, s) {
-		if at != nil {
-			s.aside.clocks.sound(at.Shown, s.flushAside)
-		}
-		s.aside.gathered = append(s.aside.gathered, packet...)
+		s.aside.add(s.coding, packet, stamp, data)
 	}
 	if s != t.taken[Sound] {
 		return
 	}
-	if at != nil {
-		t.timeSound(at.Shown)
-	}
-	t.gathered[Sound] = append(t.gathered[Sound], packet...)
-}
-
-// timeSound takes the time of the sound's next packet. With no pictures, the cues go by that.
-func (t *transport) timeSound(at int64) {
-	if t.taken[Picture] == nil && t.to.Cues != nil {
-		t.to.Cues.Read(at, at, 0)
-	}
-	if t.heard == nil {
-		t.clocks.sound(at, t.flush)
-		return
-	}
-	shift := t.heard(at, t.flush)
-	if shift != t.clocks.shift {
-		t.flush()
-		t.clocks.shift = shift
+	t.main.add(s.coding, packet, stamp, data)
+	if stamp != nil && t.taken[Picture] == nil && t.to.Cues != nil { // with no pictures, the cues go by the sound
+		t.main.track.Put(func(shift int64) {
+			t.to.Cues.Shift(t.offset + shift)
+			t.to.Cues.Read(stamp.Shown, stamp.Shown, 0)
+		})
 	}
 }
 
@@ -187,22 +177,20 @@ func (t *transport) isCopy(p ts.Packet) bool {
 }
 
 func (t *transport) flush() {
-	if data := t.gathered[Picture]; len(data) > 0 {
+	if data := t.gathered; len(data) > 0 {
+		t.gathered = nil
 		t.to.Put(Picture, t.taken[Picture].coding, data)
 	}
-	if data := t.gathered[Sound]; len(data) > 0 {
-		t.clocks.put(t.taken[Sound].coding, data, t.to)
-	}
-	t.gathered = [2][]byte{}
+	t.main.flush()
 	for _, s := range t.asides {
-		s.flushAside()
+		s.aside.flush()
 	}
 }
 
 func (t *transport) end() {
-	t.clocks.release(t.to)
+	t.clocks.sound.Settle()
 	for _, s := range t.asides {
-		s.aside.clocks.release(s.aside.to)
+		s.aside.track.Settle()
 	}
 }
 

@@ -98,6 +98,8 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 	}
 	best := s.ladder.Best()
 	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: first.Lost, Read: func(to demux.Sink) error {
+		defer to.Line.End()
+		context.AfterFunc(ctx, to.Line.End)
 		i := -1
 		if len(best.Sound) > 0 {
 			i = to.Choose(tracksOf(best))
@@ -105,22 +107,20 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 		if i >= 0 && best.Sound[i].IsApart() {
 			return s.readApart(ctx, first, best, best.Sound[i], to)
 		}
-		together := demux.Together()
-		if s.followOthers(ctx, best, together, to); len(best.Sound) > 0 {
+		if s.followOthers(ctx, best, to); len(best.Sound) > 0 {
 			to.Choose, to.Comment = noTrack, nil
 		}
 		if i >= 0 {
 			to.Choose = s.within(best, best.Sound[i])
 		}
-		return follow(ctx, s.place.followers[demux.Picture], first, together, to)
+		return follow(ctx, s.place.followers[demux.Picture], first, demux.Leading(to.Line), to)
 	}}, nil
 }
 
 // readApart has the pictures wait a little for the first of their sound. After that, each list is read by itself.
 func (s *Source) readApart(ctx context.Context, first playlist.Segment, v playlist.Variant, sound playlist.Rendition, to demux.Sink) error {
 	pictures, f := s.place.followers[demux.Picture], s.follower(demux.Sound, sound.Track())
-	seen, heard := demux.Apart(ctx)
-	s.followOthers(ctx, v, seen, to)
+	s.followOthers(ctx, v, to)
 	limited, stop := context.WithTimeout(ctx, silenceLimit)
 	defer stop()
 	firstSound, err := f.Beside(limited, pictures)
@@ -130,11 +130,18 @@ func (s *Source) readApart(ctx context.Context, first playlist.Segment, v playli
 	var apart sync.WaitGroup
 	defer apart.Wait()
 	apart.Go(func() {
-		if err := follow(ctx, f, firstSound, heard, only(demux.Sound, s.within(v, sound), to)); playlist.IsRefusal(err) {
+		var err error
+		if firstSound.Data == nil { // it is late
+			firstSound, err = f.Next(ctx)
+		}
+		if err == nil {
+			err = follow(ctx, f, firstSound, demux.Beside(to.Line), only(demux.Sound, s.within(v, sound), to))
+		}
+		if playlist.IsRefusal(err) {
 			s.Log.Error("the sound's playlist cannot be used", "why", err)
 		}
 	})
-	return follow(ctx, pictures, first, seen, only(demux.Picture, noTrack, to))
+	return follow(ctx, pictures, first, demux.Leading(to.Line), only(demux.Picture, noTrack, to))
 }
 
 func tracksOf(v playlist.Variant) (tracks []demux.Track) {

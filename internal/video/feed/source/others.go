@@ -5,21 +5,23 @@ package source
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/subtitle"
+	"layermesh/internal/video/timeline"
 )
 
 // followOthers starts on those that are wanted of a variant, whose pictures are about to be read.
-func (s *Source) followOthers(ctx context.Context, v playlist.Variant, pictures *demux.Segments, to demux.Sink) {
+func (s *Source) followOthers(ctx context.Context, v playlist.Variant, to demux.Sink) {
 	leader := *s.place.followers[demux.Picture] // as it is now
 	for i, r := range v.Sound {
 		if to.Comment == nil || !r.IsApart() {
 			continue
 		} else if put := to.Comment(i, true); put != nil {
-			f, segments, choose := s.commentary(fmt.Sprint(r.Identity), r), pictures.Beside(ctx), s.within(v, r)
+			f, segments, choose := s.commentary(fmt.Sprint(r.Identity), r), demux.Beside(to.Line), s.within(v, r)
 			s.others.Go(func() {
 				defer put(nil, nil)
 				first, err := f.Beside(ctx, &leader)
@@ -71,14 +73,14 @@ func (s *Source) followSubtitles(ctx context.Context, v playlist.Variant, leader
 	for i, q := range to.Subtitle(tracks) {
 		if r := v.Subtitles[i]; q != nil {
 			s.others.Go(func() {
-				defer q.Add(ctx, false)
-				s.giveUp(ctx, "subtitles", r, demux.Ended(s.readSubtitles(ctx, r, leader, q)))
+				defer q.Add(ctx)
+				s.giveUp(ctx, "subtitles", r, demux.Ended(s.readSubtitles(ctx, r, leader, to.Line, q)))
 			})
 		}
 	}
 }
 
-func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader *playlist.Follower, to *subtitle.Queue) (err error) {
+func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader *playlist.Follower, line *timeline.Line, to *subtitle.Queue) (err error) {
 	var segment playlist.Segment
 	f := s.followOther("subtitles", r)
 	switch {
@@ -89,15 +91,43 @@ func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader
 	default:
 		segment, err = f.Next(ctx)
 	}
-	for broken, warned := false, false; err == nil; segment, err = f.Next(ctx) {
+	place := textPlace{}
+	if line != nil && r.File == nil {
+		place.track = line.Apart()
+	}
+	for warned := false; err == nil; segment, err = f.Next(ctx) {
 		cues, unread := subtitle.Parse(segment.Header, segment.Data)
 		if unread != nil && !warned {
 			s.Log.Warn("some subtitles are left out", "subtitles", r.Name+" "+r.Language, "why", unread)
 		}
-		if to.Add(ctx, broken || segment.Break, cues...); r.File != nil {
+		if to.Add(ctx, place.move(segment, cues)...); r.File != nil {
 			return nil
 		}
-		broken, warned = (broken || segment.Break) && len(cues) == 0, unread != nil
+		warned = unread != nil
 	}
 	return err
+}
+
+// textPlace is that of a list of subtitles on the timeline.
+type textPlace struct {
+	track *timeline.Track // unless there is no timeline, or they are one file
+	last  subtitle.Cue
+	shift int64
+}
+
+// move returns a segment's cues with their times on the timeline. Only a new one says where it is, since each is repeated for as long as it lasts.
+func (p *textPlace) move(s playlist.Segment, cues []subtitle.Cue) []subtitle.Cue {
+	cues = slices.DeleteFunc(cues, func(c subtitle.Cue) bool { return c.Text == "" })
+	offset := timeline.Ticks(s.Offset)
+	if p.track != nil {
+		p.track.Begin(demux.SeamOf(s))
+	}
+	if n := len(cues); p.track != nil && n > 0 && (cues[n-1] != p.last || s.Break) {
+		p.last, p.shift = cues[n-1], p.track.Shift(cues[n-1].From+offset, 0, func() {})
+	}
+	for i := range cues {
+		cues[i].From += offset + p.shift
+		cues[i].To += offset + p.shift
+	}
+	return cues
 }

@@ -18,11 +18,10 @@ import (
 	"github.com/pion/rtp"
 
 	"layermesh/internal/video/feed/demux"
-	"layermesh/internal/video/timed"
 )
 
-// rtspZero is added to a camera's times, which count from its first packet. They may jump back by hours, and Matroska's cannot be negative.
-const rtspZero = 30 * 24 * time.Hour
+// rtspZero is added to a camera's times, which count from its first packet. Another track's may be earlier, and Matroska's cannot be negative.
+const rtspZero = time.Hour
 
 func (s *Source) prepareRTSP() error {
 	address, err := s.address.url()
@@ -48,7 +47,7 @@ func (s *Source) prepareRTSP() error {
 
 func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, to demux.Sink) error {
 	var tracks [2][]*description.Media
-	lips := new(lipSync)
+	lips, stamps := new(lipSync), new(demux.Stamps)
 	for _, m := range offer.Medias {
 		if kind := slices.Index([]description.MediaType{description.MediaTypeVideo, description.MediaTypeAudio}, m.Type); kind >= 0 && !m.IsBackChannel {
 			tracks[kind] = append(tracks[kind], m)
@@ -66,7 +65,7 @@ func (s *Source) readRTSP(camera *gortsplib.Client, offer *description.Session, 
 			return err
 		}
 		coding := demux.Matroska(codec, settings, float32(f.ClockRate()))
-		track := rtspTrack{camera, m, demux.Kind(kind), coding, unpack, lips, to}
+		track := rtspTrack{camera, m, demux.Kind(kind), coding, unpack, lips, stamps, to}
 		camera.OnPacketRTP(m, f, track.take)
 	}
 	if _, err := camera.Play(nil); err != nil {
@@ -83,6 +82,7 @@ type rtspTrack struct {
 	coding *demux.Coding
 	unpack func(*rtp.Packet) any
 	lips   *lipSync
+	stamps *demux.Stamps
 	to     demux.Sink
 }
 
@@ -96,12 +96,12 @@ func (t rtspTrack) take(p *rtp.Packet) {
 	at := rtspZero + t.duration(ticks)
 	if t.kind == demux.Picture {
 		t.lips.picture(at, made)
-		t.to.Came.Note(at.Milliseconds() * (timed.Second / 1000))
 	} else {
 		at = t.lips.sound(at, made)
 	}
 	for i, data := range packets {
-		t.to.Put(t.kind, t.coding, demux.Block(at+t.duration(int64(i)*mpeg4audio.SamplesPerAccessUnit), data))
+		wrap := func(at time.Duration) []byte { return demux.Block(at, data) }
+		t.stamps.Put(t.kind, at+t.duration(int64(i)*mpeg4audio.SamplesPerAccessUnit), t.coding, wrap, t.to)
 	}
 }
 
