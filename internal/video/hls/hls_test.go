@@ -148,7 +148,7 @@ func TestServersThatAllMissedAChangeOfFrameRateAgreeAboutIt(t *testing.T) {
 	}
 }
 
-// The first manifest that it gets is not due for seconds.
+// The first manifest that it gets is not due for seconds. It waits only for a base, which tells of any break.
 func TestARestartedServerHoldsAPlayersRequestAndListsWhatTheOthersDo(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		all := steady(28)
@@ -159,6 +159,9 @@ func TestARestartedServerHoldsAPlayersRequestAndListsWhatTheOthersDo(t *testing.
 		time.AfterFunc(2*time.Second, func() {
 			restarted.Learn(all[27].Heading)
 			restarted.SetTime(all[19].Due+lag, true)
+			time.Sleep(time.Second)
+			old.play(all[20:21], nil)
+			restarted.play(all[20:21], nil)
 		})
 		if got, want := restarted.ask("1.m3u8"), old.ask("1.m3u8"); got.Code != 200 || got.Body.String() != want.Body.String() {
 			t.Errorf("one lists\n%s\nand the other\n%s", want.Body, got.Body)
@@ -166,7 +169,7 @@ func TestARestartedServerHoldsAPlayersRequestAndListsWhatTheOthersDo(t *testing.
 		if pictures, _ := decode(t, restarted.joined(t, "1.m3u8")); pictures == 0 {
 			t.Error("there is nothing in place of what it missed")
 		}
-		if w := restarted.play(all[23:], nil).asCache("live.m3u8"); w.Code != 503 {
+		if w := restarted.play(all[21:25], nil).asCache("live.m3u8"); w.Code != 503 {
 			t.Error("a newcomer would begin with a blank:", w.Code)
 		}
 	})

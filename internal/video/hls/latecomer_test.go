@@ -105,3 +105,14 @@ func TestAViewerWhoSkipsTheEndOfABreakIsToldOfItOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerListsNothingUntilABaseHasToldItOfAnyBreak(t *testing.T) {
+	all := broadcast(100, "vv")
+	s := newSite(all[:1], map[uint32]int{all[0].Seq: 0})
+	if list, _, _ := s.playlist("1.m3u8"); list != nil {
+		t.Errorf("with only a manifest, it lists\n%s", list.plain)
+	}
+	if list, _, _ := s.play(all[1:], nil).playlist("1.m3u8"); list == nil {
+		t.Error("with a base, it lists nothing")
+	}
+}
