@@ -179,6 +179,10 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 		var cuts encode.Cuts
 		return produce(ctx, func(s encode.Segment) error {
 			s.Layers[0] = breaks.Append(cuts.Mark(s, log), cfg.Segment)
+			if s.Stale {
+				segments.Skip()
+				return nil
+			}
 			segments.AddSegment(ingest.Segment{Layers: s.Layers, Ladder: s.Ladder, Source: placeOf(s.Moment)})
 			return nil
 		})

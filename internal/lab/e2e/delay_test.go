@@ -42,10 +42,6 @@ func stagedPlan(t *testing.T) *scenario.Plan {
 	return s.Plan()
 }
 
-// Known issue low-delay-stall (quality): If the feed or the encoder stalls for over a quarter of the delay, viewers fall that
-// much further behind, and make up only 0.15 s a minute. To see it, set `low_delay`, and pause a live feed's encoder for a
-// second with SIGSTOP.
-
 func TestAStagedAudience(t *testing.T) {
 	startInternet(t)
 	plan := stagedPlan(t)

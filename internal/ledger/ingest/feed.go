@@ -91,6 +91,9 @@ func (f *Feed) AddSegment(s Segment) {
 	})
 }
 
+// Skip counts a segment that its encoder has dropped.
+func (f *Feed) Skip() { f.update(func() { f.next++ }) }
+
 // Close says that nothing more will be added.
 func (f *Feed) Close() { f.update(func() { f.closed = true }) }
 

@@ -24,6 +24,8 @@ type Segment struct {
 	Moment media.Moment // of the first frame
 	// From and To are how far into the source it begins and ends. See [media.Frame.Into].
 	From, To time.Duration
+	// Stale says that it is too late to be worth sending, and is only to be counted.
+	Stale bool
 }
 
 // encoder deals frames to its workers, and gathers what they make into segments.
@@ -33,6 +35,7 @@ type encoder struct {
 	log        *slog.Logger
 	ungrouped  bool
 	runUp      runUp       // only for gathering
+	catchUp    catchUp     // likewise
 	crew       *crew       // only for dealing
 	spare      *spareMeter // only for gathering; nil if the ladder is fixed
 	sound      *worker
@@ -66,6 +69,7 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 	group, ctx := errgroup.WithContext(watched)
 	r.given = 0
 	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, runUp: runUp{over: !c.hurried()}, dealt: make(chan dealt, inProgress)}
+	e.catchUp.patience = c.patience()
 	if c.Advice != nil {
 		e.spare = &spareMeter{share: usualSpare}
 	}
@@ -185,6 +189,7 @@ func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
 		}
 		news.add(s, d.plan)
 		if d.moment.Made.IsZero() || e.runUp.admits(d.group, e.cadence.Length, time.Since(d.moment.Made)) {
+			s.Stale = !d.moment.Made.IsZero() && e.catchUp.drops(time.Since(d.moment.Made))
 			waited := e.dog.excuse()
 			err = emit(s)
 			waited()

@@ -15,9 +15,19 @@ const (
 	hurriedLoad = plannedLoad / 2
 	// A [runUp] lasts from leastRunUp to mostRunUp, until segments take the same time to within evenWithin.
 	leastRunUp, mostRunUp, evenWithin = time.Second, 10 * time.Second, 60 * time.Millisecond
+	// A [catchUp] is given up after so many segments that gain nothing. Those that a stall caught inside the workers come out together.
+	mostStuck = 3
 )
 
 func (c Config) hurried() bool { return c.Delay > 0 && c.Delay < hurriedBelow }
+
+// patience is how late the origin lets a segment be, with a little to spare, if a later one is better dropped.
+func (c Config) patience() time.Duration {
+	if c.hurried() {
+		return c.Delay / 5
+	}
+	return 0
+}
 
 func (c Config) heldBack() float64 {
 	if c.hurried() {
@@ -50,4 +60,25 @@ func (r *runUp) admits(g stream.Group, length, took time.Duration) bool {
 	r.over = r.over || g.Place == 0 && (settled && r.length >= leastRunUp || r.length >= mostRunUp)
 	r.length, r.last, r.least = r.length+length, took, min(r.least, took)
 	return r.over
+}
+
+// catchUp drops the backlog of a stall. The origin would take a late segment for the end of a pause, and viewers would stay that much further behind.
+type catchUp struct {
+	patience    time.Duration // the origin's; 0 if the delay is long enough for nothing to be dropped
+	usual, last time.Duration // that a segment has taken
+	dropping    bool
+	stuck       int // segments in a row that have made up no time
+}
+
+// drops reports whether the next segment is stale, given how long it took. One that is as late as the last few is no backlog, but the new pace.
+func (c *catchUp) drops(took time.Duration) bool {
+	if c.stuck++; took < c.last-evenWithin/2 || !c.dropping {
+		c.stuck = 0
+	}
+	spare := map[bool]time.Duration{false: c.patience, true: evenWithin}[c.dropping]
+	c.dropping, c.last = c.patience > 0 && c.usual > 0 && took > c.usual+spare && c.stuck < mostStuck, took
+	if !c.dropping {
+		c.usual = took
+	}
+	return c.dropping
 }

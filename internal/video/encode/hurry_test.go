@@ -36,6 +36,27 @@ func TestTheRunUpLastsUntilTheEncoderHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestTheBacklogOfAStallIsDroppedAtALowDelay(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay time.Duration
+		took  []time.Duration
+		want  string
+	}{
+		"a stall":       {2200, []time.Duration{600, 1600, 1300, 1000, 700, 610, 600}, ".xxxx.."},
+		"a short one":   {2200, []time.Duration{600, 900, 700, 600}, "...."},
+		"a slower pace": {2200, []time.Duration{600, 1200, 1200, 1200, 1200, 1200}, ".xxx.."},
+		"a usual delay": {8000, []time.Duration{600, 4600, 600}, "..."},
+	} {
+		up, got := catchUp{patience: hurriedConfig(c.delay * time.Millisecond).patience()}, ""
+		for _, took := range c.took {
+			got += map[bool]string{false: ".", true: "x"}[up.drops(took*time.Millisecond)]
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 func TestOnlyALiveFeedAtALowDelayHasARunUp(t *testing.T) {
 	t.Parallel()
 	const segments = 30
