@@ -40,7 +40,7 @@ func (c *encodeCmd) passThrough(ctx context.Context, log *slog.Logger) (err erro
 		last = client.LastLadder
 	}
 	ladder, err := passthrough.Open(ctx, passthrough.Config{
-		Input: input.Address(), Live: c.Live, Decrypt: input.Decrypt, Client: &input.Web, Sound: c.SoundTrack, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, LastLadder: last, Hurry: c.Preview != "",
+		Input: input.Address(), Live: c.Live, Film: input.Film, Decrypt: input.Decrypt, Client: &input.Web, Sound: c.SoundTrack, Renditions: c.Renditions, Segment: cfg.Segment, Ladder: cfg.Ladder, LastLadder: last, Hurry: c.Preview != "",
 	}, log)
 	if err != nil {
 		return err

@@ -151,6 +151,7 @@ func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
 		"fields, cut anywhere":        {config(written(t, "a.ts", mediatest.Repacket(fields, rand.New(rand.NewPCG(1, 0)), false))), 50, 50},
 		"fields, joined late":         {config(written(t, "a.ts", slices.Concat(fields[:3*188], fields[4*188:]))), 40, 50},
 		"fields, then whole frames":   {config(written(t, "a.ts", slices.Concat(fields, whole))), 98, 100},
+		"whole frames, then fields":   {config(written(t, "a.ts", slices.Concat(whole, fields))), 50, 51},
 		"whole frames":                {config(written(t, "a.ts", whole)), 25, 25},
 		"fields in a Matroska file":   {config(written(t, "a.mkv", inMatroska)), 50, 50},
 		"fields in an MP4 file":       {config(inMP4), 50, 50},

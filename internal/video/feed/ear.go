@@ -32,6 +32,11 @@ func earsFor(tracks []<-chan block) (ears []*ear) {
 	return ears
 }
 
+// isEarly reports whether its clock has gone back before the pictures'.
+func (e *ear) isEarly(now int64) bool {
+	return !e.head.mapped && !e.rewound && e.head.leap < 0 && e.head.at < now-doubtWait
+}
+
 // hear fetches a track's sound that begins before a time, with a function that sets its head.
 func (p *pacer) hear(e *ear, until int64, await func() bool) {
 	for now := p.frameTime(p.next); !e.sound.begun || e.sound.end < until; e.head = nil {
@@ -44,7 +49,7 @@ func (p *pacer) hear(e *ear, until int64, await func() bool) {
 		} else if b.at >= until {
 			e.rewound = e.rewound && b.leap == 0
 			return
-		} else if !b.mapped && !e.rewound && b.leap < 0 && b.at < now-doubtWait && e.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
+		} else if e.isEarly(now) && e.early < leastJump/media.SampleRate*int(p.cadence.FPS()) {
 			e.early++
 			return
 		}

@@ -2,9 +2,11 @@ package feed
 
 import (
 	"testing"
+	"time"
 
 	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/feed/source"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
 
@@ -14,7 +16,7 @@ func TestAPipedFilmIsNotTakenForALiveFeedsBacklog(t *testing.T) {
 			r := &run{feed: &feed{source: new(source.Source)}, Opening: source.Opening{Pace: source.Pulled}}
 			r.prepare()
 			for n := range read {
-				r.came.Note(n * timed.Second / MostFPS)
+				r.came.Note(n*timed.Second/MostFPS, 0)
 			}
 			var first block
 			if r.place(&first); first.moment.Made.IsZero() == live {
@@ -22,4 +24,25 @@ func TestAPipedFilmIsNotTakenForALiveFeedsBacklog(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWhatALiveFeedLosesBetweenOpeningsIsCounted(t *testing.T) {
+	const frame = 40 * time.Millisecond
+	last := media.Moment{Made: time.Now(), Clock: "a"}
+	for name, c := range map[string]struct {
+		next media.Moment
+		want time.Duration
+	}{
+		"by dates":         {media.Moment{Made: last.Made.Add(2*time.Second + frame)}, 2 * time.Second},
+		"at once":          {media.Moment{Made: last.Made}, leastOutage},
+		"by its clock":     {media.Moment{Made: last.Made.Add(time.Minute), Clock: "a,b", Ticks: timed.Second}, time.Second - frame},
+		"only late":        {media.Moment{Made: last.Made.Add(time.Minute), Clock: "a,b", Ticks: timed.Second / 25}, 0},
+		"a film, resuming": {},
+	} {
+		var o odometer
+		o.count(last, frame)
+		if o.reopen(0); o.count(c.next, frame)-frame != c.want {
+			t.Errorf("%s: it has come to %v", name, o.into)
+		}
+	}
 }

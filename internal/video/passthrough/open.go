@@ -42,8 +42,8 @@ const (
 type Config struct {
 	Client *playlist.Client // if nil, the default
 	Input  string           // the address or path of a master playlist, or of one rendition's
-	// Live says that a playlist which has already ended is not a film.
-	Live bool
+	// Live and Film say which a playlist is that has already ended.
+	Live, Film bool
 	// Decrypt lets a ladder in AES-128 go out in the clear.
 	Decrypt bool
 	// Renditions chooses some by number, from 1 for the lowest in H.264. The default is those that waste little.
@@ -137,7 +137,7 @@ func (l *Ladder) read(ctx context.Context, c Config) error {
 	}
 	address, err := playlist.Address(c.Input)
 	if err == nil {
-		options := playlist.Options{Live: c.Live, Decrypt: c.Decrypt, Report: func(message string) { l.log.Warn(message) }}
+		options := playlist.Options{Live: c.Live, Film: c.Film || c.Hurry, Decrypt: c.Decrypt, Report: func(message string) { l.log.Warn(message) }}
 		l.reader = playlist.NewLadder(cmp.Or(c.Client, new(playlist.Client)), address, options)
 		l.remote = address.Scheme != "file"
 		err = l.persist(ctx, l.reader.Read)

@@ -23,9 +23,6 @@ import (
 // A route's part says which kind of a manifest's tracks it is.
 const dashPictures, dashSound, dashText = "pictures", "sound", "text"
 
-// A film is played for up to lastSpare beyond its stated length, which its packager may have rounded down.
-const lastSpare span = 0.25
-
 // IsDASH reports whether some bytes begin a manifest.
 func IsDASH(head []byte) bool {
 	d := xml.NewDecoder(bytes.NewReader(head))
@@ -235,9 +232,9 @@ func parseDASH(text []byte, r route, from provenance) (list, error) {
 		w := manifest.window(starts[i], ends[i], cmp.Or(from.now, time.Now()))
 		end := ends[i]
 		if i == len(starts)-1 && manifest.Type != "dynamic" {
-			end = min(end, cmp.Or(manifest.Total, end)) + lastSpare
+			end = min(end, cmp.Or(manifest.Total, end))
 		}
-		l.addPeriod(t.place(t.entries(w), starts[i], end), starts[i].duration(), parseDate(manifest.Available))
+		l.addPeriod(t.place(t.entries(w), starts[i], end, i == len(starts)-1), starts[i].duration(), parseDate(manifest.Available))
 		l.entries = latest(l.entries, w.most)
 		l.foreseen = t.isForeseen() && !l.ended
 	}

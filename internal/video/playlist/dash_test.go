@@ -1,10 +1,15 @@
 package playlist
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strings"
 	"testing"
+	"time"
+
+	"layermesh/internal/lab/bubble"
 )
 
 func manifestOf(kind string, periods ...string) string {
@@ -64,6 +69,27 @@ func FuzzParseDASH(f *testing.F) {
 			if strings.HasPrefix(e.data.address, "file:") || e.data.start < 0 || e.data.length < 0 || len(l.entries) > longestFilm || len(l.entries) > mostRemembered && !l.ended {
 				t.Fatalf("got %+v", e)
 			}
+		}
+	})
+}
+
+func TestLiveDASHWithAShortFirstSegmentIsJoined(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		f := followAt("http://packager/a.mpd", served(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/a.mpd" {
+				fmt.Fprint(w, r.URL.Path)
+				return
+			}
+			fmt.Fprintf(w, `<MPD type="dynamic" availabilityStartTime="1970-01-01T00:00:00Z"><Period><AdaptationSet contentType="video">
+				<SegmentTemplate media="$Time$"><SegmentTimeline><S t="%d" d="1"/><S d="2" r="%d"/></SegmentTimeline></SegmentTemplate>
+				<Representation/></AdaptationSet></Period></MPD>`, began.Unix()-7, 2+time.Since(began)/(2*time.Second))
+		}))
+		f.route.part = dashPictures
+		ctx, stop := context.WithTimeout(t.Context(), 4*time.Second)
+		defer stop()
+		if _, err := f.Next(ctx); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -51,6 +51,9 @@ type dashTrack struct {
 // longestFilm is in segments, and is 18 hours of the shortest usual ones.
 const longestFilm = 1 << 16
 
+// A film is played for up to lastSpare beyond its stated length, which its packager may have rounded down.
+const lastSpare = 250 * time.Millisecond
+
 // window is the part of a period for which there are segments by now. Unless it is closed, the last is still being made.
 type window struct {
 	from, to span
@@ -155,7 +158,7 @@ func (t dashTrack) entries(w window) (entries []entry) {
 
 // place puts a period's entries on the presentation's clock, and leaves out any that lie outside it.
 // If that would be all, its manifest has left out their offset, and they are taken as they are.
-func (t dashTrack) place(entries []entry, start, end span) (within []entry) {
+func (t dashTrack) place(entries []entry, start, end span, isLast bool) (within []entry) {
 	scale := max(t.Scale, 1)
 	offset := time.Duration(t.Offset/scale)*time.Second + (span(t.Offset%scale) / span(scale)).duration()
 	for _, e := range entries {
@@ -163,7 +166,11 @@ func (t dashTrack) place(entries []entry, start, end span) (within []entry) {
 		if over := span((p.At + e.length).Seconds()) - end; over > 0 {
 			p.Excess = over.duration()
 		}
-		if e.placement = p; max(p.Skip, p.Excess) < e.length-time.Millisecond || e.length == 0 {
+		isWithin := max(p.Skip, p.Excess) < e.length-time.Millisecond || e.length == 0
+		if isLast && p.Excess < lastSpare {
+			p.Excess = 0
+		}
+		if e.placement = p; isWithin {
 			within = append(within, e)
 		}
 	}

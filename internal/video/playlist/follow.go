@@ -44,9 +44,9 @@ type Follower struct {
 	next     int64
 	last     entry // the one before the next, unless none has been had
 	broken   bool
-	lost     time.Duration // see [Segment.Lost]
-	failure  error         // of the last reading
-	faults   int           // readings in a row that have failed
+	seam     seam
+	failure  error // of the last reading
+	faults   int   // readings in a row that have failed
 	warned   string
 	miss     miss
 	ragged   int // segments in a row that were given though cut short
@@ -182,7 +182,7 @@ func (f *Follower) try(ctx context.Context) (Segment, outcome) {
 	}
 	f.warn(fmt.Errorf("segment %d is left out: %w", number, err))
 	f.pass(e)
-	f.broken, f.lost = true, f.lost+e.length
+	f.broken, f.seam.lost = true, f.seam.lost+e.length
 	return Segment{}, passed
 }
 
@@ -192,7 +192,7 @@ func (f *Follower) givesUp(ctx context.Context, err error) bool {
 	m.err = err
 	m.all++
 	switch {
-	case err == errGap:
+	case err == errGap, IsRefusal(err):
 		return !f.divert(ctx, failing)
 	case f.isOnDisk():
 		return m.all >= tries
@@ -263,7 +263,7 @@ func (f *Follower) pass(e entry) {
 func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
 	s := Segment{
 		Number: f.next, Period: e.period, Length: e.length, Longest: max(e.length, f.list.target),
-		Header: header, Data: data, Break: isBreak, Lost: f.lost, Live: !f.list.ended, Events: f.events(e), Placement: e.placement,
+		Header: header, Data: data, Break: isBreak, Live: !f.list.ended, Events: f.events(e), Placement: e.placement,
 	}
 	sum := sha256.Sum256(data)
 	if f.ragged == 0 || f.ragged >= mostRagged { // or else the whole of it would seem to be another
@@ -272,8 +272,8 @@ func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
 	f.wasMedia, _ = inspect(data)
 	f.ladder.began(f.vigil.start)
 	f.pass(e)
-	f.lost = 0
 	f.date(&s, sum)
+	f.seam.close(&s, e.date)
 	return s
 }
 

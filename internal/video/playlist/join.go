@@ -97,7 +97,7 @@ func (f *Follower) begin(ctx context.Context, l list) {
 		f.move(l, l.first)
 	case v.isListedIn(l):
 		f.beginIfGrown(ctx, l)
-	case l.ended && (v.isWatching() || !f.ladder.options.Live):
+	case l.ended && (v.isWatching() || f.isFilm(l)):
 		f.move(l, l.before(f.ladder.options.From))
 	case l.foreseen, v.isWatching() && v.last.number < l.first:
 		v.running = !v.stopped && len(l.entries) >= fromEnd // as when a cache is refreshed
@@ -112,6 +112,16 @@ func (f *Follower) begin(ctx context.Context, l list) {
 	default:
 		*v = vigil{list: l, last: l.at(l.end() - 1).label(l.end() - 1), since: time.Now(), written: l.written, stopped: v.isWatching()}
 	}
+}
+
+// isFilm reports whether a list that has ended before it is first read is to be played. What a live packager has left may be the last match, or a rehearsal.
+func (f *Follower) isFilm(l list) bool {
+	hasSlid := l.kind == "" && !l.unnumbered && l.first > 1
+	if o := f.ladder.options; o.Live || o.Film || l.kind != "EVENT" && !hasSlid {
+		return !o.Live
+	}
+	f.ladder.report("the playlist was live, and has ended, so it is waited for; to play what it still lists, add --film")
+	return false
 }
 
 func (f *Follower) beginIfGrown(ctx context.Context, l list) {

@@ -186,3 +186,20 @@ func TestACachedListIsJoinedWithEnoughToLastUntilItsNextBurst(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatALivePackagerHasLeftIsPlayedOnlyIfItIsAskedFor(t *testing.T) {
+	for text, isFilm := range map[string]bool{
+		listOf(0, 3, ended): true, listOf(9, 12, "#EXT-X-PLAYLIST-TYPE:VOD\n"): true,
+		listOf(9, 12, ended): false, listOf(0, 3, "#EXT-X-PLAYLIST-TYPE:EVENT\n"+ended): false,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			f, said := follow(nil, text), ""
+			f.ladder.options = Options{Report: func(message string) { said = message }}
+			if _, err := f.Next(ctx); (err == nil) != isFilm || strings.Contains(said, "--film") == isFilm {
+				t.Errorf("it got %v, and said %q, of\n%s", err, said, text)
+			}
+		})
+	}
+}

@@ -105,7 +105,7 @@ func (f *Follower) decide(l list, e evidence) {
 		f.leap(l, join)
 	default:
 		f.warn(errBegunAgain)
-		f.move(l, join)
+		f.restart(l, join)
 	}
 }
 

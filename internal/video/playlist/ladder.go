@@ -3,7 +3,7 @@
 // It decodes nothing. No error that it returns holds an address, which may have a secret in it.
 //
 //	ladder.go   opening; master.go reads what is on offer, and track.go chooses from it
-//	follow.go   the next segment; segment.go fetches, decrypts and checks one, and ranges.go gives it its events
+//	follow.go   the next segment; segment.go fetches, decrypts and checks one, ranges.go gives it its events, and seam.go what was lost
 //	place.go    the place in a list that is read again; join.go finds the first, and judge.go one that is lost
 //	route.go    backups and new addresses; align.go finds the place in those
 //	parse.go    a list of segments, with tags.go and slide.go; dash.go makes one of a manifest
@@ -43,6 +43,7 @@ var ErrEncrypted error = Refusal{errors.New("it is encrypted, and would be broad
 type Options struct {
 	DASH      bool          // it may be a manifest
 	Live      bool          // a list that has ended before it is first read is not a film
+	Film      bool          // it is one, even if it was plainly live once
 	From      time.Duration // a film is begun a segment before this
 	Decrypt   bool          // or else one in AES-128 is refused
 	Subtitles bool          // they will be read, so the report does not say that they are left out
@@ -185,7 +186,7 @@ func (l *Ladder) announce(message string) {
 
 // Follow returns a follower of a track. One that is made after another has begun is not kept waiting for a sign of life too, and begins as far back.
 func (l *Ladder) Follow(t Track) *Follower {
-	f := &Follower{ladder: l, track: t, route: t.routes(l.offered())[0], fetcher: fetcher{client: l.client}, gave: time.Now()}
+	f := &Follower{ladder: l, track: t, route: t.routes(l.offered())[0], fetcher: fetcher{client: l.client, decrypts: l.options.Decrypt}, gave: time.Now()}
 	f.topRate = f.route.rate
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -36,6 +36,7 @@ type list struct {
 	shift   int64 // which is this much more than its own, so as to follow on from another list's
 	target  time.Duration
 	ended   bool
+	kind    string // its EXT-X-PLAYLIST-TYPE
 	// Those of DASH have no numbers. Some do not list their segments either, but say when each should be there.
 	unnumbered, foreseen bool
 
@@ -80,6 +81,7 @@ type entry struct {
 	at           time.Duration // in DASH
 	placement    Placement     // likewise
 	gap          bool
+	protected    bool   // by DRM
 	cue          string // the names of any tags before it that are not carried
 }
 
@@ -137,7 +139,7 @@ func (p *listParser) listTag(t tag) {
 	case "EXT-X-ENDLIST":
 		p.list.ended = true
 	case "EXT-X-PLAYLIST-TYPE":
-		p.list.ended = p.list.ended || t.value == "VOD"
+		p.list.ended, p.list.kind = p.list.ended || t.value == "VOD", t.value
 	case "EXT-X-SKIP":
 		p.skip(int64(decimal(p.attributes(t.value)["SKIPPED-SEGMENTS"])))
 	case "EXT-X-DATERANGE":
@@ -180,7 +182,7 @@ func (p *listParser) segmentTag(t tag) {
 func (p *listParser) segment(name string) {
 	p.checkMethod()
 	p.next.data.address = p.locate(p.expand(name, true)).String()
-	p.next.data = p.numbered(p.next.data)
+	p.next.data, p.next.protected = p.numbered(p.next.data), p.isProtected()
 	p.list.entries = append(p.list.entries, p.next)
 	p.sequence++
 	p.follow(p.next)
@@ -264,8 +266,10 @@ func (p *listParser) numbered(s sealed) sealed {
 	return s
 }
 
+func (p *listParser) isProtected() bool { return p.method != "NONE" && p.next.data.key == "" }
+
 func (p *listParser) checkMethod() {
-	if p.method != "NONE" && p.next.data.key == "" && !p.sealed {
+	if p.isProtected() && !p.sealed {
 		p.fail(Refusal{fmt.Errorf("its segments are protected with %.20q, and only plain AES-128 can be read; ask for a feed without DRM", p.method)})
 	}
 }

@@ -77,8 +77,14 @@ func (f *Follower) load(ctx context.Context, r route) (list, error) {
 	}
 	l.provenance = from
 	f.stride = max(l.target, l.mean())
+	if f.isUnderWay(r) && !f.ladder.options.Decrypt {
+		l.encrypted = false
+	}
 	return l, f.ladder.admit(l.remarks)
 }
+
+// isUnderWay reports whether a route is being followed. Its list is then no longer refused for the segments that cannot be used, but each of those is.
+func (f *Follower) isUnderWay(r route) bool { return f.hasBegun() && r.is(f.route) }
 
 func (f *Follower) parse(text []byte, r route, from provenance) (list, error) {
 	if r.part != "" {
@@ -88,7 +94,7 @@ func (f *Follower) parse(text []byte, r route, from provenance) (list, error) {
 	if err != nil {
 		return list{}, err
 	}
-	if !r.is(f.route) {
+	if d.sealed = f.isUnderWay(r); !r.is(f.route) {
 		return parseList(d, list{})
 	}
 	if !f.hasBegun() {
@@ -116,10 +122,12 @@ func (f *Follower) reload(ctx context.Context) {
 }
 
 func (f *Follower) place(ctx context.Context, l list) error {
-	if l.unnumbered {
+	if l.unnumbered && f.hasBegun() {
 		l.number(f.list)
+	} else if l.unnumbered {
+		l.number(f.vigil.list)
 	}
-	l = l.shifted(f.list.shift)
+	l = f.withUnwritten(l.shifted(f.list.shift))
 	switch {
 	case !f.hasBegun():
 		f.begin(ctx, l)
@@ -192,12 +200,6 @@ func (f *Follower) keep(l list) {
 	f.read = time.Now()
 	f.list, f.doubt = l, doubt{}
 	f.wasLive = f.wasLive || !l.ended
-}
-
-// leap moves on to a later place in the same run of segments. Any that are no longer listed are taken to have been of the usual length.
-func (f *Follower) leap(l list, next int64) {
-	f.lost += l.from(f.next) - l.from(next) + time.Duration(max(l.first-f.next, 0))*l.mean()
-	f.move(l, next)
 }
 
 // move takes up another place.

@@ -46,7 +46,7 @@ func (s served) RoundTrip(r *http.Request) (*http.Response, error) {
 // followAt returns a follower of a lone list, which has not been read.
 func followAt(input string, network http.RoundTripper) *Follower {
 	address, _ := Address(input)
-	l := NewLadder(&Client{HTTP: &http.Client{Transport: network}}, address, Options{Decrypt: true})
+	l := NewLadder(&Client{HTTP: &http.Client{Transport: network}}, address, Options{Decrypt: true, Film: true})
 	l.offer.variants = []Variant{{routes: []route{{address: address}}}}
 	return l.Follow(BestTrack())
 }
@@ -267,4 +267,50 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSubtitlesHaveTheBackupsOfOtherGroups(t *testing.T) {
+	text := "#EXTM3U\n"
+	for _, group := range []string{"a", "b"} {
+		for _, language := range []string{"en", "es"} {
+			text += fmt.Sprintf("#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID=%q,NAME=%q,LANGUAGE=%[2]q,URI=\"%[1]s-%[2]s\"\n", group, language)
+		}
+		text += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=1,SUBTITLES=%q\n%[1]s\n", group)
+	}
+	address, _ := Address("http://packager/master")
+	o, _ := parseOffer([]byte(text), address, address)
+	if routes := o.variants[0].Subtitles[1].Track().routes(o); len(routes) != 2 || routes[1].address.Path != "/b-es" {
+		t.Errorf("its routes are %v", routes)
+	}
+}
+
+// With single_file and a key, ffmpeg lists each range at once, but writes its file 256 KB at a time.
+func TestRangesThatAreListedLongBeforeTheyAreWrittenAreAllHad(t *testing.T) {
+	for _, block := range []int{7, 64} {
+		bubble.Test(t, func(t *testing.T) {
+			var file []byte
+			for n := range 100 {
+				file = fmt.Appendf(file, "%04d", n)
+			}
+			began := time.Now()
+			f := followAt("http://packager/list", served(func(w http.ResponseWriter, r *http.Request) {
+				made := 5 + int(time.Since(began)/time.Second)
+				if mediatest.JustWritten(w.Header()); r.URL.Path != "/list" {
+					http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(file[:4*made/block*block]))
+					return
+				}
+				io.WriteString(w, "#EXTM3U\n#EXT-X-TARGETDURATION:1\n")
+				for n := made - 5; n < made; n++ {
+					fmt.Fprintf(w, "#EXTINF:1,\n#EXT-X-BYTERANGE:4@%d\nall\n", 4*n)
+				}
+			}))
+			ctx, stop := context.WithTimeout(t.Context(), 80*time.Second)
+			defer stop()
+			for n := 2; n < 60; n++ {
+				if s, err := f.Next(ctx); err != nil || string(s.Data) != fmt.Sprintf("%04d", n) {
+					t.Fatalf("with blocks of %d bytes, in place of segment %d it got %q, %v", block, n, s.Data, err)
+				}
+			}
+		})
+	}
 }

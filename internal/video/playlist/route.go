@@ -244,12 +244,12 @@ func (f *Follower) take(ctx context.Context, c candidate) {
 	case f.next < l.first && f.list.ended:
 		f.warn(errBegunAgain)
 		f.unproved = 0
-		f.move(l, l.join())
+		f.restart(l, l.join())
 	case f.next < l.first:
 		f.warn(expired(l.join() - f.next))
 		f.leap(l, l.join())
 	default:
-		f.broken = f.broken || c.grounds != byProof
+		f.broken, f.seam.moved = f.broken || c.grounds != byProof, f.seam.moved || c.grounds != byProof
 		f.keep(l)
 	}
 }

@@ -25,10 +25,11 @@ const (
 )
 
 var (
-	errGap     = errors.New("the playlist marks it as a gap")
-	errCut     = errors.New("it is cut short")
-	errKey     = errors.New("its key does not decrypt it")
-	errMessage = errors.New("its server sent a message in its place")
+	errGap       = errors.New("the playlist marks it as a gap")
+	errProtected = Refusal{errors.New("it is protected with DRM")}
+	errCut       = errors.New("it is cut short")
+	errKey       = errors.New("its key does not decrypt it")
+	errMessage   = errors.New("its server sent a message in its place")
 )
 
 // Segment is one file of a list.
@@ -41,7 +42,9 @@ type Segment struct {
 	Header  []byte        // what EXT-X-MAP names, if anything
 	Data    []byte
 	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
-	Lost    time.Duration // how long those were that have been left out since the last
+	Lost    time.Duration // how much of the programme lies between it and the last, as far as is known. After a move, that may be negative.
+	Moved   bool          // it is the first from another list, which may be another packager's,
+	Dated   bool          // and both lists' dates say where it belongs
 	Live    bool          // the list had not ended
 	Events  []timed.Event // its date ranges
 
@@ -63,9 +66,10 @@ type Placement struct {
 
 // fetcher gets what a follower's lists name.
 type fetcher struct {
-	client *Client
-	stride time.Duration // the target duration of the last list that was read
-	fresh  bool          // something is wrong, which a cache may be keeping so
+	client   *Client
+	decrypts bool
+	stride   time.Duration // the target duration of the last list that was read
+	fresh    bool          // something is wrong, which a cache may be keeping so
 	// Each of these is twice what the last of its kind took.
 	listWait, segmentWait time.Duration
 	small                 map[sealed][]byte // the latest headers and keys
@@ -93,8 +97,11 @@ func (g *fetcher) fetch(ctx context.Context, p piece, isList bool) ([]byte, prov
 
 // obtain returns an entry's header and data. With [errCut], it returns as much as there is.
 func (g *fetcher) obtain(ctx context.Context, e entry) (header, data []byte, err error) {
-	if e.gap {
+	switch {
+	case e.gap:
 		return nil, nil, errGap
+	case e.protected:
+		return nil, nil, errProtected
 	}
 	if e.header.address != "" {
 		header, err = g.header(ctx, e.header)
@@ -129,6 +136,9 @@ func (g *fetcher) remember(s sealed, data []byte) {
 
 // media returns a piece in the clear, unless it is plainly not what was asked for.
 func (g *fetcher) media(ctx context.Context, s sealed) ([]byte, error) {
+	if s.key != "" && !g.decrypts {
+		return nil, ErrEncrypted
+	}
 	data, _, err := g.fetch(ctx, s.piece, false)
 	switch {
 	case err != nil:

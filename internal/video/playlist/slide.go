@@ -1,7 +1,10 @@
 package playlist
 
 import (
+	"errors"
+	"io"
 	"math"
+	"net/http"
 	"slices"
 )
 
@@ -26,3 +29,15 @@ func (l *list) countSlide(before list) {
 }
 
 func (e entry) isAlike(other entry) bool { return e.label(0) == other.label(0) }
+
+// withUnwritten returns a list that still has any ranges which slid out of it before they were written. ffmpeg's file can be that far behind.
+func (f *Follower) withUnwritten(l list) list {
+	err, old := f.miss.err, f.list
+	isShort := errors.Is(err, StatusError(http.StatusRequestedRangeNotSatisfiable)) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, errEmpty)
+	from := max(f.next-1, old.first)
+	if !isShort || !old.has(f.next) || old.at(f.next).data.length == 0 || l.first <= from || l.first > old.end() || l.first-from > mostRemembered {
+		return l
+	}
+	l.entries, l.first = slices.Concat(old.entries[from-old.first:l.first-old.first], l.entries), from
+	return l
+}

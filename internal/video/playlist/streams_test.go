@@ -290,6 +290,9 @@ var keys = map[string]stream{
 		}
 		return when(r.number >= 20, byNumber(r))
 	}},
+	"encrypted for a while": {seen: "v 3-19, v 23-35", said: "add --decrypt", listing: listing{lines: func(n int) string {
+		return map[int]string{20: oneKey + "\n", 23: "#EXT-X-KEY:METHOD=NONE\n"}[n] + named("#.ts")(n)
+	}}},
 	"only the backup is encrypted": {master: twice, seen: "v 3-14", said: "add --decrypt", serve: func(r request) any {
 		if r.isUnder("b") {
 			return cmp.Or(when(r.isList(), r.list(listing{tags: oneKey})), byNumber(r))

@@ -18,17 +18,42 @@ func (t *Track) near(l *Line) int64 {
 	case !t.apart:
 		return t.doubt.now + t.lead
 	case !t.placed:
-		return l.stretches[0].from
+		return l.stretches[0].from + t.elapsed
 	}
 	return t.doubt.expected
 }
 
-// tolerance is how far from that it may be, with no second thought.
-func (t *Track) tolerance() int64 {
-	if t.apart {
-		return mostApart + t.seam.Length
+// isStrict reports whether the track may be of another packager than the pictures, whose clock is near to theirs only by chance.
+func (t *Track) isStrict(l *Line) bool {
+	return t.apart && t.placed && !t.sparse && (t.estranged || l.estranged || t.seam.Dated)
+}
+
+// agreement is how far from where it is expected the pictures' shift may put it, if they share a clock.
+func (t *Track) agreement(l *Line) int64 {
+	if t.isStrict(l) {
+		return leastLeap
 	}
 	return mostApart
+}
+
+// tolerance is the same with no second thought, at the start of a segment.
+func (t *Track) tolerance(l *Line) int64 {
+	if t.apart && !t.isStrict(l) {
+		return mostApart + t.seam.Length
+	}
+	return t.agreement(l)
+}
+
+// isGap reports whether the track may have kept its clock.
+func (t *Track) isGap(own place) bool {
+	step := t.doubt.first - t.doubt.expected
+	if t.seam.Dated && t.apart && !t.sparse {
+		return t.placed && min(abs(step), abs(step+t.seam.Lost)) <= mostOverlap
+	}
+	if t.sparse {
+		return t.placed && own.isBeside && own.error <= mostApart+t.seam.Length
+	}
+	return t.placed && own.isBeside && step >= -t.step-mostOverlap
 }
 
 // placeIn returns the track's place if it had some shift in a stretch.
@@ -46,7 +71,7 @@ func (t *Track) placeIn(l *Line, s stretch, shift int64, overdue bool) place {
 	case !isOpen:
 		last = first
 	}
-	p.isBeside = first >= s.from-t.tolerance() && last <= end
+	p.isBeside = first >= s.from-t.tolerance(l) && last <= end
 	return p
 }
 
@@ -54,7 +79,7 @@ func (t *Track) placeIn(l *Line, s stretch, shift int64, overdue bool) place {
 func (t *Track) best(l *Line, overdue bool) (best place) {
 	rank := func(p place) int64 {
 		if p.stretch.period != t.seam.Period+t.periods {
-			return p.error + t.tolerance()/2
+			return p.error + t.tolerance(l)/2
 		}
 		return p.error
 	}
@@ -70,6 +95,11 @@ func (t *Track) best(l *Line, overdue bool) (best place) {
 	return best
 }
 
+// prefers reports whether a place by another clock is likelier than one by the track's own.
+func (t *Track) prefers(other, own place) bool {
+	return other.error < own.error+leastLeap || t.seam.Tagged && other.stretch.period == t.seam.Period+t.periods
+}
+
 // awaitsSeam reports whether the pictures have yet to come to a discontinuity that the track has.
 func (t *Track) awaitsSeam(l *Line) bool {
 	switch {
@@ -78,7 +108,7 @@ func (t *Track) awaitsSeam(l *Line) bool {
 	case !t.placed:
 		return t.seam.Period > l.seam.Period
 	}
-	return t.seam.Tagged && l.now < t.near(l)+leastLeap
+	return t.seam.Tagged && (l.now < t.near(l)+leastLeap || l.seam.Tagged || l.seam.Period < t.seam.Period+t.periods)
 }
 
 // find returns the track's place, unless more pictures are needed to tell.
@@ -89,28 +119,36 @@ func (t *Track) find(l *Line, overdue bool) (_ place, found bool) {
 		return place{}, false
 	}
 	other, own := t.best(l, overdue), t.placeIn(l, l.stretches[max(t.stretch-l.stretches[0].number, 0)], t.shift, overdue)
-	isGap := t.placed && own.isBeside && t.doubt.first >= t.doubt.expected-t.step-mostOverlap
+	isGap := t.isGap(own)
 	switch {
-	case other.isBeside && other.error <= t.tolerance() && (!isGap || other.error < own.error+leastLeap):
+	case other.isBeside && other.error <= t.tolerance(l) && (!isGap || t.prefers(other, own)):
 		return other, true
 	case isGap:
 		return own, true
-	case other.isBeside:
+	case other.isBeside && !t.isStrict(l):
 		return other, overdue
 	}
 	return t.alone(l), overdue
+}
+
+// mayBeGap reports whether the pictures can say nothing of a leap forward, since they have stopped, or are a film's and are read only so far ahead.
+func (t *Track) mayBeGap(l *Line) bool {
+	leap := t.doubt.first - t.doubt.expected
+	if t.apart {
+		return leap > 0 && leap <= mostListedGap && !t.seam.Live && !t.seam.Tagged
+	}
+	return leap > 0 && leap <= mostGap && l.now-t.doubt.now < doubtFor
 }
 
 // alone returns the place of a track that has no pictures to go by.
 func (t *Track) alone(l *Line) place {
 	d, near := t.doubt, t.near(l)
 	p := t.placeIn(l, l.at(near), l.at(near).shift, true)
-	isStill := !t.apart && l.now-d.now < doubtFor && d.first > d.expected && d.first <= d.expected+mostGap
 	switch {
 	case !t.placed && t.apart && t.seam.Period != p.stretch.period: // it is of an advert that the pictures were joined after
 		p.change = near - longAgo - d.first
-	case !t.placed || p.error <= mostApart:
-	case isStill: // nothing says that this is more than a gap
+	case !t.placed || p.error <= t.agreement(l) || t.sparse && !t.seam.Dated:
+	case t.mayBeGap(l):
 		p.change = 0
 	case abs(d.expected-near) > mostApart: // there was a gap too
 		p.change = near - d.first

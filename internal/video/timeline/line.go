@@ -1,6 +1,6 @@
 // Package timeline maps each of a feed's tracks onto one clock, before any decoder sees it.
 //
-// That clock is the pictures' own, with its jumps taken out and its gaps left in. So it never goes back, and whatever
+// That clock is the pictures' own, with its jumps taken out and its gaps left in. So whatever
 // is missing from it was lost. The pictures make a [Line], and every other track follows that as a [Track].
 // Times are in ticks of 90 kHz. A shift is what must be added to a track's own time to give the line's.
 package timeline
@@ -48,7 +48,13 @@ type Seam struct {
 	Lost   int64 // before it
 	Tagged bool  // its timestamps need not follow on (RFC 8216, 4.3.2.3)
 	Period int64 // its discontinuity sequence number
+	Live   bool
+	Moved  bool // it is the first from another server, which may have another clock,
+	Dated  bool // and Lost is exact, even if negative
 }
+
+// passed returns what still holds once its segment has had a time.
+func (s Seam) passed() Seam { return Seam{Length: s.Length, Period: s.Period, Live: s.Live} }
 
 // stretch is a run of pictures with one shift.
 type stretch struct {
@@ -56,6 +62,7 @@ type stretch struct {
 	shift    int64
 	from, to int64 // when its first picture is shown, and its last ends
 	period   int64
+	guessed  bool // it began at a move with no dates
 }
 
 // Line is the timeline of one opening of a source. It is safe for concurrent use.
@@ -72,6 +79,7 @@ type Line struct {
 	listed    bool // the pictures come from a playlist
 	blind     bool // their last segment had no times
 	ended     bool
+	estranged bool // they have moved to another packager, which the other tracks may not have
 }
 
 // stray is a leap forward that may yet be undone.
@@ -107,13 +115,13 @@ func (l *Line) Begin(s Seam) (end func()) {
 }
 
 // Picture takes the times of the next, and returns its shift.
-func (l *Line) Picture(decoded, shown int64) (shift int64) {
+func (l *Line) Picture(decoded, shown int64, isKey bool) (shift int64) {
 	l.change(func() {
 		delay := timed.Since(decoded, shown)
-		at := l.place(decoded, delay)
+		at := l.place(decoded, delay, isKey)
 		s := l.last()
 		s.to, l.now, shift = max(s.to, at+delay+l.step), at, at-decoded
-		l.seam.Tagged, l.seam.Lost, l.blind = false, 0, false
+		l.seam, l.blind = l.seam.passed(), false
 	})
 	return shift
 }
@@ -129,7 +137,7 @@ func (l *Line) anchor(at int64) int64 {
 }
 
 // place returns when a picture is decoded on the line, given how much later than that it is shown.
-func (l *Line) place(decoded, delay int64) int64 {
+func (l *Line) place(decoded, delay int64, isKey bool) int64 {
 	if len(l.stretches) == 0 {
 		return l.open(decoded, l.anchor(decoded), delay)
 	}
@@ -139,7 +147,7 @@ func (l *Line) place(decoded, delay int64) int64 {
 	case step < -leastLeap && l.now <= l.stray.until && abs(at-l.stray.from) <= leastLeap+strayFor:
 		s.to, l.heard = l.stray.to, min(l.heard, at)
 	case l.hasJumped(decoded, at-expected):
-		return l.open(decoded, l.resume(expected, delay), delay)
+		return l.open(decoded, l.resume(expected, delay, isKey), delay)
 	case step > leastLeap:
 		l.stray = stray{expected, s.to, at + strayFor}
 	case step > 0 && !l.seam.Tagged:
@@ -150,6 +158,9 @@ func (l *Line) place(decoded, delay int64) int64 {
 
 // hasJumped reports whether a picture that is so much later than was expected is by another clock.
 func (l *Line) hasJumped(decoded, gap int64) bool {
+	if l.seam.Dated {
+		return abs(gap) > l.step/2 && abs(gap-l.seam.Lost) > mostOverlap
+	}
 	least, most := -leastLeap-l.step, l.seam.Lost+mostGap+max(l.heard-l.now, 0)
 	if l.seam.Tagged {
 		least = -l.step / 2
@@ -169,10 +180,10 @@ func (l *Line) isReturn(decoded int64) bool {
 }
 
 // resume returns when the first picture after a jump is decoded. It is shown as the last ends, however far each is reordered.
-// Only at a discontinuity is it sure to be the first of its own to be shown.
-func (l *Line) resume(expected, delay int64) int64 {
+// Only a key frame, or one at a discontinuity, is sure to be the first of its own to be shown.
+func (l *Line) resume(expected, delay int64, isKey bool) int64 {
 	at := l.last().to - delay
-	if !l.seam.Tagged {
+	if !isKey && !l.seam.Tagged {
 		at = max(at, expected)
 	}
 	if l.heard > at+mostGap/2 { // the pictures had stopped
@@ -183,8 +194,9 @@ func (l *Line) resume(expected, delay int64) int64 {
 
 // open begins a stretch.
 func (l *Line) open(decoded, at, delay int64) int64 {
-	s := stretch{shift: at - decoded, from: at + delay, to: at + delay, period: l.seam.Period}
+	s := stretch{shift: at - decoded, from: at + delay, to: at + delay, period: l.seam.Period, guessed: l.seam.Moved && !l.seam.Dated}
 	if len(l.stretches) > 0 {
+		l.estranged = l.estranged || l.seam.Dated
 		s.number = l.last().number + 1
 	}
 	l.stretches = append(l.stretches[max(len(l.stretches)+1-mostStretches, 0):], s)

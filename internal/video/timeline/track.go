@@ -25,6 +25,9 @@ type Track struct {
 	line  *Line
 	apart bool // it has a list of its own, so that says where it is; or else the order in which it comes with the pictures does
 
+	sparse    bool // its times say only roughly where it is
+	estranged bool // it has moved to another packager than the pictures'
+
 	begun, placed bool // it has had a time, and one that was beside some pictures
 	stretch       int
 	shift         int64
@@ -35,6 +38,7 @@ type Track struct {
 	seam     Seam
 	starts   bool  // the next time is its segment's first
 	position int64 // of that segment, as its list has it
+	elapsed  int64 // of its list, before that
 	allowed  int64 // the length of the segments from the one that had the last time
 	periods  int64 // what must be added to its list's to give the pictures'
 
@@ -55,11 +59,17 @@ func (l *Line) Muxed() *Track { return &Track{line: l} }
 // Apart returns one that has a list, and a goroutine, of its own. After a leap it waits for the pictures to be read that far.
 func (l *Line) Apart() *Track { return &Track{line: l, apart: true} }
 
+// Subtitles is Apart for those.
+func (l *Line) Subtitles() *Track { return &Track{line: l, apart: true, sparse: true} }
+
 // Begin comes before each of its segments.
 func (t *Track) Begin(s Seam) {
 	t.position += t.seam.Length + s.Lost
+	t.elapsed += t.seam.Length + s.Lost
 	t.allowed += s.Length + s.Lost
-	s.Tagged = s.Tagged || t.starts && t.seam.Tagged
+	if t.starts { // the last had no time
+		s.Tagged, s.Dated = s.Tagged || t.seam.Tagged, s.Dated || t.seam.Dated
+	}
 	t.seam, t.starts = s, true
 }
 
@@ -74,7 +84,7 @@ func (t *Track) Note(at, lastLength int64, flush func()) {
 		t.advance(at, flush)
 	}
 	t.settle(false)
-	t.seam.Tagged, t.starts, t.allowed = false, false, t.seam.Length
+	t.seam, t.starts, t.allowed = t.seam.passed(), false, t.seam.Length
 }
 
 // Put has something done with the shift of the last time that was noted: at once, or as soon as that is known.
@@ -110,29 +120,50 @@ func (t *Track) isLeap(at, lastLength int64) bool {
 
 // advance takes a time that follows on. If the pictures have jumped by only a little, the track has too.
 func (t *Track) advance(at int64, flush func()) {
-	l, next := t.line, beside(t.last, at+t.shift)
-	l.mu.Lock()
-	now, s := l.now, stretch{number: t.stretch}
-	if len(l.stretches) > 0 && t.doubt == nil {
-		s = l.at(next - mostOverlap)
-	}
-	if !t.apart && t.doubt == nil {
-		l.heard = max(l.heard, next)
-	}
-	l.mu.Unlock()
+	next := beside(t.last, at+t.shift)
+	now, s, agreed := t.look(next)
 	t.step = max(next-t.last, 0)
-	if change := timed.Since(t.shift, s.shift); s.number > t.stretch && change != 0 && abs(change) < mostApart {
+	if change := timed.Since(t.shift, s.shift); s.number > t.stretch && change != 0 && abs(change) < agreed {
 		flush()
 		next += change
 	}
 	t.stretch, t.shift, t.last = max(t.stretch, s.number), next-at, next
 	if t.starts {
-		t.position = next
+		t.anchor(next)
 	}
 	if now != t.seen && t.doubt == nil {
 		t.lead = next - now
 	}
 	t.seen = now
+}
+
+// look returns when the latest picture is, the stretch that a time has come to, and how near to the track's its shift must be to be taken.
+func (t *Track) look(next int64) (now int64, s stretch, agreed int64) {
+	l := t.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.doubt != nil || len(l.stretches) == 0 {
+		return l.now, stretch{number: t.stretch}, 0
+	}
+	s, agreed = l.at(next-mostOverlap), t.agreement(l)
+	if !t.placed && next >= s.from && next <= s.to+mostApart && timed.Since(s.shift, t.shift) == 0 { // it began before the pictures
+		t.placed, t.periods = true, s.period-t.seam.Period
+	}
+	if s.guessed { // the pictures may have been shown twice
+		agreed += 2 * t.seam.Length
+	}
+	if !t.apart {
+		l.heard = max(l.heard, next)
+	}
+	return l.now, s, agreed
+}
+
+// anchor takes a time that begins the segment or, in subtitles, is anywhere within it.
+func (t *Track) anchor(at int64) {
+	if t.sparse {
+		at = min(max(t.position, at-t.seam.Length), at)
+	}
+	t.position = at
 }
 
 // leap raises a doubt.
@@ -144,7 +175,7 @@ func (t *Track) leap(at, lastLength int64) {
 	if lastLength <= 0 {
 		d.expected += t.step
 	}
-	if t.apart && t.starts && abs(t.position-d.expected) > mostOverlap {
+	if t.apart && t.starts && (t.sparse || abs(t.position-d.expected) > mostOverlap) {
 		d.expected = t.position
 	}
 	if d.first = beside(t.last, at+t.shift); !t.begun {
@@ -190,11 +221,15 @@ func (t *Track) decide(isOverdue func(*Line) bool) {
 		l.more.Wait()
 		p, found = t.find(l, isOverdue(l))
 	}
+	if found && !t.placed && len(l.stretches) > 0 {
+		t.position = t.near(l)
+	}
 	l.mu.Unlock()
 	if !found {
 		return
 	}
-	t.position = t.doubt.first + p.change
+	t.anchor(t.doubt.first + p.change)
+	t.estranged = t.estranged || t.seam.Dated && !p.isBeside
 	t.shift, t.last, t.stretch, t.doubt = t.shift+p.change, t.last+p.change, p.stretch.number, nil
 	if p.isBeside && !t.placed {
 		t.placed, t.periods = true, p.stretch.period-t.seam.Period

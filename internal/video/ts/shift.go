@@ -24,10 +24,15 @@ func (s *Shifter) Append(stream, packets []byte, by int64) []byte {
 		for i := len(s.held) - len(p.Payload); i < len(s.held); i++ {
 			s.head = append(s.head, i)
 		}
-		if len(s.head) >= fixedLen && len(s.head) >= fixedLen+int(s.held[s.head[8]]) {
-			s.move(s.head[fixedLen:][:s.held[s.head[8]]], by)
-			stream, s.held, s.head = append(stream, s.held...), s.held[:0], s.head[:0]
+		if len(s.head) < fixedLen {
+			continue
 		}
+		if hasFields, length := s.held[s.head[6]]&0xc0 == 0x80, int(s.held[s.head[8]]); hasFields && len(s.head) < fixedLen+length {
+			continue
+		} else if hasFields {
+			s.move(s.head[fixedLen:][:length], by)
+		}
+		stream, s.held, s.head = append(stream, s.held...), s.held[:0], s.head[:0]
 	}
 	return stream
 }

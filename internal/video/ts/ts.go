@@ -17,6 +17,7 @@ type Packet struct {
 	Begins  bool // a PES packet or a section
 	Count   byte // of those of its PID that have a payload, in four bits
 	Afresh  bool // that need not follow on
+	Key     bool // a decoder could begin at its PES packet
 	Payload []byte
 }
 
@@ -24,6 +25,7 @@ type Packet struct {
 func Parse(b []byte) Packet {
 	p := Packet{PID: binary.BigEndian.Uint16(b[1:]) & 0x1fff, Begins: b[1]&0x40 != 0, Count: b[3] & 0xf, Payload: b[4:PacketLen]}
 	if b[3]&0x20 != 0 {
+		p.Key = b[4] > 0 && b[5]&0x40 != 0
 		p.Afresh, p.Payload = b[4] > 0 && b[5]&0x80 != 0, b[min(5+int(b[4]), PacketLen):PacketLen]
 	}
 	if b[3]&0x10 == 0 || len(p.Payload) == 0 {

@@ -28,6 +28,8 @@ type Arrivals struct {
 	step     time.Duration // the last that was no jump
 	listed   time.Time     // if they come from a playlist
 	clock    string
+	isListed bool
+	namer    namer // unless they do
 }
 
 type arrival struct {
@@ -40,17 +42,29 @@ type arrival struct {
 // From says that the pictures which follow are a segment's.
 func (a *Arrivals) From(s playlist.Segment) {
 	if a != nil {
-		a.listed, a.clock = s.Made, s.Clock
+		a.listed, a.clock, a.isListed = s.Made, s.Clock, true
 	}
 }
 
-// Note takes the time of a picture that has just been read.
-func (a *Arrivals) Note(at int64) {
+// Digest takes some of the bytes of the picture that was last noted.
+func (a *Arrivals) Digest(data []byte) {
+	if a != nil && !a.isListed {
+		a.namer.add(data)
+	}
+}
+
+// Note takes the time of a picture that has just been read, and what puts that on the timeline.
+func (a *Arrivals) Note(own, shift int64) {
 	if a == nil {
 		return
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if !a.isListed {
+		a.namer.picture(own, shift)
+		a.clock = a.namer.name
+	}
+	at := own + shift
 	next, n := arrival{at: at, clock: a.clock}, len(a.pictures)
 	if n > 0 {
 		last := a.pictures[n-1]

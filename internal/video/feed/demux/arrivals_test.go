@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/lab/bubble"
+	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
 
@@ -19,7 +20,7 @@ func TestABacklogKeepsItsAge(t *testing.T) {
 			if time.Sleep(time.Until(began) + n*step); n == 25 {
 				time.Sleep(3 * time.Second)
 			}
-			a.Note(at(n))
+			a.Note(at(n), 0)
 		}
 		for n := range time.Duration(125) {
 			if m, _, _ := a.Take(at(n)); m.Made.Sub(began) != n*step {
@@ -27,4 +28,24 @@ func TestABacklogKeepsItsAge(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTwoReadersOfOneStreamShareAClockUntilItJumps(t *testing.T) {
+	read := func(content byte, from, to, jump int64) media.Moment {
+		var a Arrivals
+		var at int64
+		for n := from; n < to; n++ {
+			at = n * timed.Second / 25
+			own := at - min(n/jump, 1)*timed.Second
+			a.Note(own, at-own)
+			a.Digest([]byte{content, byte(n)})
+		}
+		m, _, _ := a.Take(at)
+		return m
+	}
+	for other, want := range map[media.Moment]bool{read(1, 60, 300, 999): true, read(2, 60, 300, 999): false, read(1, 60, 300, 210): false} {
+		if _, shared := other.After(read(1, 0, 200, 999)); shared != want {
+			t.Errorf("the clock %q is shared: %t", other.Clock, shared)
+		}
+	}
 }

@@ -34,12 +34,12 @@ func (c *clocks) other() *timeline.Track {
 }
 
 // picture returns the shift of the next. Before it waits for another list, it calls flush.
-func (c *clocks) picture(decoded, shown int64, flush func()) int64 {
+func (c *clocks) picture(decoded, shown int64, isKey bool, flush func()) int64 {
 	if c.pictures != nil {
 		return c.pictures.Shift(decoded, 0, flush)
 	}
 	defer c.sound.Look()
-	return c.line.Picture(decoded, shown)
+	return c.line.Picture(decoded, shown, isKey)
 }
 
 // Stamps is for a source that gives one picture, or one packet of sound, at a time. Its zero value is ready, and it is safe for concurrent use.
@@ -48,8 +48,8 @@ type Stamps struct {
 	clocks *clocks
 }
 
-// Put has one wrapped with its time on the timeline, and put.
-func (s *Stamps) Put(kind Kind, at time.Duration, coding *Coding, wrap func(at time.Duration) []byte, to Sink) {
+// Put has the data of one wrapped with its time on the timeline, and put.
+func (s *Stamps) Put(kind Kind, at time.Duration, coding *Coding, data []byte, wrap func(at time.Duration) []byte, to Sink) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.clocks == nil {
@@ -62,8 +62,9 @@ func (s *Stamps) Put(kind Kind, at time.Duration, coding *Coding, wrap func(at t
 		s.clocks.sound.Put(put)
 		return
 	}
-	shift := s.clocks.picture(ticks, ticks, nil)
-	to.Came.Note(ticks + shift)
+	shift := s.clocks.picture(ticks, ticks, false, nil)
+	to.Came.Note(ticks, shift)
+	to.Came.Digest(data)
 	put(shift)
 }
 

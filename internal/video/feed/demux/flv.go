@@ -141,6 +141,6 @@ func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet 
 		*t = flvTrack{codec, "", coding(nil)}
 	}
 	if packet == codedPacket && (kind == Picture && number == 0 || kind == Sound && number == f.To.Choose(Untagged(len(f.tracks[Sound])))) {
-		f.stamps.Put(kind, at, t.coding, wrap, f.To)
+		f.stamps.Put(kind, at, t.coding, body, wrap, f.To)
 	}
 }

@@ -35,9 +35,10 @@ func newSegments(c *clocks) *Segments { return &Segments{clocks: c, ts: transpor
 
 // SeamOf returns what a timeline needs to know of a segment. DASH has one clock for all its periods.
 func SeamOf(s playlist.Segment) timeline.Seam {
-	seam := timeline.Seam{Length: timeline.Ticks(s.Length), Lost: timeline.Ticks(s.Lost)}
+	seam := timeline.Seam{Length: timeline.Ticks(s.Length), Lost: timeline.Ticks(s.Lost), Live: s.Live}
 	if !s.Placed {
 		seam.Tagged, seam.Period = s.Break, s.Period
+		seam.Moved, seam.Dated = s.Moved, s.Dated
 	}
 	return seam
 }
@@ -60,6 +61,8 @@ func (s *Segments) Read(segment playlist.Segment, to Sink) {
 		}
 		s.ts.begin(timeline.Ticks(segment.Offset))
 		s.ts.read(bufio.NewReaderSize(io.MultiReader(bytes.NewReader(header), bytes.NewReader(segment.Data)), mostPiece), to)
+		s.ts.gather()
+		s.ts.flush()
 	default:
 		s.readFragment(segment, to)
 	}
@@ -140,8 +143,8 @@ func (s *Segments) place(kind Kind, track mp4time.Track, offset, from, until int
 		case kind == Sound:
 			shift = s.sound.Shift(shown+offset, 0, func() {})
 		default:
-			shift = s.picture(decoded+offset, shown+offset, func() {})
-			to.Came.Note(decoded + offset + shift)
+			shift = s.picture(decoded+offset, shown+offset, i == 0, func() {})
+			to.Came.Note(decoded, offset+shift)
 		}
 		if !found {
 			first, found = shift, true

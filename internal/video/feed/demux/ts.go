@@ -60,6 +60,7 @@ type transport struct {
 	offset     int64  // to be added to every time, in DASH
 	gathered   []byte // of the pictures
 	shifter    ts.Shifter
+	shaper     shaper
 	shift      int64
 	main       voice
 }
@@ -123,23 +124,48 @@ func (t *transport) add(packet []byte) {
 		t.cues.Packet(p, t.to.Cues)
 	}
 	if s := t.taken[Picture]; s != nil && s.id == p.PID {
-		if at, _ := s.pes.Add(p); at != nil {
-			t.timePicture(at.Decoded, at.Shown)
-		}
-		t.gathered = t.shifter.Append(t.gathered, packet, t.shift)
+		t.addPicture(s, p, packet)
 	} else if i := slices.IndexFunc(t.sound, func(s *tsTrack) bool { return s.id == p.PID }); i >= 0 {
 		t.addSound(t.sound[i], p, packet)
 	}
 }
 
+func (t *transport) addPicture(s *tsTrack, p ts.Packet, packet []byte) {
+	if p.Begins {
+		t.gather()
+		t.shaper.open = true
+	}
+	stamp, data := s.pes.Add(p)
+	if stamp != nil {
+		t.timePicture(stamp.Decoded, stamp.Shown, p.Key)
+	}
+	if t.to.Came.Digest(data); t.shaper.add(packet, data) {
+		t.gather()
+	}
+}
+
+// gather takes whatever has been held back of the pictures, for another decoder if their shape has changed.
+func (t *transport) gather() {
+	s := t.taken[Picture]
+	if s == nil {
+		return
+	}
+	packets, changed := t.shaper.take(s.Type)
+	if changed {
+		t.flush()
+		s.coding = new(*s.coding)
+	}
+	t.gathered = t.shifter.Append(t.gathered, packets, t.shift)
+}
+
 // timePicture takes the times of the next.
-func (t *transport) timePicture(decoded, shown int64) {
-	t.shift = t.offset + t.clocks.picture(decoded+t.offset, shown+t.offset, t.flush)
+func (t *transport) timePicture(decoded, shown int64, isKey bool) {
+	t.shift = t.offset + t.clocks.picture(decoded+t.offset, shown+t.offset, isKey, t.flush)
 	if t.to.Cues != nil {
 		t.to.Cues.Shift(t.shift)
 		t.to.Cues.Read(decoded, shown, 0)
 	}
-	t.to.Came.Note(decoded + t.shift)
+	t.to.Came.Note(decoded, t.shift)
 	for _, s := range t.asides {
 		s.aside.track.Look()
 	}
@@ -188,6 +214,8 @@ func (t *transport) flush() {
 }
 
 func (t *transport) end() {
+	t.gather()
+	t.flush()
 	t.clocks.sound.Settle()
 	for _, s := range t.asides {
 		s.aside.track.Settle()
@@ -287,6 +315,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	}
 	t.cues.Follow(programme)
 	if t.sound = tracks[Sound]; taken != t.taken {
+		t.gather()
 		t.flush()
 		t.taken = taken
 	}

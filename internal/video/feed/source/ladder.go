@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 )
 
 // A playlist that gives no segment within firstLimit is opened again, so that the log says so.
@@ -22,7 +23,7 @@ func isLadder(head []byte) bool { return playlist.IsHLS(head) || playlist.IsDASH
 
 func (s *Source) newLadder(address *url.URL) *playlist.Ladder {
 	report := func(message string) { s.Log.Warn(message) }
-	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Subtitles: true, Live: s.Live, From: s.Part().From, Decrypt: s.Decrypt, Report: report})
+	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Subtitles: true, Live: s.Live, Film: s.Film || s.Replay, From: s.Part().From, Decrypt: s.Decrypt, Report: report})
 }
 
 // vet refuses a file that ffmpeg is to open by itself, if that is a ladder which ffmpeg would decrypt unasked.
@@ -97,7 +98,8 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 		return Opening{}, cmp.Or(context.Cause(limited), final(err))
 	}
 	best := s.ladder.Best()
-	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: first.Lost, Read: func(to demux.Sink) error {
+	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: max(first.Lost, 0), Read: func(to demux.Sink) error {
+		to.Line = cmp.Or(to.Line, timeline.New())
 		defer to.Line.End()
 		context.AfterFunc(ctx, to.Line.End)
 		i := -1

@@ -93,7 +93,7 @@ func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader
 	}
 	place := textPlace{}
 	if line != nil && r.File == nil {
-		place.track = line.Apart()
+		place.track = line.Subtitles()
 	}
 	for warned := false; err == nil; segment, err = f.Next(ctx) {
 		cues, unread := subtitle.Parse(segment.Header, segment.Data)

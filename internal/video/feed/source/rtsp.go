@@ -101,7 +101,7 @@ func (t rtspTrack) take(p *rtp.Packet) {
 	}
 	for i, data := range packets {
 		wrap := func(at time.Duration) []byte { return demux.Block(at, data) }
-		t.stamps.Put(t.kind, at+t.duration(int64(i)*mpeg4audio.SamplesPerAccessUnit), t.coding, wrap, t.to)
+		t.stamps.Put(t.kind, at+t.duration(int64(i)*mpeg4audio.SamplesPerAccessUnit), t.coding, data, wrap, t.to)
 	}
 }
 

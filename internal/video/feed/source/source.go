@@ -47,6 +47,7 @@ type Config struct {
 	Options    []string // as ffmpeg would take them for that input
 	Listen     bool     // wait at the address for an SRT or RTMP sender
 	Live, Film bool     // which a source on the web is, whatever its server says
+	Replay     bool     // it is looped, or only previewed, so a live playlist that has ended is played too
 	Decrypt    bool     // a ladder in AES-128 may go out in the clear
 	AnySender  bool     // only the operator's own machines can reach a listener
 	Passphrase string   // for SRT, unless the address has one
