@@ -160,6 +160,9 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [commentaries-and-subtitles](commentaries-and-subtitles.md) | The encoder finds both by itself. Subtitles ride in the base, and no commentary may hold up a picture. |
 | [one-reader-of-ladders](one-reader-of-ladders.md) | Encoding and passthrough share one reader, whose followers hold a track and not an address. |
 | [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
+| [one-timeline](one-timeline.md) | Every track is put on the pictures' clock, with its jumps taken out, before a decoder sees it. |
+| [tracks-by-what-they-are](tracks-by-what-they-are.md) | A track is known by its ID, language and role, and silence is the answer in any doubt. |
+| [holes-by-the-sources-clock](holes-by-the-sources-clock.md) | Whatever lies between two frames that go out is a hole. |
 | [the-feeds-clock](the-feeds-clock.md) | The feed's limits run on a clock that stands still, in tests, while ffmpeg works. |
 | [when-a-picture-was-made](when-a-picture-was-made.md) | Each picture knows when it was made. |
 

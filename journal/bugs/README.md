@@ -711,6 +711,18 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [ingest-1](ingest-1.md) | A request that was held up moved a match's edge, and caused take-overs. |
 | [ingest-2](ingest-2.md) | A standby whose source was ahead threw its lead away. |
+| [feed-301](feed-301.md) | A sound track that was left out went on air, and tracks changed language. |
+| [feed-302](feed-302.md) | Televisions changed language when a commentary left. |
+| [feed-303](feed-303.md) | An export said `no holes` with seconds missing. |
+| [feed-304](feed-304.md) | One advert parted sound, subtitles and timed data from the picture. |
+| [feed-305](feed-305.md) | Live DASH with a short first segment never started. |
+| [feed-306](feed-306.md) | Subtitles never moved to a backup. |
+| [feed-307](feed-307.md) | A new relay listed segments without their advert break. |
+| [feed-308](feed-308.md) | An encrypted stretch kept the broadcast off air for as long as it was listed. |
+| [feed-309](feed-309.md) | With `low_delay`, a stall added its length to the delay for minutes. |
+| [feed-310](feed-310.md) | A change of size in MPEG-TS lost a picture, and a change to interlaced HEVC half the frame. |
+| [feed-312](feed-312.md) | ffmpeg's encrypted `single_file` playlist could not be followed. |
+| [feed-311](feed-311.md) | A live playlist that had ended went on air. |
 
 ## Exports and figures
 
