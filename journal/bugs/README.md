@@ -683,6 +683,7 @@ The design decisions are in [the journal](../README.md).
 | [channel-lost](channel-lost.md) | A channel whose folder was lost went on air by itself |
 | [channel-alone](channel-alone.md) | A channel went on alone beside a member where it was off |
 | [channel-export](channel-export.md) | A channel's export could fill the disk on which the others record |
+| [channel-delay](channel-delay.md) | A channel's delay_ms was ignored under low_delay |
 
 ## The loader
 

@@ -212,7 +212,7 @@ func (c Config) checkChannels() error {
 		return err
 	}
 	for _, own := range all {
-		if err := cmp.Or(own.Validate(), checkOwn(own, all)); err != nil {
+		if err := cmp.Or(own.checkDelay(), own.Validate(), checkOwn(own, all)); err != nil {
 			return fmt.Errorf("channel %q: %w", own.channel, err)
 		}
 	}
@@ -221,6 +221,14 @@ func (c Config) checkChannels() error {
 		if part < need {
 			return fmt.Errorf("channel %q is sure of only %.3g Mbps, and one copy of its stream takes %v; raise upload_mbps or its upload_share", own.channel, part, need)
 		}
+	}
+	return nil
+}
+
+// checkDelay refuses a table whose timing would be passed over.
+func (c Config) checkDelay() error {
+	if c.LowDelay && c.Inherits("low_delay") && !(c.Inherits("delay_ms") && c.Inherits("segment_ms")) {
+		return errors.New("low_delay, at the top, would override its segment_ms and delay_ms; add low_delay = false to its table")
 	}
 	return nil
 }
