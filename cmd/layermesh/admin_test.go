@@ -69,7 +69,8 @@ func TestANameIsNotGivenToAnotherChannelThanTheOneThatIsBegun(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	c := originCmd{Config: file, Data: &data, New: true, Channel: "south", Name: new("derby"), Listen: new("127.0.0.1:0"), Admin: new("127.0.0.1:0")}
+	c := originCmd{Config: file, Data: &data, New: true, Channel: "south", Name: new("derby")}
+	c.Listen, c.Admin = new("127.0.0.1:0"), new("127.0.0.1:0")
 	if err := c.Run(ctx, io.Discard); err == nil || !strings.Contains(err.Error(), "leave out --name") {
 		t.Errorf("got %v", err)
 	}

@@ -42,7 +42,7 @@ func (c *groupCmd) channels() ([]settings.Config, error) {
 	return []settings.Config{one}, err
 }
 
-// running is channels for a command that goes to the origin. That is asked which it runs, since the file may have been edited since it started.
+// running is channels for a command that goes to the origin. That is asked which it runs, since the file may have been edited.
 func (c *groupCmd) running(ctx context.Context) (channels []settings.Config, _ error) {
 	whole, err := c.whole()
 	if err != nil || c.Channel != "" {
@@ -219,7 +219,7 @@ type groupServer struct {
 	Role    string `arg:"" enum:"member,tracker,relay" help:"One of: ${enum}."`
 	Address string `arg:"" help:"A member's HOST:PORT in the group, or a tracker's or relay's URL."`
 
-	Without []string `placeholder:"CHANNEL" help:"Change the members though these channels are not running. Their recordings stay only on the old ones."`
+	Without []string `placeholder:"CHANNEL" help:"Leave these channels, which are not running, with the old members."`
 }
 
 type groupAddCmd groupServer

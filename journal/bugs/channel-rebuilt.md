@@ -4,8 +4,8 @@
 
 **Cause.** Only a running channel copied its archive.
 
-**Fix.** A member copies the archive of each channel that is not running, over the link of one that is, and says `catching_up` until it has. One that has the channel's ledger copies only later video, since its own limit may have taken the rest. It copies nothing into a folder that has been deleted, unless a table lists it.
+**Fix.** A member copies the archive and the summaries of each channel that is not running, over the link of one that is, and says `catching_up` until it has. One that has the channel's ledger copies only later video, since its own limit may have taken the rest. It copies nothing into a folder that has been deleted, unless a table lists it.
 
-**Cost.** The ledger and the summaries are not copied. After a majority has been rebuilt, the channel comes back as from a lost disk, and says so.
+**Cost.** The ledger is not copied. After a majority has been rebuilt, the channel comes back as from a lost disk, and says so.
 
 **Test:** `TestAChannelThatIsOffKeepsItsRecordingsWhileEveryMemberIsRebuilt`.

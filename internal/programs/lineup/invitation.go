@@ -54,7 +54,8 @@ func open(key ed25519.PublicKey, body []byte) (streamlink.Link, invitation, erro
 }
 
 // Invite keeps the servers that a channel lists told of it, until the context ends. The function returns its link, and their addresses.
-func Invite(ctx context.Context, client *http.Client, key ed25519.PrivateKey, unlisted func() bool, current func() (streamlink.Link, []string)) {
+func Invite(ctx context.Context, client *http.Client, key ed25519.PrivateKey, unlisted func() bool,
+	current func() (streamlink.Link, []string)) {
 	chore.Every(ctx, inviteEvery, func() {
 		link, servers := current()
 		body := invitation{link.String(), time.Now(), unlisted()}.sign(key)

@@ -274,7 +274,7 @@ func (c *Channel) start() error {
 	return nil
 }
 
-// invite has the trackers and relays that are listed carry the channel. Any of them may have been started with the link of one that has since gone.
+// invite has the trackers and relays that are listed carry the channel. They may have been started with another's link.
 func (c *Channel) invite() {
 	select {
 	case <-c.tender.Linked():

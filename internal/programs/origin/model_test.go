@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -11,10 +12,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"layermesh/internal/core/tracker"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/script"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/diary"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
 	"layermesh/internal/network/streamlink"
@@ -187,6 +192,11 @@ func (o *operator) recordOn(c *modelChannel) {
 	order(o.T, at, c.name, control.Order{Action: programme.Start, Title: r.title})
 	e := feed(o.T, c.name, o.cfgs...)
 	e.more(o.T, 2)
+	for _, m := range o.members {
+		second, own := wire.Experience{Number: 1, Kind: diary.Kind("phone", "wifi", "mesh"), Span: time.Second}, m.on(o.T, c.name)
+		second.Watched[0] = time.Second
+		own.tally.Hear(tracker.Testimony{Experience: second, Until: own.seat.Status().Time, Viewers: 3})
+	}
 	e.stop()
 	order(o.T, at, c.name, control.Order{Action: programme.End})
 	acks := e.acked()
@@ -365,7 +375,8 @@ func (o *operator) checkSecrecy(i int, c *modelChannel) {
 	o.Helper()
 	for _, under := range []string{"", lineup.Path(c.name)} {
 		_, told := get(http.DefaultClient, o.members[i].public.URL+under+streamlink.LinkPath)
-		if isTold, isPublic := strings.Contains(told, c.broadcast), c.runs() && !c.unlisted; isTold && !isPublic || under != "" && isPublic && !isTold {
+		isTold, isPublic := strings.Contains(told, c.broadcast), c.runs() && !c.unlisted
+		if isTold && !isPublic || under != "" && isPublic && !isTold {
 			o.Fatalf("of %+v, member %d tells a stranger %q", *c, i, told)
 		}
 	}
@@ -433,11 +444,18 @@ func TestAChannelThatIsOffKeepsItsRecordingsWhileEveryMemberIsRebuilt(t *testing
 		o.check()
 		south.off = true
 		o.restartEach(nil)
+		counts := func(i int) []string {
+			return must(fs.Glob(os.DirFS(folderOf(o.cfgs[i], "south")), "summaries/*/*/*"))
+		}
+		counted := counts(0)
 		for i := range o.members {
 			o.rebuild(i)
 			o.awaitWell(i, o.channels[0])
 			kept := must(library.OpenFolder(t.Context(), must(o.cfgs[i].Channel("south")), ""))
 			wantEvery(t, kept, south.recordings[0].last)
+			if got := counts(i); !slices.Contains(got, counted[0]) {
+				t.Errorf("member %d has the counts %v, of %v", i, got, counted)
+			}
 		}
 		o.bringBack()
 		wantEvery(t, awaitWhole(t, must(o.cfgs[0].Channel("south")), ""), south.recordings[0].last)

@@ -18,10 +18,12 @@ import (
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/seat"
 	"layermesh/internal/programs/origin/settings"
+	"layermesh/internal/programs/origin/tally"
+	"layermesh/internal/programs/summary"
 )
 
 const (
-	// restingPath is where a member lists its resting channels for the others. Under it are their archives.
+	// restingPath is where a member lists its resting channels for the others. Under it are their archives and counts.
 	restingPath = "/resting"
 	// restingWithin is how long it has for the list. A dead member must not hold up its own replacement.
 	restingWithin = 2 * time.Second
@@ -34,6 +36,8 @@ const (
 type resting struct {
 	origin settings.Config
 	runs   []string
+
+	counts sync.Map // a *summary.Clerk for each, by its name
 
 	mirroring sync.Mutex
 	mirrored  map[[2]string]bool    // by channel and member
@@ -63,22 +67,30 @@ func (r *resting) kept() []string {
 	return slices.DeleteFunc(slices.Concat(home.Channels(), r.origin.Listed(), []string{lineup.Main}), func(name string) bool {
 		cfg, _ := r.origin.Channel(name) // a table that is off may be wrong
 		isKnown := folder.Peek(cfg.Data).Has(folder.CurrentFile) || slices.Contains(r.origin.Listed(), name)
-		return r.isRunning(name) || !isKnown || cfg.ArchiveGB == 0
+		return r.isRunning(name) || !isKnown
 	})
 }
 
 // mount answers the other members.
 func (r *resting) mount(at *seat.Seat) {
 	at.Handle("GET "+restingPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.here()) }))
-	at.Handle("GET "+restingPath+"/{channel}/", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	at.Handle(restingPath+"/{channel}/", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		name := request.PathValue("channel")
-		if lineup.CheckName(name) != nil {
+		if lineup.CheckName(name) != nil || r.isRunning(name) {
 			http.NotFound(w, request)
 			return
 		}
 		cfg, _ := r.origin.Channel(name) // only its folder matters
-		http.StripPrefix(restingPath+"/"+name, archive.Handler(archive.Disk(cfg.ArchiveRoot()))).ServeHTTP(w, request)
+		own := http.NewServeMux()
+		own.Handle(archive.Path, archive.Handler(archive.Disk(cfg.ArchiveRoot())))
+		own.Handle("POST "+summary.SharePath, r.clerk(cfg).Shares())
+		http.StripPrefix(restingPath+"/"+name, own).ServeHTTP(w, request)
 	}))
+}
+
+func (r *resting) clerk(cfg settings.Config) *summary.Clerk {
+	clerk, _ := r.counts.LoadOrStore(cfg.ChannelName(), tally.Resting(cfg))
+	return clerk.(*summary.Clerk)
 }
 
 // anywhere returns those of every member that answers, since one that was rebuilt may never have had them.
@@ -146,7 +158,8 @@ func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) 
 		lack := fmt.Errorf("it has yet to copy the recordings of the channel %q, which is not running", name)
 		r.lack.Store(&lack)
 		cfg, _ := r.origin.Channel(name) // only its folder and the upload matter
-		if err := library.Mirror(ctx, cfg, archive.Remote{Client: at.Client(), Server: member + restingPath + "/" + name}); err != nil {
+		from := archive.Remote{Client: at.Client(), Server: member + restingPath + "/" + name}
+		if err := cmp.Or(library.Mirror(ctx, cfg, from), r.clerk(cfg).Inherit(ctx, from.Client, from.Server)); err != nil {
 			return fmt.Errorf("%w: %w", lack, err)
 		}
 		r.mirrored[[2]string{name, member}] = true

@@ -62,8 +62,8 @@ func (in *Intake) Submit(h ledger.Handover) (ledger.Receipt, error) {
 // submitLayers refuses a ladder of which the origin cannot send even one copy, and passes on any other segment.
 func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
 	if f := (stream.Format{Ladder: h.Ladder}); in.takes(f) != nil {
-		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; lower one or raise the other",
-			ledger.ErrInvalid, f.Rate(stream.MaxLayers)/mesh.Mbps)
+		return ledger.Receipt{}, fmt.Errorf("%w: its ladder takes %v Mbps, which is more than the origin's upload_mbps; "+
+			"lower one or raise the other", ledger.ErrInvalid, f.Rate(stream.MaxLayers)/mesh.Mbps)
 	}
 	var err error
 	h.Coding, err = media.ReadCoding(h.Layers)

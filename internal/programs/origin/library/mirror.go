@@ -15,6 +15,9 @@ const noLimit = 1e18
 
 // Mirror gives the archive of a channel that is not running whatever another member has of it.
 func Mirror(ctx context.Context, cfg settings.Config, from archive.Source) error {
+	if cfg.ArchiveGB == 0 {
+		return nil
+	}
 	offered, err := from.List(ctx)
 	if err != nil {
 		return err

@@ -14,7 +14,8 @@ import (
 	"layermesh/internal/programs/lineup"
 )
 
-// The main channel alone can run with no table, so the settings cannot show whether its table has been taken out. The data folder records that.
+// The main channel alone can run with no table, so the settings cannot show whether its table has been taken out.
+// The data folder records that.
 
 // MainFile, in the data folder, has the main channel's table as it last was. It has none if the channel ran without one.
 const MainFile = "main.channel"
