@@ -37,7 +37,8 @@ type Movie struct {
 	video, sound index
 	commentaries []*index
 	subtitles    []*text
-	firstShown   int64 // in ticks of video
+	firstShown   int64 // in ticks of video, on the muxer's timeline
+	leadIn       int64 // how much of that timeline comes before the film
 }
 
 // NewMovie returns one that writes to an empty file.
@@ -49,7 +50,7 @@ func NewMovie(file io.WriteSeeker) *Movie {
 
 // Length returns how long the segments so far last.
 func (m *Movie) Length() time.Duration {
-	return time.Duration(convert(m.muxer.sounded(), VideoScale, int64(time.Second)))
+	return time.Duration(convert(m.muxer.sounded()-m.leadIn, VideoScale, int64(time.Second)))
 }
 
 // Size returns the bytes so far.
@@ -57,6 +58,31 @@ func (m *Movie) Size() int64 { return int64(m.size) }
 
 // Add appends the lowest layers of a segment: the pictures of the highest, and the sound and the subtitles of the base. After [ErrNotVideo] it can go on.
 func (m *Movie) Add(layers [][]byte) error { return m.AddWith(layers, nil, nil) }
+
+// LeadIn appends pictures that are decoded and not shown, since those of the first segment refer to them. It comes before any [Movie.Add].
+func (m *Movie) LeadIn(layers [][]byte) error {
+	video, sound, _, err := m.muxer.prepare(layers)
+	if err != nil {
+		return err
+	}
+	if err := m.describe(&m.video, videoTrack, video.Codec, sound.Codec); err != nil {
+		return err
+	}
+	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
+	err = m.chunk(&m.video, video.Samples)
+	m.leadIn, m.video.hidden = m.muxer.sounded(), m.video.ticks
+	return err
+}
+
+// earliest returns when the first of some pictures is shown, from when the first is decoded.
+func earliest(pictures []*fmp4.Sample) int64 {
+	first, at := int64(pictures[0].PTSOffset), int64(0)
+	for _, s := range pictures {
+		first = min(first, at+int64(s.PTSOffset))
+		at += int64(s.Duration)
+	}
+	return max(first, 0)
+}
 
 // AddWith is Add for a segment that has a choice of sounds, with its annex. Each commentary is a track of its own, which has the main sound wherever it is missing.
 func (m *Movie) AddWith(layers [][]byte, sounds []extras.Sound, annex [][]byte) error {
@@ -66,8 +92,8 @@ func (m *Movie) AddWith(layers [][]byte, sounds []extras.Sound, annex [][]byte) 
 	}
 	at := m.Length() - time.Duration(convert(int64(sound.Start), int64(sound.Scale), 1e9)-convert(int64(video.Start), int64(video.Scale), 1e9))
 	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
-	if m.video.codec == nil {
-		m.firstShown = max(int64(video.Samples[0].PTSOffset), 0)
+	if m.sound.codec == nil {
+		m.firstShown = m.video.ticks + earliest(video.Samples)
 	}
 	if err := cmp.Or(m.describe(&m.video, videoTrack, video.Codec, sound.Codec), m.describe(&m.sound, soundTrack, video.Codec, sound.Codec)); err != nil {
 		return err
@@ -112,12 +138,12 @@ func (m *Movie) write(data []byte) error {
 
 // Finish writes the index. The file cannot be played without it.
 func (m *Movie) Finish() error {
-	if m.video.codec == nil {
+	if m.sound.codec == nil {
 		return ErrNotVideo
 	}
 	// Whichever of the first picture and the first sound is the earlier begins the film.
-	begins := min(m.firstShown, decodeLead)
-	video, videoEnds := m.video.track(VideoScale, m.firstShown-begins, m.firstShown)
+	begins := min(m.firstShown-m.leadIn, decodeLead)
+	video, videoEnds := m.video.track(VideoScale, m.firstShown-m.leadIn-begins, m.firstShown)
 	sound, soundEnds := m.sound.track(m.muxer.rate, decodeLead-begins, 0)
 	others, err := m.otherTracks(decodeLead - begins)
 	head := &mp4.Mvhd{
@@ -153,6 +179,7 @@ type index struct {
 	kind         []part // what comes before the tables
 
 	ticks   int64
+	hidden  int64 // of those, before the film
 	lengths []mp4.SttsEntry
 	delays  []mp4.CttsEntry
 	keys    []uint32
@@ -228,7 +255,7 @@ func count32[T any](s []T) uint32 { return uint32(len(s)) }
 
 // track returns the track's box, and when it ends. After a wait, it plays from one of its own ticks. The other times are in ticks of video.
 func (x *index) track(scale uint32, wait, from int64) (_ part, ends uint64) {
-	length := uint64(convert(x.ticks, int64(scale), VideoScale))
+	length := uint64(convert(x.ticks-x.hidden, int64(scale), VideoScale))
 	edits := []mp4.ElstEntry{{SegmentDurationV1: length, MediaTimeV1: from, MediaRateInteger: 1}}
 	if wait > 0 {
 		edits = slices.Insert(edits, 0, mp4.ElstEntry{SegmentDurationV1: uint64(wait), MediaTimeV1: -1, MediaRateInteger: 1})
