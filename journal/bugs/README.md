@@ -772,3 +772,10 @@ The design decisions are in [the journal](../README.md).
 | [busy-1](busy-1.md) | A busy computer's margin cost it whole segments. |
 | [busy-2](busy-2.md) | A viewer who skipped the end of a break stayed in it. |
 | [busy-3](busy-3.md) | Two tests of early connections raced the page's own limit. |
+
+## Exports, summaries and verdicts
+
+| bug | in short |
+| --- | --- |
+| [export-base-size](export-base-size.md) | An export that began between key frames was scaled to the base. |
+| [export-other-match](export-other-match.md) | An export gave the match before, if the last had no video. |

@@ -257,7 +257,10 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 			if seq == s.want.First {
 				w.Holes = s.before(seg)
 			}
-			err = w.add(seg, layer)
+			if w.last == nil {
+				err = w.leadIn(s.leadUpTo(ctx, seg.Manifest, layer), layer)
+			}
+			err = cmp.Or(err, w.add(seg, layer))
 		}
 		if err == nil && w.movie.Size() > synced+syncEvery {
 			synced, err = w.movie.Size(), file.Sync()

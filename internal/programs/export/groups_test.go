@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -48,6 +49,26 @@ func TestAnExportOfGroupsPlaysWholeFromAnyStart(t *testing.T) {
 		sound := float64(len(mediatest.FFmpeg(t, nil, "-i", path, "-f", "s16le", "-"))) / media.SampleLen / media.SampleRate
 		if info := must(os.Stat(path)); math.Abs(sound-float64(got.Segments)) > 0.05 || info.Size() != got.Bytes {
 			t.Errorf("%+v: %d segments have %.3f s of sound", c, got.Segments, sound)
+		}
+	}
+}
+
+func TestAMatchThatBeginsBetweenKeyFramesHasItsOwnPicturesAtFullSizeFromTheFirst(t *testing.T) {
+	t.Parallel()
+	feed := mediatest.Groups(t, 0, 6, 108, 180)
+	a := broadcast(t, "vvvvvv", func(n int) [][]byte { return feed[n].Layers })
+	for first := range uint32(4) {
+		got, path := write(t, a.choose(t, archive.Span{First: first + 1, Last: 6}), stream.MaxLayers)
+		var want []string
+		for _, seg := range feed[first:] {
+			want = append(want, seg.Shows[3]...)
+		}
+		if pictures := mediatest.DigestsAt(t, path); !slices.Equal(pictures, want) {
+			t.Errorf("from segment %d: got %d pictures, which are not the %d of the top layer", first+1, len(pictures), len(want))
+		}
+		sound := float64(len(mediatest.FFmpeg(t, nil, "-i", path, "-f", "s16le", "-"))) / media.SampleLen / media.SampleRate
+		if length := float64(6 - first); math.Abs(sound-length) > 0.05 || math.Abs(got.Length.Seconds()-length) > 0.05 {
+			t.Errorf("from segment %d: the file lasts %v, and has %.3f s of sound", first+1, got.Length, sound)
 		}
 	}
 }

@@ -47,22 +47,36 @@ func (k Kept) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
 	return k.source.Read(ctx, k.Label, seq)
 }
 
-// Match returns one that has had video: the one with that number, or if that is 0, the latest. A broadcast with no programme has only the zero Match.
+// Match returns the one with a number, or if that is 0, the live one or else the last. It refuses one that has had no video.
+// A broadcast with no programme has only the zero Match.
 func (k Kept) Match(id uint32) (programme.Match, error) { return ChooseMatch(k.Programme(), id) }
 
 // ChooseMatch is [Kept.Match] for any programme.
 func ChooseMatch(p programme.Programme, id uint32) (programme.Match, error) {
-	for _, m := range slices.Backward(p.Matches) {
-		if m.First > 0 && (id == 0 || id == m.ID) {
-			return m, nil
+	live, _ := p.Live()
+	last, _ := p.Latest()
+	m, listed := p.Find(cmp.Or(id, live.ID, last.ID))
+	switch {
+	case m.First > 0 || id == 0 && p.Count == 0:
+		return m, nil
+	case !listed && id != 0:
+		return m, fmt.Errorf("there is no match %d with video; see `layermesh match list`", id)
+	case !listed:
+		return m, errors.New("the match has had no video yet")
+	case m.State == programme.Ended && !m.Closing:
+		return m, fmt.Errorf("match %d, %q, had no video; for another, give its number from `layermesh match list`", m.ID, m.Title)
+	}
+	return m, fmt.Errorf("match %d, %q, has had no video yet; for another, give its number from `layermesh match list`", m.ID, m.Title)
+}
+
+// lastAired returns the number of the latest match that has had video, or 0.
+func lastAired(p programme.Programme) (id uint32) {
+	for _, m := range p.Matches {
+		if m.First > 0 {
+			id = m.ID
 		}
 	}
-	if _, listed := p.Find(id); listed || id == 0 && p.Count > 0 {
-		return programme.Match{}, errors.New("the match has had no video yet")
-	} else if id != 0 {
-		return programme.Match{}, fmt.Errorf("there is no match %d with video; see `layermesh match list`", id)
-	}
-	return programme.Match{}, nil
+	return id
 }
 
 // OpenArchive returns that of the named broadcast, or else of the current one. The address, if not empty, is that of the admin port.

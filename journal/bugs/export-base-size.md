@@ -1,0 +1,13 @@
+# export-base-size: An export that began between key frames was scaled to the base
+
+**Found** by an independent test of the operator's tools, in 10 of 16 matches that followed other video at once.
+
+**Cause.** The upper layers have a key frame every two seconds. Before the first, the file had the base, and ffmpeg takes the first picture's size for the whole film's.
+
+**Fix.** The file begins at the key frame before the match, and its edit list hides those pictures. It has no sound or subtitles of them. The first second is now sharp too.
+
+**Not built.** Declaring a larger size does nothing, since ffmpeg goes by the first picture that it decodes. Leaving out the first segment would lose video.
+
+**Cost.** The file holds under two seconds of pictures that were broadcast before the match, which a tool that ignores edit lists shows. If the archive no longer has them, it begins with the base, as before.
+
+**Test:** `TestAMatchThatBeginsBetweenKeyFramesHasItsOwnPicturesAtFullSizeFromTheFirst`.
