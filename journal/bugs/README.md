@@ -777,5 +777,8 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [verdict-refusal](verdict-refusal.md) | Between matches, one wrong token kept the verdict red. |
+| [verdict-outsider](verdict-outsider.md) | A machine that was no member silenced the critical alert. |
+| [verdict-paywall](verdict-paywall.md) | A paywall's outage darkened the audience, and the verdict was green or grey. |
 | [export-base-size](export-base-size.md) | An export that began between key frames was scaled to the base. |
 | [export-other-match](export-other-match.md) | An export gave the match before, if the last had no video. |

@@ -37,6 +37,8 @@ type Census struct {
 	Layers    [stream.MaxLayers + 1]int // viewers playing each number of layers
 	NoRoom    int                       // those of them who are queued for want of room
 	Unreached int                       // those of them who are queued or joining because the stream does not reach them
+	Lapsed    int                       // those of them who are queued because their tickets have expired
+	Declined  int                       // no part of Audience: their tickets have expired, and the site refuses them another
 	Joins     int64                     // through this tracker, since it started
 	Drawn     Drawn                     // bytes from the CDN, likewise
 	Kept      *Kept                     // nil unless some video has been reported
@@ -77,6 +79,7 @@ type seat struct {
 	layers    int
 	room      float64
 	unreached bool
+	lapse     wire.Lapse
 	means     wire.Means
 	stated    mesh.Time // when those were
 	drawn     wire.Drawn
@@ -110,7 +113,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 	} else if floor := c.floor(now); t.rank >= floor {
 		s.drawing = c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
 	}
-	s.drawn, s.means, s.stated = m.Drawn, m.Means, now
+	s.drawn, s.means, s.stated, s.lapse = m.Drawn, m.Means, now, m.Lapse
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
 	if m.State == mesh.Playing || m.State == mesh.BaseOnly { // else the last segment was long ago
 		s.layers = m.Layers
@@ -192,14 +195,7 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		if s.rank < floor || c.elsewhere != nil && c.elsewhere(c.seats.keys[i]) {
 			continue
 		}
-		if out.Audience++; s.unreached {
-			out.Unreached++
-		} else if s.state == mesh.Queued {
-			out.NoRoom++
-		}
-		out.States[s.state]++
-		out.Layers[s.layers]++
-		if now-s.reported > freshFor {
+		if !out.add(s) || now-s.reported > freshFor {
 			continue
 		}
 		if fresh++; s.state == mesh.Joining {
@@ -225,7 +221,27 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	}
 	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
 	out.Audience, out.NoRoom, out.Unreached = viewers(out.Audience), viewers(out.NoRoom), viewers(out.Unreached)
+	out.Lapsed, out.Declined = viewers(out.Lapsed), viewers(out.Declined)
 	return out
+}
+
+// add counts a seat, and reports whether that is one of the audience.
+func (c *Census) add(s seat) bool {
+	switch {
+	case s.lapse&wire.Declined != 0:
+		c.Declined++
+		return false
+	case s.lapse != 0:
+		c.Lapsed++
+	case s.unreached:
+		c.Unreached++
+	case s.state == mesh.Queued:
+		c.NoRoom++
+	}
+	c.Audience++
+	c.States[s.state]++
+	c.Layers[s.layers]++
+	return true
 }
 
 // excess returns how many reports of a picture to leave out, given a source for each report with one, and for each without.

@@ -74,7 +74,7 @@ func (t *Tracker) Claims(now mesh.Time) (claims []Claim) {
 	c := t.census
 	floor := c.floor(now)
 	for i, s := range c.seats.values {
-		if s.rank >= floor {
+		if s.rank >= floor && s.lapse == 0 {
 			claims = append(claims, Claim{wardOf(s.source), servers.Lot(c.seats.keys[i]), s.drawing, s.layers == 0 && s.state != mesh.OffAir, 1 / share(floor)})
 		}
 	}

@@ -56,11 +56,24 @@ type Return struct {
 	Layers    int
 	Room      float64
 	Unreached bool // it is kept waiting, and not for want of room
+	Lapse     Lapse
 	Drawn     Drawn
 	Means     Means
 
 	Experience, Previous Experience
 }
+
+// Lapse is what is wrong with a viewer's ticket, if anything.
+type Lapse uint8
+
+const (
+	// Expired is set by the tracker's transport. The viewer is counted, and is given nothing.
+	Expired Lapse = 1 << iota
+	// Declined is set by the viewer's, if the broadcaster's site has refused it another on purpose.
+	Declined
+
+	lapseBits = Expired | Declined
+)
 
 // Drawn is the bytes that a viewer has ever taken from the CDN.
 type Drawn struct {
@@ -98,7 +111,8 @@ func (m *Tally) Append(b []byte) []byte {
 	for _, v := range m.Returns {
 		b = be.AppendUint32(be.AppendUint64(b, uint64(v.Addr)), v.Source)
 		tells, repeats := v.Experience.Number != 0, v.Previous.Number != 0
-		b = append(v.Means.append(b), byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flagByte(v.Unreached)|flagByte(tells)<<1|flagByte(repeats)<<2)
+		flags := flagByte(v.Unreached) | flagByte(tells)<<1 | flagByte(repeats)<<2 | byte(v.Lapse)<<3
+		b = append(v.Means.append(b), byte(v.Floor), byte(v.State), byte(v.Layers), fractionByte(v.Room), flags)
 		if b = v.Drawn.append(b); tells {
 			b = v.Experience.append(b)
 		}
@@ -119,6 +133,7 @@ func (m *Tally) Decode(f mesh.Frame) error {
 			State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 		}
 		flags := r.u8()
+		v.Lapse = Lapse(flags>>3) & lapseBits
 		if v.Unreached, v.Drawn = flags&1 != 0, r.drawn(); flags&2 != 0 {
 			v.Experience = r.experience()
 			r.require(v.Experience.Number != 0)

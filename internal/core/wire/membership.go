@@ -149,7 +149,8 @@ type Hello struct {
 	Layers   int     // of the last segment to fall due
 	Room     float64 // the part of the mesh's upload that the base layer leaves free
 	NoRoom   bool    // it is queued for want of room, and not because nothing reaches it
-	Posted   uint32  // as in [Subscribe]
+	Lapse    Lapse
+	Posted   uint32 // as in [Subscribe]
 	Drawn    Drawn
 	Means    Means
 	Circle   Circle
@@ -165,7 +166,7 @@ func (m *Hello) Append(b []byte) []byte {
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
 	b = be.AppendUint64(append(b, flagByte(m.First)|byte(m.Circle)<<1, flagByte(m.Seeded)|flagByte(m.Follows)<<1, flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
-	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)), m.Posted))
+	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)|byte(m.Lapse)<<1), m.Posted))
 	b = m.Experience.append(m.Means.append(b))
 	if both := m.Previous.append(b); len(both) <= end {
 		b = both
@@ -182,8 +183,10 @@ func (m *Hello) Decode(f mesh.Frame) error {
 		Stream: tag, Nonce: nonce, Upload: upload, Circle: Circle(first >> 1), Follows: seeded&2 != 0,
 		First: first&1 != 0, Seeded: seeded&1 != 0, Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
-		NoRoom: r.flag(), Posted: r.u32(), Drawn: r.drawn(), Means: r.means(), Experience: r.experience(), Previous: r.experience(),
 	}
+	why := r.u8()
+	m.NoRoom, m.Lapse = why&1 != 0, Lapse(why>>1)&lapseBits
+	m.Posted, m.Drawn, m.Means, m.Experience, m.Previous = r.u32(), r.drawn(), r.means(), r.experience(), r.experience()
 	r.rest = nil // padding
 	return r.end()
 }

@@ -39,6 +39,11 @@ type Request struct {
 // Source gets a ticket, or says in words for a viewer why it cannot. It may block.
 type Source func(Request) (token string, err error)
 
+// Refusal is the error of a site that is working, and will not have this viewer. Any other is an outage.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
 // State is how a viewer's ticket stands.
 type State uint8
 
@@ -69,6 +74,8 @@ type Bearer interface {
 	OriginTime(now mesh.Time) (origin mesh.Time, known bool)
 	// Present replaces the ticket that the node shows to others.
 	Present(now mesh.Time, token string)
+	// Declined says whether the site's latest answer was a [Refusal].
+	Declined(bool)
 }
 
 // Holder keeps a viewer's ticket fresh. Whatever the site last said, it asks again after half to
@@ -142,6 +149,8 @@ func (h *Holder) remaining(now mesh.Time) (time.Duration, error) {
 // Answer takes what the site said.
 func (h *Holder) Answer(now mesh.Time, token string, err error) {
 	h.asking, h.left = false, 0
+	_, refused := errors.AsType[Refusal](err)
+	h.bearer.Declined(refused)
 	if h.trouble = err; err == nil {
 		h.trouble = h.take(now, strings.TrimSpace(token))
 	}

@@ -33,6 +33,7 @@ func newViewer() *viewer {
 
 func (v *viewer) Key() ed25519.PublicKey                 { return ann }
 func (v *viewer) OriginTime(mesh.Time) (mesh.Time, bool) { return v.origin, !v.lost }
+func (v *viewer) Declined(bool)                          {}
 func (v *viewer) Present(_ mesh.Time, token string)      { v.shown = token }
 
 func (v *viewer) lasting(d time.Duration) func() (string, error) {

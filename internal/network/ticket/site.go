@@ -9,12 +9,16 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 )
 
 // UsualLife is how long a ticket lasts unless its issuer says otherwise. A shorter one shuts
 // out a viewer sooner, and costs the site and the mesh more renewals.
 const UsualLife = 10 * time.Minute
+
+// refusals are the statuses that are about one viewer. A site gives the others, such as 404 and 429, when it is broken or busy.
+var refusals = []int{http.StatusUnauthorized, http.StatusPaymentRequired, http.StatusForbidden}
 
 // FromSite returns a source that asks a broadcaster's site. A user and password
 // in the address are sent as Basic authentication.
@@ -35,6 +39,9 @@ func FromSite(address string) Source {
 		case reply.StatusCode/100 == 2:
 			return string(body), nil
 		case reply.StatusCode/100 == 4 && kind == "text/plain" && len(body) > 0:
+			if slices.Contains(refusals, reply.StatusCode) {
+				return "", Refusal(body)
+			}
 			return "", errors.New(string(body))
 		}
 		return "", fmt.Errorf("the broadcaster's site answered with status %d", reply.StatusCode)

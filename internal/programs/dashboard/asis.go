@@ -66,7 +66,7 @@ func (d *Dashboard) Swarming() Swarming {
 	defer d.mu.Unlock()
 	s, verdict := d.current()
 	w := Swarming{
-		Status: s.Status, Problem: s.Problem, Kbps: int(s.Format.Rate(len(s.Format.Ladder)) / mesh.Kbps), Audience: d.facts.Audience.Total,
+		Status: s.Status, Problem: s.Problem, Kbps: int(s.Format.Rate(len(s.Format.Ladder)) / mesh.Kbps), Audience: d.facts.Audience.Total - d.facts.Audience.Lapsed,
 		census: s.Census, known: !d.facts.Counting && (d.facts.Audience.Reports > 0 || d.facts.Audience.Total == d.facts.Audience.Joining),
 		children: s.Children, limit: s.UploadLimit, sent: s.SentBytes, signed: d.signed.Load(), encoders: d.facts.Encoders, findings: verdict.Findings,
 	}

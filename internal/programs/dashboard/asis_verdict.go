@@ -77,7 +77,7 @@ func judgeTrack(t Track, inBreak bool, known []Finding) (found []Finding) {
 	}
 	for _, f := range t.findings {
 		isNew := !slices.ContainsFunc(known, func(other Finding) bool { return other.Cause == f.Cause })
-		if isNew && slices.Contains([]Cause{MainEncoderLost, StandbyLost, CannotConnect}, f.Cause) {
+		if isNew && slices.Contains([]Cause{MainEncoderLost, StandbyLost, TicketsLapsed, CannotConnect}, f.Cause) {
 			f.Level = Warn
 			found = append(found, f)
 		}

@@ -19,7 +19,10 @@ type audience struct {
 	Waiting         int `json:"waiting"` // for room in the mesh
 	WaitingAtRelays int `json:"queued_at_relays"`
 	Unreached       int `json:"unreached"` // without a picture, since they have no parent
+	Lapsed          int `json:"lapsed"`    // likewise, since their tickets have expired
 	OffAir          int `json:"off_air"`
+
+	Declined int `json:"-"` // by the broadcaster's site, and so not in Total
 
 	Layers     []int   `json:"layers"`  // viewers playing none, one, and so on
 	Reports    int     `json:"reports"` // without any, BaseOnTime is unknown
@@ -34,9 +37,9 @@ type audience struct {
 func count(c tracker.Census, relays []Relay, f stream.Format) audience {
 	a := audience{
 		Total: c.Audience, Margin: c.Margin, Playing: c.States[mesh.Playing], BaseOnly: c.States[mesh.BaseOnly], OffAir: c.States[mesh.OffAir],
-		Waiting: c.NoRoom, Unreached: c.Unreached, Layers: c.Layers[:len(f.Ladder)+1],
+		Waiting: c.NoRoom, Unreached: c.Unreached, Lapsed: c.Lapsed, Declined: c.Declined, Layers: c.Layers[:len(f.Ladder)+1],
 	}
-	a.Joining = max(c.States[mesh.Joining]+c.States[mesh.Queued]-a.Waiting-a.Unreached, 0)
+	a.Joining = max(c.States[mesh.Joining]+c.States[mesh.Queued]-a.Waiting-a.Unreached-a.Lapsed, 0)
 	a.Reports, a.BaseOnTime = c.Reports, c.BaseOnTime
 	for _, r := range relays {
 		queued := min(r.Queued, a.Waiting) // one viewer may wait at several

@@ -1,12 +1,16 @@
 package dashboard
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/core/tracker"
 )
 
 // A member that has been stopped, frozen or cut off has missed viewers' reports. Until those have come round again, it shows another's census.
+
+// isOutsider reports whether this origin has been retired, or has yet to be added. No viewer reports to it.
+func (s Snapshot) isOutsider() bool { return len(s.Members) > 0 && !slices.Contains(s.Members, s.Self) }
 
 // wholeCensus returns this member's, or nil if it has lately been away.
 func (d *Dashboard) wholeCensus(now time.Time) *tracker.Census {
@@ -18,7 +22,7 @@ func (d *Dashboard) wholeCensus(now time.Time) *tracker.Census {
 
 // census follows a snapshot. It returns the one to show, and whether it has yet to hear if there is a better.
 func (d *Dashboard) census(now time.Time) (c tracker.Census, waiting bool) {
-	if d.latest.NoMajority || now.Sub(d.recorded) > memberSilence {
+	if d.latest.NoMajority || d.latest.isOutsider() || now.Sub(d.recorded) > memberSilence {
 		d.away = now
 	}
 	if d.recorded = now; d.wholeCensus(now) != nil {

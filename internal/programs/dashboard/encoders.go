@@ -166,7 +166,7 @@ func (e *encoders) review(now time.Time, segment time.Duration, log *slog.Logger
 		}
 		e.main = main.Feed
 	}
-	if r := e.refusal; r != nil && r.Ago > refusalMemory && main.Taken < r.Ago {
+	if r := e.refusal; r != nil && r.Ago > refusalMemory && min(main.Taken, main.Heard) < r.Ago {
 		e.refusal = nil
 	}
 

@@ -94,7 +94,7 @@ func (d *Dashboard) members(now time.Time, upload float64) (views []Member) {
 		view.Leader = address == d.latest.Leader
 		views = append(views, view)
 	}
-	if s := d.latest; len(s.Members) > 0 && !slices.Contains(s.Members, s.Self) { // it has been retired, or has yet to be added
+	if d.latest.isOutsider() {
 		views = append(views, d.self(upload))
 	}
 	return views

@@ -57,6 +57,7 @@ const (
 	FeedStalling     Cause = "feed_stalling"
 	FeedSilent       Cause = "feed_silent"
 	FeedLate         Cause = "feed_late"
+	TicketsLapsed    Cause = "tickets_lapsed"
 	CannotConnect    Cause = "viewers_cannot_connect"
 	MeshFull         Cause = "mesh_full"
 	RelaysFull       Cause = "relays_full"
@@ -82,7 +83,7 @@ const (
 // Causes lists them all. Of two that are as grave, the earlier is shown first.
 var Causes = []Cause{
 	NoMajority, OriginFailing, OriginRecovering, EncoderRefused, StreamDiffers, FeedDropping, FeedMissing, FeedStalling, FeedSilent, FeedLate, MatchDue, RenditionIdle,
-	CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
+	TicketsLapsed, CannotConnect, MeshFull, RelaysFull, Skipping, OriginWarning, MainEncoderLost, StandbyLost, StandbyFlawed,
 	MemberDown, MemberUnwell, MembersDiffer, TrackerDown, RelayDown, CDNDown, CDNCapped, ArchiveFailing, ArchiveFull, UploadShort, PartlyUnshared, RolloutOff, AudienceUnknown, NoMatch, Starting, NoAudience,
 }
 
@@ -172,7 +173,7 @@ func judge(f facts) Verdict {
 	if f.AsIs != nil {
 		found, f.FeedBroke = slices.Concat(judgeAsIs(f), judgeGroup(f), judgeSettings(f.Members), judgeTrackers(f)), false
 	} else if f.onAir() { // otherwise these would only be the same news again
-		found = slices.Concat(found, judgeEncoders(f), judgeAudience(f), judgeCDN(f))
+		found = slices.Concat(found, judgeEncoders(f), judgeDeclined(f.Audience), judgeAudience(f), judgeCDN(f))
 	}
 	if len(found) == 0 && f.FeedBroke { // which an encoder that has been restarted cannot report
 		found = append(found, finding(FeedStalling, Warn, "Feed interrupted", "The feed stopped within the last %.0f s, so viewers lose their picture for a while.", feedWindow.Seconds()).
@@ -231,11 +232,20 @@ func graveIf(grave bool) Level {
 	return Warn
 }
 
-func judgeOrigin(f facts) (found []Finding) {
-	// Anyone who can reach the port can show a wrong token, so that matters only while there is no feed.
-	if r := f.Refusal; r != nil && (!f.onAir() || !r.Stranger && r.Ago < refusalMemory) {
-		found = append(found, quoting(EncoderRefused, graveIf(!f.onAir()), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason).or("Correct the encoder's settings, and restart it."))
+// judgeRefusal is grave only while a feed is wanted, and missing. Anyone who can reach the port can show a wrong token,
+// so that matters only while no other encoder is there.
+func judgeRefusal(f facts) []Finding {
+	r, between := f.Refusal, f.Status == OffAir
+	fed := f.onAir() || between && slices.ContainsFunc(f.Encoders, func(e encoderView) bool { return !e.Lost })
+	if r == nil || fed && (r.Stranger || r.Ago >= refusalMemory) {
+		return nil
 	}
+	one := quoting(EncoderRefused, graveIf(!fed && !between), "Encoder refused", "the origin refused the encoder at "+r.From+": ", r.Reason)
+	return []Finding{one.or("Correct the encoder's settings, and restart it.")}
+}
+
+func judgeOrigin(f facts) []Finding {
+	found := judgeRefusal(f)
 	switch {
 	case slices.Contains([]Status{OnAir, OffAir}, f.Status) && f.Problem != "":
 		return append(found, quoting(OriginWarning, Warn, "Origin needs attention", "", f.Problem))
@@ -375,9 +385,20 @@ func judgeEncoders(f facts) (found []Finding) {
 	return found
 }
 
+const ticketRemedy = "Check the site at ticket_url. Viewers resume by themselves once it gives them tickets."
+
+// judgeDeclined takes the site's refusals for the broadcaster's choice, unless it refuses most of those who were watching.
+func judgeDeclined(a audience) []Finding {
+	if a.Declined <= a.Total {
+		return nil
+	}
+	const text = "Your site refuses to renew the tickets of %d of %d viewers, so they have no picture."
+	return []Finding{finding(TicketsLapsed, Bad, "Tickets refused", text, a.Declined, a.Declined+a.Total).so(ticketRemedy)}
+}
+
 func judgeAudience(f facts) (found []Finding) {
 	a := f.Audience
-	dark := a.Waiting + a.WaitingAtRelays + a.Unreached
+	dark := a.Waiting + a.WaitingAtRelays + a.Unreached + a.Lapsed
 	settled := a.Total - a.Joining
 	pictured := 1 - float64(dark)/float64(max(settled, 1))
 	if a.Reports > 0 {
@@ -410,6 +431,7 @@ func judgeAudience(f facts) (found []Finding) {
 	if a.Children == 0 {
 		remedy = "The origin feeds nobody, so open its UDP port, and check public_ips."
 	}
+	add(TicketsLapsed, a.Lapsed, "Tickets expired", "have no picture, since their tickets have expired and cannot be renewed", ticketRemedy)
 	add(CannotConnect, a.Unreached, "Viewers cannot connect", "cannot connect to anyone who has the stream", remedy)
 	add(MeshFull, a.Waiting, "Viewers queued", "are waiting for room, since the audience has too little upload", "Run `layermesh relay` on well-connected servers. Each adds its upload to the mesh.")
 	add(RelaysFull, a.WaitingAtRelays, "Relays full", "are waiting for a place at a relay", "Add a relay, or give the relays more upload and cores.")

@@ -55,6 +55,14 @@ func TestItIsGreenOnlyWhileTheAudienceHasAPicture(t *testing.T) {
 		"all are stuck joining": {
 			tracker.Census{Audience: 4, States: [5]int{mesh.Joining: 4}, Unreached: 4},
 			Bad, []Cause{CannotConnect}, "open its UDP port"},
+		"4 of 6 cannot renew their tickets": {
+			tracker.Census{Audience: 6, Reports: 6, BaseOnTime: 2.0 / 6, States: [5]int{mesh.Playing: 2, mesh.Queued: 4}, Lapsed: 4},
+			Bad, []Cause{TicketsLapsed}, "4 of 6 viewers have no picture"},
+		"the site shuts out a few": {
+			tracker.Census{Audience: 6, Reports: 6, BaseOnTime: 1, States: [5]int{mesh.Playing: 6}, Declined: 2}, Good, nil, ""},
+		"the site shuts out most": {
+			tracker.Census{Audience: 2, Reports: 2, BaseOnTime: 1, States: [5]int{mesh.Playing: 2}, Declined: 6},
+			Bad, []Cause{TicketsLapsed}, "6 of 8 viewers"},
 		"a fifth skip": {
 			tracker.Census{Audience: 10, Reports: 10, BaseOnTime: 0.8, States: [5]int{mesh.Playing: 10}},
 			Bad, []Cause{Skipping}, "2 of 10 viewers did not play"},
@@ -178,6 +186,18 @@ func TestTheDeathOfEitherEncoderIsShownUntilAnotherComes(t *testing.T) {
 
 		o.pass(10, o.feeding("d", "10.0.0.2")) // the only one is restarted
 		o.want(t, Good)
+	})
+}
+
+func TestBetweenMatchesARefusalIsNeverRed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		o.Status = OffAir
+		o.put("old", "10.0.0.9", http.StatusUnauthorized, "wrong or missing token")
+		o.pass(5)
+		o.want(t, Warn, EncoderRefused, NoMatch)
+		o.pass(5, o.standingBy("good", "10.0.0.1"))
+		o.want(t, Idle, NoMatch)
 	})
 }
 

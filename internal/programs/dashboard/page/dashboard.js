@@ -20,7 +20,7 @@ const STATES = [
   [(p) => p.base_only, "Base only", "var(--calm)"],
   [(p) => p.joining, "Joining", "var(--dim)"],
   [(p) => p.waiting + p.queued_at_relays, "Waiting for room", "var(--warn)"],
-  [(p) => p.unreached, "Cannot connect", "var(--bad)"],
+  [(p) => p.unreached + p.lapsed, "Cannot connect", "var(--bad)"],
   [(p) => p.off_air, "Off air", "var(--none)"],
 ];
 
@@ -135,7 +135,10 @@ function tile(id, { figure: [number, unit = ""], note, tone = "", value, top = 1
  * @param {Point} p
  */
 function whyDark(p) {
-  const reasons = { joining: p.joining, "waiting for room": p.waiting, "waiting at relays": p.queued_at_relays, "cannot connect": p.unreached, "off air": p.off_air };
+  const reasons = {
+    joining: p.joining, "waiting for room": p.waiting, "waiting at relays": p.queued_at_relays,
+    "cannot connect": p.unreached, "no ticket": p.lapsed, "off air": p.off_air,
+  };
   const skipping = dark(p) - Object.values(reasons).reduce((a, b) => a + b);
   return list(...Object.entries({ ...reasons, "missed the last segment": skipping }).map(([why, n]) => n > 0 && `${count(n)} ${why}`));
 }

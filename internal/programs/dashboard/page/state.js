@@ -18,6 +18,7 @@
  * @property {number} waiting
  * @property {number} queued_at_relays
  * @property {number} unreached
+ * @property {number} lapsed
  * @property {number} off_air
  * @property {number[]} layers
  * @property {number} reports

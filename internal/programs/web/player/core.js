@@ -173,8 +173,10 @@ export async function instantiate(module, player, signal) {
       connect: (/** @type {ConstructorParameters<typeof Connection>} */ ...args) => new Connection(...args),
       socket: (/** @type {string} */ url, /** @type {PipeListener} */ listener, direct = "") => new Visit(url, direct, listener, player),
       reserve: (/** @type {string} */ url, /** @type {string} */ direct, /** @type {(ms: number) => void} */ told) => void reserve(url, direct, player).then(later(told)),
-      ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address, /** @type {(token: string, refusal?: string) => void} */ done) =>
-        player.ticket(request, address).then(later(done), later((error) => done("", `${error?.message ?? error}`)))),
+      ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address,
+        /** @type {(token: string, trouble?: string, declined?: boolean) => void} */ done) =>
+        player.ticket(request, address)
+          .then(later(done), later((error) => done("", `${error?.message ?? error}`, error?.name == "NotAllowedError")))),
       ...exchange.host,
       ...host,
     };

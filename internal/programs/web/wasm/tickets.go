@@ -15,7 +15,9 @@ func fromPage(address string) ticket.Source {
 	return func(r ticket.Request) (token string, err error) {
 		answered := make(chan struct{})
 		done := js.FuncOf(func(_ js.Value, args []js.Value) any {
-			if token = args[0].String(); len(args) > 1 {
+			if token = args[0].String(); len(args) > 2 && args[2].Truthy() {
+				err = ticket.Refusal(args[1].String())
+			} else if len(args) > 1 {
 				err = errors.New(args[1].String())
 			}
 			close(answered)
