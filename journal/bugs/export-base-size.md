@@ -6,6 +6,8 @@
 
 **Fix.** The file begins at the key frame before the match, and its edit list hides those pictures. It has no sound or subtitles of them. The first second is now sharp too.
 
+A first attempt passed its test and failed the real case: the ledger begins a new run with each match, so a playhead will not go on across it. The export now goes by the places in the group, and the due times.
+
 **Not built.** Declaring a larger size does nothing, since ffmpeg goes by the first picture that it decodes. Leaving out the first segment would lose video.
 
 **Cost.** The file holds under two seconds of pictures that were broadcast before the match, which a tool that ignores edit lists shows. If the archive no longer has them, it begins with the base, as before.

@@ -6,6 +6,8 @@
 
 **Fix.** It chooses the match first, and then refuses by name if that has had no video. `summary` does the same. Rewind asks for the last that was aired.
 
+A first attempt passed its test and failed the real case, since the catalogue had already dropped the match.
+
 **Cost.** Between `match start` and the first segment, the last match needs `--match`.
 
 **Test:** `TestNoMatchIsGivenInThePlaceOfALaterOneThatHadNoVideo`.

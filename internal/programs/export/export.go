@@ -343,7 +343,11 @@ type writer struct {
 }
 
 func (w *writer) add(seg stream.Segment, layer int) error {
-	layer, playhead := w.playhead.Show(seg.Manifest, layer)
+	shown := seg.Manifest
+	if w.last == nil { // after any lead-in
+		shown = joined(shown)
+	}
+	layer, playhead := w.playhead.Show(shown, layer)
 	w.join(seg)
 	w.last = seg.Manifest
 	if err := w.movie.AddWith(media.Layers(seg, layer), extras.Sounds(seg.Heading), seg.Annex); errors.Is(err, media.ErrNotVideo) {

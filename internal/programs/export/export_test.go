@@ -50,6 +50,7 @@ func (r recording) choose(t testing.TB, span archive.Span) *Selection {
 }
 
 // broadcast makes an archive from a letter for each second: video, video that was not kept, a place with none, noise, a pause, or a jump after a lost disk.
+// An m is video that begins a match, and so a run.
 func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording {
 	root, label := t.TempDir(), archive.LabelOf(id)
 	a, f := archive.New(archive.Config{Root: root, Limit: 1 << 40}), stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
@@ -65,11 +66,11 @@ func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording
 		}
 		h := stream.Heading{Seq: last.Seq + 1, Due: time.Duration(kickOff.UnixNano()) + time.Duration(n+1)*f.Segment + f.Delay, Format: f}
 		var layers [][]byte
-		if letter == 'v' || letter == 'x' {
+		if letter == 'v' || letter == 'x' || letter == 'm' {
 			layers = video(n)
 		}
-		switch last = h.After(last, stream.Contents{Empty: letter == '_', Breaks: n > 0 && story[n-1] == 'p', Coding: must(media.ReadCoding(layers))}); letter {
-		case 'v':
+		switch last = h.After(last, stream.Contents{Empty: letter == '_', Breaks: letter == 'm' || n > 0 && story[n-1] == 'p', Coding: must(media.ReadCoding(layers))}); letter {
+		case 'v', 'm':
 			last.Format.Ladder = append(clip.Ladder(), 100)[:len(layers)]
 			must(0, a.Put(label, must(last.Sign(key, id.Name, layers))))
 		case 'n':

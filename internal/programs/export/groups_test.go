@@ -56,9 +56,9 @@ func TestAnExportOfGroupsPlaysWholeFromAnyStart(t *testing.T) {
 func TestAMatchThatBeginsBetweenKeyFramesHasItsOwnPicturesAtFullSizeFromTheFirst(t *testing.T) {
 	t.Parallel()
 	feed := mediatest.Groups(t, 0, 6, 108, 180)
-	a := broadcast(t, "vvvvvv", func(n int) [][]byte { return feed[n].Layers })
-	for first := range uint32(4) {
-		got, path := write(t, a.choose(t, archive.Span{First: first + 1, Last: 6}), stream.MaxLayers)
+	for first, story := range []string{"mvvvvv", "vmvvvv", "vvmvvv", "vvvmvv"} {
+		a := broadcast(t, story, func(n int) [][]byte { return feed[n].Layers })
+		got, path := write(t, a.choose(t, archive.Span{First: uint32(first + 1), Last: 6}), stream.MaxLayers)
 		var want []string
 		for _, seg := range feed[first:] {
 			want = append(want, seg.Shows[3]...)

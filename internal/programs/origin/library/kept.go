@@ -49,34 +49,37 @@ func (k Kept) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
 
 // Match returns the one with a number, or if that is 0, the live one or else the last. It refuses one that has had no video.
 // A broadcast with no programme has only the zero Match.
-func (k Kept) Match(id uint32) (programme.Match, error) { return ChooseMatch(k.Programme(), id) }
+func (k Kept) Match(id uint32) (programme.Match, error) { return ChooseMatch(k.Catalogue, id) }
 
-// ChooseMatch is [Kept.Match] for any programme.
-func ChooseMatch(p programme.Programme, id uint32) (programme.Match, error) {
-	live, _ := p.Live()
-	last, _ := p.Latest()
-	m, listed := p.Find(cmp.Or(id, live.ID, last.ID))
-	switch {
-	case m.First > 0 || id == 0 && p.Count == 0:
-		return m, nil
-	case !listed && id != 0:
-		return m, fmt.Errorf("there is no match %d with video; see `layermesh match list`", id)
-	case !listed:
-		return m, errors.New("the match has had no video yet")
-	case m.State == programme.Ended && !m.Closing:
-		return m, fmt.Errorf("match %d, %q, had no video; for another, give its number from `layermesh match list`", m.ID, m.Title)
+// ChooseMatch is [Kept.Match] for any catalogue.
+func ChooseMatch(c archive.Catalogue, id uint32) (programme.Match, error) {
+	all := c.Whole()
+	live, _ := all.Live()
+	last, _ := all.Latest()
+	m, listed := all.Find(cmp.Or(id, live.ID, last.ID))
+	if !listed || m.First > 0 || id == 0 && c.Unplanned { // a ledger that has lost the programme broadcasts whatever it is fed
+		return airedMatch(c.Programme(), id)
 	}
-	return m, fmt.Errorf("match %d, %q, has had no video yet; for another, give its number from `layermesh match list`", m.ID, m.Title)
+	had := "has had no video yet"
+	if m.State == programme.Ended && !m.Closing {
+		had = "had no video"
+	}
+	return m, fmt.Errorf("match %d, %q, %s; for another, give its number from `layermesh match list`", m.ID, m.Title, had)
 }
 
-// lastAired returns the number of the latest match that has had video, or 0.
-func lastAired(p programme.Programme) (id uint32) {
-	for _, m := range p.Matches {
-		if m.First > 0 {
-			id = m.ID
+// airedMatch chooses among those that have had video: by its number, or else the latest.
+func airedMatch(p programme.Programme, id uint32) (programme.Match, error) {
+	for _, m := range slices.Backward(p.Matches) {
+		if m.First > 0 && (id == 0 || id == m.ID) {
+			return m, nil
 		}
 	}
-	return id
+	if id != 0 {
+		return programme.Match{}, fmt.Errorf("there is no match %d with video; see `layermesh match list`", id)
+	} else if p.Count > 0 {
+		return programme.Match{}, errors.New("the match has had no video yet")
+	}
+	return programme.Match{}, nil
 }
 
 // OpenArchive returns that of the named broadcast, or else of the current one. The address, if not empty, is that of the admin port.

@@ -151,7 +151,7 @@ func (p *rewinder) dueAfter(ctx context.Context, since mesh.Time, held archive.S
 
 // reachable returns the segments of the latest match that are due, and fell due no longer ago than furthest, pauses aside.
 func reachable(st ledger.Status, furthest time.Duration) archive.Span {
-	match, err := ChooseMatch(st.Programme, lastAired(st.Programme))
+	match, err := airedMatch(st.Programme, 0)
 	if err != nil || st.Last.Seq == 0 || furthest == 0 {
 		return archive.Span{}
 	}

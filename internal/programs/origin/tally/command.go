@@ -41,7 +41,7 @@ func Summarise(ctx context.Context, cfg settings.Config, name, address string, i
 		return sum, err
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
-	match, err := summaryOf(air, id)
+	match, err := summaryOf(catalogue, id)
 	air.Over = name != current
 	if err == nil {
 		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)

@@ -143,10 +143,10 @@ func (t *Tally) Rescue(ctx context.Context, member string) (err error) {
 }
 
 // summaryOf returns the match to sum up, as [library.Kept.Match] chooses it.
-func summaryOf(a summary.Air, id uint32) (programme.Match, error) {
-	if m, err := library.ChooseMatch(a.Programme, id); err != nil || m.ID != 0 {
+func summaryOf(c archive.Stock, id uint32) (programme.Match, error) {
+	if m, err := library.ChooseMatch(c.Catalogue, id); err != nil || m.ID != 0 {
 		return m, err
-	} else if all := a.Matches(); len(all) > 0 {
+	} else if all := airOf(0, c).Matches(); len(all) > 0 {
 		return all[0], nil
 	}
 	return programme.Match{}, errors.New("the broadcast has had no video yet")
@@ -160,7 +160,7 @@ func (t *Tally) sum(ctx context.Context, air summary.Air, id uint32) (sum summar
 			return sum, nil, http.StatusNotFound, err
 		}
 	}
-	match, err := summaryOf(air, id)
+	match, err := summaryOf(t.catalogue(), id)
 	if err != nil {
 		return sum, nil, http.StatusNotFound, err
 	}
