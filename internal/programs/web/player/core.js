@@ -176,7 +176,7 @@ export async function instantiate(module, player, signal) {
       ticket: later((/** @type {TicketRequest} */ request, /** @type {string} */ address,
         /** @type {(token: string, trouble?: string, declined?: boolean) => void} */ done) =>
         player.ticket(request, address)
-          .then(later(done), later((error) => done("", `${error?.message ?? error}`, error?.name == "NotAllowedError")))),
+          .then(later(done), later((error) => done("", `${error?.message ?? error}`, error?.name === "NotAllowedError")))),
       ...exchange.host,
       ...host,
     };
