@@ -147,11 +147,12 @@ type asker struct {
 	tag            uint64
 	frames         map[mesh.Addr]int
 	proved, closed map[mesh.Addr]bool
+	expired        bool // its ticket has
 }
 
 // newAsker must be called on the loop.
 func newAsker(now mesh.Time, e *transport.Endpoint, link streamlink.Link, token func(ed25519.PublicKey) string) *asker {
-	a := &asker{e, link.Stream.Tag(), map[mesh.Addr]int{}, map[mesh.Addr]bool{}, map[mesh.Addr]bool{}}
+	a := &asker{e, link.Stream.Tag(), map[mesh.Addr]int{}, map[mesh.Addr]bool{}, map[mesh.Addr]bool{}, false}
 	a.Serve(a)
 	a.Present(now, token(a.Key()))
 	return a
@@ -161,10 +162,18 @@ func (a *asker) Connected(_ mesh.Time, to mesh.Addr) {
 	a.proved[to] = true
 	a.Send(to, mesh.Frame{Head: (&wire.Subscribe{Stream: a.tag, Aim: 1}).Append(nil)})
 }
-func (a *asker) Receive(_ mesh.Time, from mesh.Addr, _ mesh.Frame) { a.frames[from]++ }
-func (a *asker) Closed(_ mesh.Time, addr mesh.Addr)                { a.closed[addr] = true }
-func (a *asker) Wake(mesh.Time)                                    {}
-func (a *asker) NextWake() mesh.Time                               { return mesh.Never }
+
+// Receive leaves out a tracker's receipt for a report, which names nobody, and which a viewer is given for its expired ticket.
+func (a *asker) Receive(_ mesh.Time, from mesh.Addr, f mesh.Frame) {
+	var m wire.Introduction
+	if !a.expired || m.Decode(f) != nil || len(m.Contacts) > 0 {
+		a.frames[from]++
+	}
+}
+
+func (a *asker) Closed(_ mesh.Time, addr mesh.Addr) { a.closed[addr] = true }
+func (a *asker) Wake(mesh.Time)                     {}
+func (a *asker) NextWake() mesh.Time                { return mesh.Never }
 
 // gatecrash shows each node a kind of ticket, and returns the frames that it sent before it hung up.
 // The trackers would not pass on its handshakes, so an accomplice who has paid does.
@@ -197,7 +206,7 @@ func gatecrash(t *testing.T, link streamlink.Link, wall *paywall, kind string, n
 	got := map[mesh.Addr]int{}
 	for _, addr := range nodes {
 		if addr.IsTracker() {
-			got[addr] = visit(t, link, addr, wall.seller(kind))
+			got[addr] = visit(t, link, addr, wall.seller(kind), kind == "expired")
 			continue
 		}
 		for try := 0; ; try++ { // a viewer may know only one of the trackers
@@ -247,7 +256,7 @@ func drawBase(t *testing.T, link streamlink.Link, relay string, token func(ed255
 }
 
 // visit says Hello to a tracker, and returns the frames that came before any refusal.
-func visit(t *testing.T, link streamlink.Link, addr mesh.Addr, token func(ed25519.PublicKey) string) (frames int) {
+func visit(t *testing.T, link streamlink.Link, addr mesh.Addr, token func(ed25519.PublicKey) string, expired bool) (frames int) {
 	stack, err := rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)
@@ -259,6 +268,7 @@ func visit(t *testing.T, link streamlink.Link, addr mesh.Addr, token func(ed2551
 	link.Issuer = nil // or it would not go without a ticket
 	loop.Do(func(now mesh.Time) {
 		a = newAsker(now, transport.NewSite(loop, link).Endpoint(stack, transport.Anonymous()), link, token)
+		a.expired = expired
 		a.Send(addr, mesh.Frame{Head: (&wire.Hello{Stream: a.tag}).Append(nil)})
 	})
 	defer loop.Do(func(mesh.Time) { a.Close() })

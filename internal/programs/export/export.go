@@ -258,7 +258,7 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 				w.Holes = s.before(seg)
 			}
 			if w.last == nil {
-				err = w.leadIn(s.leadUpTo(ctx, seg.Manifest, layer), layer)
+				err = s.begin(ctx, &w, seg, layer)
 			}
 			err = cmp.Or(err, w.add(seg, layer))
 		}

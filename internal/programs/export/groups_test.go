@@ -72,3 +72,17 @@ func TestAMatchThatBeginsBetweenKeyFramesHasItsOwnPicturesAtFullSizeFromTheFirst
 		}
 	}
 }
+
+func TestAMatchWhoseKeyFrameWasNotKeptIsStillConvertedAtFullSize(t *testing.T) {
+	t.Parallel()
+	feed := mediatest.Groups(t, 0, 6, 108, 180)
+	converted := func(story string) int {
+		a := broadcast(t, story, func(n int) [][]byte { return feed[n].Layers })
+		_, path := write(t, a.choose(t, archive.Span{First: 4, Last: 6}), stream.MaxLayers)
+		return len(mediatest.FFmpeg(t, nil, "-xerror", "-i", path, "-an", "-fps_mode", "cfr", "-f", "rawvideo", "-"))
+	}
+	// The black picture may take the place of one.
+	if got, want := converted("vvxmvv"), converted("vvvmvv"); got < want || got > want*76/75 {
+		t.Errorf("its pictures have %d bytes, and those of the top layer %d", got, want)
+	}
+}

@@ -38,6 +38,7 @@ type Movie struct {
 	commentaries []*index
 	subtitles    []*text
 	firstShown   int64 // in ticks of video, on the muxer's timeline
+	opener       Size  // see [Movie.SizeAs]
 	leadIn       int64 // how much of that timeline comes before the film
 }
 
@@ -59,31 +60,6 @@ func (m *Movie) Size() int64 { return int64(m.size) }
 // Add appends the lowest layers of a segment: the pictures of the highest, and the sound and the subtitles of the base. After [ErrNotVideo] it can go on.
 func (m *Movie) Add(layers [][]byte) error { return m.AddWith(layers, nil, nil) }
 
-// LeadIn appends pictures that are decoded and not shown, since those of the first segment refer to them. It comes before any [Movie.Add].
-func (m *Movie) LeadIn(layers [][]byte) error {
-	video, sound, _, err := m.muxer.prepare(layers)
-	if err != nil {
-		return err
-	}
-	if err := m.describe(&m.video, videoTrack, video.Codec, sound.Codec); err != nil {
-		return err
-	}
-	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
-	err = m.chunk(&m.video, video.Samples)
-	m.leadIn, m.video.hidden = m.muxer.sounded(), m.video.ticks
-	return err
-}
-
-// earliest returns when the first of some pictures is shown, from when the first is decoded.
-func earliest(pictures []*fmp4.Sample) int64 {
-	first, at := int64(pictures[0].PTSOffset), int64(0)
-	for _, s := range pictures {
-		first = min(first, at+int64(s.PTSOffset))
-		at += int64(s.Duration)
-	}
-	return max(first, 0)
-}
-
 // AddWith is Add for a segment that has a choice of sounds, with its annex. Each commentary is a track of its own, which has the main sound wherever it is missing.
 func (m *Movie) AddWith(layers [][]byte, sounds []extras.Sound, annex [][]byte) error {
 	video, sound, _, err := m.muxer.prepare(layers)
@@ -94,6 +70,9 @@ func (m *Movie) AddWith(layers [][]byte, sounds []extras.Sound, annex [][]byte) 
 	m.muxer.join(video.Samples, sound.Samples, packetOf(sound))
 	if m.sound.codec == nil {
 		m.firstShown = m.video.ticks + earliest(video.Samples)
+		if err := m.addOpener(sound.Codec); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(m.describe(&m.video, videoTrack, video.Codec, sound.Codec), m.describe(&m.sound, soundTrack, video.Codec, sound.Codec)); err != nil {
 		return err
