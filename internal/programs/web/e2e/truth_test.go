@@ -35,7 +35,10 @@ const (
 
 // overhear opens a link in a tab that has run some scripts first.
 func overhear(t *testing.T, link string, scripts ...string) tab {
-	b := newTab(t)
+	return newTab(t).overhear(link, scripts...)
+}
+
+func (b tab) overhear(link string, scripts ...string) tab {
 	b.before(listening + strings.Join(scripts, "\n"))
 	b.do(chromedp.Navigate(link))
 	return b
@@ -69,7 +72,7 @@ func TestViewersWhoseOriginStopsAreToldOneThing(t *testing.T) {
 			o.playClip()
 			var tabs []tab
 			for range c.viewers {
-				tabs = append(tabs, overhear(t, o.link.String()))
+				tabs = append(tabs, newLoneTab(t).agreed().overhear(o.link.String()))
 			}
 			for _, b := range tabs {
 				b.watch(1)
