@@ -247,6 +247,7 @@ func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.C
 	source.Segment = cfg.Segment
 	if c.segments != nil {
 		cfg.Live, cfg.Waiting = true, c.segments.Unwanted
+		source.Unwanted = c.segments.Unwanted
 	}
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		for reel := (&encode.Reel{Frames: frames}); ; {
