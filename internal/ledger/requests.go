@@ -122,7 +122,7 @@ func (l *Ledger) serve(now mesh.Time) (proposed bool) {
 	canPropose := func() bool { return m.leads() && !proposed && !l.rival && now >= l.wary }
 	canDecide := func() bool { return canPropose() && m.idle() }
 	if canDecide() {
-		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown)); e != nil {
+		if e := cmp.Or(m.book.now.owed(), l.weigh(l.shown), m.book.now.announceEnd(m.clock.time(now))); e != nil {
 			propose(e)
 		}
 	} else if !m.leads() {

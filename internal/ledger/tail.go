@@ -79,3 +79,13 @@ func (t turn) after(last turn, f stream.Format, skipped int) (d time.Duration, p
 	}
 	return 0, false
 }
+
+// announceEnd returns the entry that tells viewers of a match's end, if it has been closed with no word to them, or else nil.
+func (s *state) announceEnd(t mesh.Time) *entry {
+	told, _ := programme.Decode(s.bulletin(stream.Programme).Body) // which is this log's own
+	live, _ := told.Live()
+	if m, _ := s.Programme.Find(live.ID); m.State != programme.Ended || m.Closing || s.unclaimed() {
+		return nil
+	}
+	return &entry{Bulletin: s.bill(t, s.Programme)}
+}

@@ -79,6 +79,35 @@ func TestATailOutlivesTheLeaderAndIsKeptApartFromTheNextMatch(t *testing.T) {
 	}
 }
 
+// A playlist that has been ended cannot be taken back.
+func TestViewersAreNotToldOfAnEndUntilTheLastSegmentIsKnown(t *testing.T) {
+	for name, fault := range map[string]func(*world, *encoder){
+		"no fault":            func(*world, *encoder) {},
+		"the feed is held up": func(w *world, e *encoder) { w.cut[[2]string{e.name, "member0"}] = true; w.run(9 * sec); clear(w.cut) },
+		"the encoder dies":    func(_ *world, e *encoder) { e.stopped = true },
+		"the next is started": func(w *world, _ *encoder) { w.nodes[0].ask(w.order(programme.Start, "two")) },
+		"a restore":           func(w *world, _ *encoder) { w.nodes[0].comeBack(w.nodes[0].disk.Copy(), 0) },
+	} {
+		w, e := lagging(t, 1, 13*sec)
+		n := w.nodes[0]
+		n.ask(w.order(programme.End, ""))
+		w.run(3 * sec)
+		fault(w, e)
+		w.run(30 * sec)
+		m := n.status().Programme.Matches[0]
+		var told programme.Match
+		for _, post := range n.posts {
+			bill, err := programme.Decode(post.Body)
+			if told, _ = bill.Find(m.ID); err != nil || told.State == programme.Ended && told.Last != m.Last {
+				t.Fatalf("with %s, it ended at %d, and viewers were told %+v (%v)", name, m.Last, told, err)
+			}
+		}
+		if told.State != programme.Ended {
+			t.Errorf("with %s, viewers were last told %+v", name, told)
+		}
+	}
+}
+
 func TestABacklogFromBeforeTheEndGoesOut(t *testing.T) {
 	w, e := lagging(t, 1, sec)
 	n, line := w.nodes[0], [2]string{e.name, "member0"}

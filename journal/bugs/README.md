@@ -710,6 +710,8 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [ingest-3](ingest-3.md) | Televisions were told of a match's end up to 19 s early. |
+| [ingest-4](ingest-4.md) | A standby that was once held up stayed behind, and repeated that much. |
 | [ingest-1](ingest-1.md) | A request that was held up moved a match's edge, and caused take-overs. |
 | [ingest-2](ingest-2.md) | A standby whose source was ahead threw its lead away. |
 | [feed-301](feed-301.md) | A sound track that was left out went on air, and tracks changed language. |
@@ -754,6 +756,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-4](busy-4.md) | Two more browser tests measured the machine. |
 
 ## Upgrades and orders
 

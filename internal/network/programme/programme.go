@@ -142,7 +142,9 @@ func (p Programme) at(i int) (Match, bool) {
 const mostBilled = 8
 
 // Bill returns the part that viewers need: the matches since the last with video, any that were still on screen when the latest was started, the one that is live, and the next.
+// A match that is closing is still live in it, since its last segment is not yet known.
 func (p Programme) Bill() Programme {
+	p = p.liveAt(func(m Match) bool { return m.Closing })
 	end := len(p.Matches)
 	if next := p.first(Scheduled); next >= 0 {
 		end = next + 1
@@ -162,7 +164,12 @@ func (p Programme) Bill() Programme {
 
 // Seen returns the programme as it stands on viewers' screens at a time: a match is live there until its last picture has been shown.
 func (p Programme) Seen(now mesh.Time) Programme {
-	if i := slices.IndexFunc(p.Matches, func(m Match) bool { return m.State == Ended && now < m.End }); i >= 0 {
+	return p.liveAt(func(m Match) bool { return m.State == Ended && now < m.End })
+}
+
+// liveAt returns the programme as if the first match that passes were still live, and none had been started since.
+func (p Programme) liveAt(passes func(Match) bool) Programme {
+	if i := slices.IndexFunc(p.Matches, passes); i >= 0 {
 		scheduled := slices.DeleteFunc(slices.Clone(p.Matches), func(m Match) bool { return m.State != Scheduled })
 		p.Matches = slices.Concat(p.Matches[:i+1], scheduled)
 		p.Matches[i].State = Live
