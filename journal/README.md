@@ -96,6 +96,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [running-a-group](running-a-group.md) | Two settings, a pipe for the secrets, and commands for every change. |
 | [as-is-streams](as-is-streams.md) | A broadcaster's own files are read as two viewers, locked with their own last bytes, and carried by swarms that are replaced and never mended. |
 | [the-lock](the-lock.md) | A file's key is made from its own coded picture and its ETag, and the encoder reads with two viewers' tokens. What that cannot find is proved. |
+| [a-guest-at-the-cdn](a-guest-at-the-cdn.md) | The encoder checks for a doubtful file under an address of its own, keeps to a budget, hashes names that may be secret, and wants a hash in the ETag. |
 | [channels](channels.md) | Several broadcasts share one origin's ports, key, upload and door, each under an address of its own. |
 | [signed-servers](signed-servers.md) | The list of servers is signed and spreads through the mesh. Every member seeds, tracks and keeps the whole census. |
 | [a-pause-is-a-promise](a-pause-is-a-promise.md) | A viewer is `off_air` only on the origin's signed promise. |

@@ -32,7 +32,7 @@ What is left is to have the CDN say which variant it would send, and to ask as m
 
 A mark now passes only while the encoder's two viewers are given the same, marked or not, and the viewer's last range is just as theirs would be, ETag included.
 So it spares the length and the tail, and either the CDN gives two contents one strong ETag, or it marks whole files but not ranges. The ETag of nginx is the same for files of one length that are written in one second.
-We did not refuse that form, since it would shut out most origins for a case that needs all three.
+We did not refuse that form, since it would shut out most origins for a case that needs all three. That was [reversed](a-guest-at-the-cdn.md#watermarks) for streams with tokens.
 
 A mock CDN put one of two marks a quarter of the way into each file, by token. Each row is one run of hls.js, Shaka and video.js, for about 45 s.
 

@@ -3,11 +3,12 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/url"
-	"regexp"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"layermesh/internal/ledger/ingest"
@@ -26,13 +27,16 @@ type asIsFlags struct {
 
 	Second        string `placeholder:"URL" help:"With --as-is, the same stream's address for another viewer, with a token of its own. What differs between the two is not shared."`
 	SecondHeaders string `placeholder:"TEXT" help:"That viewer's headers, such as 'Cookie: token=...', in place of any -headers and -cookies."`
+	// SameForAll shares a stream with tokens whatever its ETags are. It is off because a watermark could then reach the wrong viewer.
+	// Turn it on if you have none. See journal/the-lock.md.
+	SameForAll bool `help:"With --as-is, your word that all viewers get the same bytes for each file. Where they have tokens, it is needed unless each ETag is a hash of its file."`
 }
 
 func (c *encodeCmd) carryAsIs(ctx context.Context, log *slog.Logger) (err error) {
 	if c.Passthrough || c.Decrypt || c.Listen || c.Loop || c.Film || c.Preview != "" || c.FPS != 0 || c.Codec+c.Preset+c.SoundTrack != "" || len(c.LayersKbps)+len(c.Renditions) > 0 {
 		return errors.New("--as-is changes nothing of the stream; leave out the flags that choose, decrypt or encode video")
 	}
-	cfg := asis.Config{Log: log}
+	cfg := asis.Config{Credentials: c.credentials(), SameForAll: c.SameForAll, VerdictFile: c.verdictFile(), Log: log}
 	if cfg.Sessions, err = c.sessions(); err != nil {
 		return err
 	} else if c.Second+c.SecondHeaders == c.Input {
@@ -71,7 +75,7 @@ func (c *encodeCmd) sessions() (both [2]*playlist.Session, err error) {
 		address, err := playlist.Address(input.Address())
 		if err != nil {
 			return both, err
-		} else if c.Second+c.SecondHeaders == "" && (mayHaveToken(address) || len(withoutCredentials(c.FFArgs)) < len(c.FFArgs)) {
+		} else if c.Second+c.SecondHeaders == "" && (asis.MayHaveToken(address) || len(withoutCredentials(c.FFArgs)) < len(c.FFArgs)) {
 			return both, errors.New("this address or its headers may have a viewer's token, by which a CDN can choose a watermark; " +
 				"give another viewer's with --second URL or --second-headers TEXT, or the same address again if everyone has that")
 		}
@@ -80,11 +84,23 @@ func (c *encodeCmd) sessions() (both [2]*playlist.Session, err error) {
 	return both, nil
 }
 
-// tokenInPath matches a folder that has a value, or is longer than an ID usually is.
-var tokenInPath = regexp.MustCompile(`=|[^/]{40}`)
+// credentials returns whatever the operator has given to say who is asking.
+func (c *encodeCmd) credentials() (all []string) {
+	rest := withoutCredentials(c.FFArgs)
+	all = slices.DeleteFunc(slices.Clone(c.FFArgs), func(option string) bool { return slices.Contains(rest, option) })
+	if c.SecondHeaders != "" {
+		all = append(all, c.SecondHeaders)
+	}
+	return all
+}
 
-func mayHaveToken(address *url.URL) bool {
-	return address.RawQuery != "" || address.User != nil || tokenInPath.MatchString(address.Path)
+// verdictFile returns one for the channel, or "" if the encoder is to keep nothing.
+func (c *encodeCmd) verdictFile() string {
+	if c.Receipts == "" {
+		return ""
+	}
+	name := sha256.Sum256(fmt.Append(nil, slices.Sorted(slices.Values(c.Origin)), cmp.Or(c.Channel, lineup.Main)))
+	return filepath.Join(c.Receipts, fmt.Sprintf("differs-%x.json", name[:8]))
 }
 
 // withoutCredentials returns some options but for those that may say who is asking.

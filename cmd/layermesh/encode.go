@@ -104,8 +104,8 @@ func (c *encodeCmd) run(ctx context.Context, log *slog.Logger) error {
 		return errors.New("--commentaries and --subtitles are only for a feed that is encoded here; leave them out")
 	} else if c.AsIs {
 		return c.carryAsIs(ctx, log)
-	} else if c.Second+c.SecondHeaders != "" {
-		return errors.New("--second and --second-headers are for --as-is; add that, or leave them out")
+	} else if c.Second+c.SecondHeaders != "" || c.SameForAll {
+		return errors.New("--second, --second-headers and --same-for-all are for --as-is; add that, or leave them out")
 	} else if passes {
 		return c.passThrough(ctx, log)
 	}

@@ -785,3 +785,17 @@ The design decisions are in [the journal](../README.md).
 | [verdict-paywall](verdict-paywall.md) | A paywall's outage darkened the audience, and the verdict was green or grey. |
 | [export-base-size](export-base-size.md) | An export that began between key frames was scaled to the base. |
 | [export-other-match](export-other-match.md) | An export gave the match before, if the last had no video. |
+## The encoder of a stream as it is
+
+| bug | in short |
+| --- | --- |
+| [asis-early](asis-early.md) | The encoder left 404s in the CDN's cache. |
+| [asis-greedy](asis-greedy.md) | A rendition that could not be shared was fetched without end, and not counted. |
+| [asis-token](asis-token.md) | The encoder's token was published. |
+| [asis-forgotten](asis-forgotten.md) | A difference between viewers was forgotten. |
+| [asis-etag](asis-etag.md) | With nginx's ETag, a viewer played another's watermark. |
+| [asis-trial](asis-trial.md) | `doctor` said "shared" of what no viewer could share. |
+| [asis-like-names](asis-like-names.md) | Like names in two folders were taken for a watermark. |
+| [asis-offer](asis-offer.md) | One bad rendition ended the encoder, and one failed reading lost the list. |
+| [asis-breaks](asis-breaks.md) | A break that overran, or spanned periods, stopped all sharing. |
+| [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 )
 
@@ -17,6 +19,11 @@ const (
 	tracksName = "tracks"
 
 	fileHeader = "Layermesh-File"
+
+	// WithheldFor is how long a stream that has differed between viewers must be the same before it is shared. Adverts come in breaks.
+	WithheldFor = 10 * time.Minute
+	// LongestText bounds, in bytes, each thing that an [Offer] says.
+	LongestText = 500
 )
 
 // Offer is a stream that is to be carried as it is. The origin answers with the same, as it has taken it.
@@ -24,12 +31,22 @@ type Offer struct {
 	Tracks []Track `json:"tracks"`
 	// Differs, if not empty, says how the stream has been found to differ between viewers. Nothing is then shared for a while.
 	Differs string `json:"differs,omitempty"`
+	// DiffersMs is for how much longer. An offer that leaves it out means all of [WithheldFor].
+	DiffersMs int64 `json:"differs_ms,omitempty"`
 	// Public is given by an origin whose link anyone may ask for. Sent back, it shows that to one which has lost its disk.
 	Public string `json:"public,omitempty"`
 	// InBreak says that no files are coming because of an advert break.
 	InBreak bool `json:"in_break,omitempty"`
 	// Note says what else is not shared.
 	Note string `json:"note,omitempty"`
+	// Unsigned is sent again until an offer has been taken.
+	Unsigned Unsigned `json:"unsigned,omitzero"`
+}
+
+// Unsigned is what a CDN has sent an encoder, beyond two copies of each file that it handed over. Each ID is counted once.
+type Unsigned struct {
+	ID    string           `json:"id"`
+	Bytes map[string]int64 `json:"bytes"` // by the track's name
 }
 
 // Track is one rendition of an [Offer].
@@ -45,6 +62,16 @@ type Track struct {
 	// These are the origin's answer.
 	Channel string `json:"channel,omitempty"` // whose ingest takes the files
 	DelayMs int64  `json:"delay_ms,omitempty"`
+}
+
+// Check says why it cannot be carried, or returns nil.
+func (t Track) Check() error {
+	f := stream.Format{Segment: time.Duration(min(t.SegmentMs, 1<<31)) * time.Millisecond, Ladder: []int{t.Kbps}}
+	f.Delay = f.Segment
+	if t.Name == "" || len(t.Name+t.Begins+t.Ends) > LongestText {
+		return fmt.Errorf("give it a name, and keep that and its files' names to %d bytes", LongestText)
+	}
+	return f.Validate()
 }
 
 // Offer makes one, or renews it, and returns the origin's answer.

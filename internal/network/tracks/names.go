@@ -1,6 +1,8 @@
 package tracks
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"net/url"
 	"strconv"
 	"strings"
@@ -21,11 +23,47 @@ func (p Pattern) Parts() int { return 1 + strings.Count(p.Begins+p.Ends, "/") }
 // Name returns that of the file at a path, and whether it is one of the track's.
 func (p Pattern) Name(path string, offset int64) (string, bool) {
 	name := LastParts(path, p.Parts())
-	rest, begins := strings.CutPrefix(name, p.Begins)
+	rest, fits := strings.CutPrefix(name, p.Begins)
+	fits = fits && strings.HasSuffix(rest, p.Ends)
+	if p.IsHashed() {
+		ends := len(p.Ends) - len(hashMark) - hashLen
+		fits = len(name) >= len(p.Begins)+ends && Pattern{name[:len(p.Begins)], name[len(name)-ends:]}.Hashed() == p
+		name = hash(name)
+	}
 	if offset != Whole {
 		name += "@" + strconv.FormatInt(offset, 10)
 	}
-	return name, begins && strings.HasSuffix(rest, p.Ends)
+	return name, fits
+}
+
+const (
+	hashMark = "?#"
+	hashLen  = 32
+)
+
+// Hashed returns a pattern that fits the same files, but gives away only its lengths, and where its slashes are. Its names are hashes too.
+func (p Pattern) Hashed() Pattern {
+	return Pattern{blank(p.Begins), blank(p.Ends) + hashMark + hash(p.Begins+"\x00"+p.Ends)}
+}
+
+// IsHashed reports whether it is from [Pattern.Hashed].
+func (p Pattern) IsHashed() bool {
+	return strings.HasSuffix(p.Ends[:max(len(p.Ends)-hashLen, 0)], hashMark)
+}
+
+func hash(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:hashLen/2])
+}
+
+func blank(text string) string {
+	blanks := []byte(text)
+	for i, b := range blanks {
+		if b != '/' {
+			blanks[i] = '?'
+		}
+	}
+	return string(blanks)
 }
 
 // LastParts returns so many of a path's, or all that it has.

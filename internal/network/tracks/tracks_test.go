@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -143,4 +144,16 @@ func FuzzOpen(f *testing.F) {
 		}
 		sample().Find(string(raw), Whole)
 	})
+}
+
+func TestAHashedPatternFitsTheSameFiles(t *testing.T) {
+	plain := Pattern{"360/sesame/seg", ".ts"}
+	hashed := plain.Hashed()
+	for _, path := range []string{"/a/360/sesame/seg7.ts", "/360/sesame/seg.ts", "/720/sesame/seg7.ts", "/360/sesamf/seg7.ts", "/360/sesame/seg7.mp4", "/s", ""} {
+		_, want := plain.Name(path, Whole)
+		name, got := hashed.Name(path, 5)
+		if got != want || strings.Contains(hashed.Begins+hashed.Ends+name, "ses") || !strings.HasSuffix(name, "@5") {
+			t.Errorf("%s: got %s, %v", path, name, got)
+		}
+	}
 }

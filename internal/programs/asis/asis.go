@@ -3,13 +3,17 @@
 //	asis.go     the renditions, and what the origin is told of them
 //	trial.go    what is found of one before it is offered
 //	track.go    following it; viewer.go reads its list
-//	compare.go  whether a file is the same for everyone
+//	guest.go    how much is asked of the CDN, and when
+//	compare.go  whether a file is the same for everyone; watermark.go, whether viewers could tell if it were not
+//	verdict.go  that it was not; overrun.go, unless that was in a break
+//	secrets.go  what is never published
 //	tail.go     which of its bytes make its key
 //	pattern.go  how its files' names begin and end; measure.go, their length and rate
 package asis
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,8 +34,10 @@ const (
 	surveyEvery = 10 * time.Second
 	// offerEvery is how soon a swarm that has been replaced is fed.
 	offerEvery = time.Second
-	// A difference is reported for differsFor. The origin remembers it for much longer.
-	differsFor = 10 * time.Second
+	// What has been fetched in vain changes the origin's ledger. So that is told after countEvery, or after countSoon if it comes to countLen.
+	countEvery, countSoon, countLen = time.Minute, 5 * time.Second, 1 << 20
+	// A rendition with too few files is taken to be starting for startsWithin.
+	startsWithin = 20 * time.Second
 	// A fault of the CDN's set-up is reported for faultFor, since only some of its servers may have that.
 	faultFor = time.Minute
 
@@ -42,6 +48,12 @@ const (
 type Config struct {
 	// Sessions are two viewers' of the one stream, which share no tokens, cookies or connections.
 	Sessions [2]*playlist.Session
+	// Credentials are the headers and cookies that those were given, if any.
+	Credentials []string
+	// SameForAll is the operator's word that every viewer is given the same bytes for a file.
+	SameForAll bool
+	// VerdictFile, if not empty, is where a difference between viewers is remembered.
+	VerdictFile string
 	// Dial returns a client of the channel's ingest or, given a name, of a track's.
 	Dial func(track string) (*ingest.Client, error)
 	Log  *slog.Logger
@@ -56,10 +68,15 @@ type carrier struct {
 	tasks         sync.WaitGroup
 	nudge         chan struct{}
 	said          map[string]string // what the log last said on each subject
-	public        string            // as in [ingest.Offer]
+	secrets       secrets
+	budget        *budget         // for the master playlist
+	unsigned      ingest.Unsigned // until the origin has it
+	counted       time.Time
+	owed          map[string]int64 // what is to follow that
+	public        string           // as in [ingest.Offer]
 
 	proved   atomic.Bool // every track has had a trial, and the origin withholds nothing
-	differed lately
+	differed *verdict
 	fault    lately // that does not end a track's sharing, but spoils it
 }
 
@@ -83,7 +100,7 @@ func (l *lately) within(age time.Duration) string {
 	if time.Since(l.at) >= age {
 		return ""
 	}
-	return text(l.why)
+	return public(explain(l.why))
 }
 
 // Run goes on until the context ends, or the stream or the origin refuses for good.
@@ -117,6 +134,7 @@ func newCarrier(cfg Config) *carrier {
 	return &carrier{
 		cfg: cfg, first: newViewer(cfg.Sessions[0]), second: newViewer(cfg.Sessions[1]),
 		tracks: map[string]*track{}, feeds: map[string]context.CancelFunc{}, nudge: make(chan struct{}, 1), said: map[string]string{},
+		secrets: secretsOf(cfg), budget: newBudget(), counted: time.Now(), owed: map[string]int64{}, differed: recallVerdict(cfg.VerdictFile, cfg.Log),
 	}
 }
 
@@ -134,9 +152,16 @@ func (c *carrier) renew() {
 	}
 }
 
-func (c *carrier) differs() string { return c.differed.within(differsFor) }
+// differ stops all sharing.
+func (c *carrier) differ(why error) {
+	c.differed.note(public(why), ingest.WithheldFor)
+	c.renew()
+}
 
-func (c *carrier) maySign() bool { return c.proved.Load() && c.differs() == "" }
+func (c *carrier) maySign() bool {
+	why, _ := c.differed.current()
+	return c.proved.Load() && why == ""
+}
 
 // say logs a warning when it changes, or an all-clear when it becomes empty.
 func (c *carrier) say(subject, why, clear string) {
@@ -162,7 +187,7 @@ func (c *carrier) survey(ctx context.Context) error {
 	if len(c.tracks) == 0 {
 		within = offerEvery / 2
 	}
-	all, err := c.first.open(ctx, within)
+	all, err := c.first.open(c.budget.Context(ctx), within)
 	if ctx.Err() != nil {
 		return nil
 	} else if err == nil || len(c.tracks) > 0 || !isFinal(err) {
@@ -181,6 +206,7 @@ func (c *carrier) survey(ctx context.Context) error {
 			t.log.Info(errGone.Error())
 			t.stop()
 			c.connect(ctx, t, ingest.Track{})
+			c.owed[name] += t.unsigned.Swap(0)
 			delete(c.tracks, name)
 		}
 	}
@@ -199,7 +225,7 @@ func (c *carrier) survey(ctx context.Context) error {
 func (c *carrier) newTrack(name string) *track {
 	return &track{
 		name: name, pair: pair{first: reader{viewer: c.first, name: name}, second: reader{viewer: c.second, name: name}},
-		stream: c, log: c.cfg.Log.With("track", name), seen: map[string]time.Time{},
+		stream: c, log: c.cfg.Log.With("track", name), seen: map[string]time.Time{}, budget: newBudget(),
 	}
 }
 
@@ -218,6 +244,9 @@ func (c *carrier) others(ctx context.Context, name string) (paths []string, _ er
 			}
 		}
 	}
+	if len(all) > 0 {
+		err = nil
+	}
 	return paths, err
 }
 
@@ -227,12 +256,13 @@ func (c *carrier) draft() (o ingest.Offer, tried bool) {
 	tried = true
 	for _, name := range slices.Sorted(maps.Keys(c.tracks)) {
 		t := c.tracks[name]
-		o.InBreak = o.InBreak || t.inBreak.Load()
+		o.InBreak = o.InBreak || time.Now().UnixMilli() < t.breakEnds.Load()
 		t.mu.Lock()
-		if tried = tried && t.tried; t.offer.Name != "" {
-			o.Tracks = append(o.Tracks, t.offer)
-		} else if t.problem != nil && !errors.Is(t.problem, errDiffers) && t.problem != errTooFew {
-			notes = append(notes, fmt.Sprintf("%s is not shared: %v", name, t.problem))
+		tried = tried && t.tried
+		if offer, why := t.standing(); why != nil {
+			notes = append(notes, fmt.Sprintf("%s is not shared: %s", name, public(why)))
+		} else if offer.Name != "" {
+			o.Tracks = append(o.Tracks, offer)
 		}
 		if t.hasParts && !slices.Contains(notes, partsNote) {
 			notes = append([]string{partsNote}, notes...)
@@ -240,11 +270,43 @@ func (c *carrier) draft() (o ingest.Offer, tried bool) {
 		}
 		t.mu.Unlock()
 	}
-	if o.Differs = c.differs(); !tried && !c.proved.Load() || o.Differs != "" {
+	why, left := c.differed.current()
+	o.Differs, o.DiffersMs = why, left.Milliseconds()
+	if !tried && !c.proved.Load() || o.Differs != "" {
 		o.Tracks = nil
 	}
 	o.Note = c.noteOf(notes, len(o.Tracks) > 0)
 	return o, tried
+}
+
+// standing returns a track's offer, or why it has none. It returns neither if that needs no word. Its caller has the lock.
+func (t *track) standing() (ingest.Track, error) {
+	switch {
+	case t.offer.Name != "":
+		return t.offer, t.offer.Check()
+	case errors.Is(t.problem, errDiffers), t.problem == errTooFew && time.Since(t.troubled) < startsWithin:
+		return ingest.Track{}, nil
+	}
+	return ingest.Track{}, t.problem
+}
+
+// count returns what the origin has yet to be told of the bytes that were fetched in vain.
+func (c *carrier) count() ingest.Unsigned {
+	names := slices.Sorted(maps.Keys(c.tracks))
+	if c.unsigned.ID != "" || len(names) == 0 || time.Since(c.counted) < countSoon {
+		return c.unsigned
+	}
+	c.owed[names[0]] += c.budget.Bytes.Swap(0)
+	var sum int64
+	for _, name := range names {
+		c.owed[name] += c.tracks[name].unsigned.Swap(0)
+		sum += c.owed[name]
+	}
+	if sum >= countLen || sum > 0 && time.Since(c.counted) >= countEvery {
+		c.unsigned, c.owed = ingest.Unsigned{ID: rand.Text(), Bytes: c.owed}, map[string]int64{}
+		c.counted = time.Now()
+	}
+	return c.unsigned
 }
 
 // noteOf adds any fault to the tracks' own notes, which have the cause if none is shared.
@@ -254,13 +316,14 @@ func (c *carrier) noteOf(notes []string, shared bool) string {
 			notes = append([]string{fault}, notes...)
 		}
 	}
-	return fmt.Sprintf("%.400s", strings.Join(notes, "; "))
+	note := strings.ToValidUTF8(strings.Join(notes, "; "), "")
+	return strings.ToValidUTF8(note[:min(len(note), ingest.LongestText)], "")
 }
 
 // offer tells the origin of the tracks, and feeds the swarms that it names. It returns only a refusal that is for good.
 func (c *carrier) offer(ctx context.Context, origin *ingest.Client) error {
 	o, tried := c.draft()
-	o.Public = c.public
+	o.Public, o.Unsigned = c.public, c.count()
 	taken, err := origin.Offer(ctx, o)
 	if ctx.Err() != nil {
 		return nil
@@ -275,7 +338,10 @@ func (c *carrier) offer(ctx context.Context, origin *ingest.Client) error {
 		return nil
 	}
 	c.say("nothing is shared until the stream has been the same for everyone for ten minutes", taken.Differs, "the stream is the same for everyone, and is shared")
-	c.public = taken.Public
+	c.public, c.unsigned = taken.Public, ingest.Unsigned{}
+	if taken.DiffersMs > 0 {
+		c.differed.note(taken.Differs, min(time.Duration(taken.DiffersMs)*time.Millisecond, ingest.WithheldFor))
+	}
 	c.proved.Store((tried || c.proved.Load()) && taken.Differs == "")
 	for name, t := range c.tracks {
 		if i := slices.IndexFunc(taken.Tracks, func(its ingest.Track) bool { return its.Name == name }); i >= 0 {

@@ -1,6 +1,7 @@
 package asis
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -36,14 +37,24 @@ func newViewer(s *playlist.Session) *viewer {
 	return &viewer{Session: s, reading: make(chan struct{}, 1)}
 }
 
-// open returns what the stream has, and reads that again if it is older than some time.
+// open returns what the stream had when it could last be read, and any failure since. It reads that again if it is older than some time.
 func (v *viewer) open(ctx context.Context, within time.Duration) ([]playlist.Listing, error) {
 	v.reading <- struct{}{}
 	defer func() { <-v.reading }()
-	if v.read.IsZero() || time.Since(v.read) > within {
-		v.listings, v.failure = v.Listings(ctx)
-		v.read = time.Now()
-		v.listed.Store(int32(len(v.listings)))
+	if v.failure != nil {
+		within = min(within, reopenEvery)
+	}
+	if !v.read.IsZero() && time.Since(v.read) <= within {
+		return v.listings, v.failure
+	}
+	all, err := v.Listings(ctx)
+	if ctx.Err() != nil { // which says nothing to any other track
+		return v.listings, ctx.Err()
+	}
+	v.failure, v.read = err, time.Now()
+	if err == nil {
+		v.listings = all
+		v.listed.Store(int32(len(all)))
 	}
 	return v.listings, v.failure
 }
@@ -75,12 +86,10 @@ func (r *reader) files(ctx context.Context) (playlist.Files, error) {
 func (r *reader) find(ctx context.Context) error {
 	all, err := r.open(ctx, reopenEvery)
 	i := slices.IndexFunc(all, func(l playlist.Listing) bool { return l.Name == r.name })
-	if err != nil {
-		return err
-	} else if i < 0 {
-		return errGone
+	if i < 0 {
+		return cmp.Or(err, errGone)
 	}
-	r.listing, r.stale = all[i].Backup(r.backup), false
+	r.listing, r.stale = all[i].Backup(r.backup), err != nil
 	return nil
 }
 

@@ -3,8 +3,10 @@ package dashboard
 // A channel that carries a stream as it is has a swarm for each rendition, each with a dashboard that nobody sees. The channel's adds them up.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -31,6 +33,8 @@ type AsIs struct {
 	Note      string  `json:"note"`              // what else is not
 	InBreak   bool    `json:"in_break"`
 	Tracks    []Track `json:"tracks"`
+	// Unsigned is a running count, for each rendition, of what the encoders have fetched besides the files that they handed over.
+	Unsigned map[string]int64 `json:"-"`
 }
 
 // Track is one of its renditions. Rates are in bytes a second.
@@ -80,6 +84,7 @@ func (d *Dashboard) Swarming() Swarming {
 type asIs struct {
 	showings summary.Showings
 	last     map[string]Swarming // by the swarm
+	unsigned *AsIs               // whose count of that was last taken
 	partly   bool                // it has been away in this showing, and not all viewers have reported since
 	sent     int64               // by all swarms, since the start
 	total    summary.Rendition   // likewise
@@ -107,6 +112,21 @@ func (d *Dashboard) addTracks(s *Snapshot) (news []summary.Rendition) {
 		})
 	}
 	s.SentBytes += a.sent
+	return append(news, a.unsignedSince(s.AsIs)...)
+}
+
+// unsignedSince returns what has been added to [AsIs.Unsigned]. What it had at first was counted before this process began.
+func (a *asIs) unsignedSince(now *AsIs) (news []summary.Rendition) {
+	if now == nil {
+		return nil
+	}
+	was := cmp.Or(a.unsigned, now).Unsigned
+	a.unsigned = now
+	for _, name := range slices.Sorted(maps.Keys(now.Unsigned)) {
+		if more := float64(now.Unsigned[name] - was[name]); more > 0 {
+			news = append(news, summary.Rendition{Name: name, Encoders: more, Unsigned: true})
+		}
+	}
 	return news
 }
 

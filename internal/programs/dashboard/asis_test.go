@@ -10,9 +10,6 @@ import (
 	"layermesh/internal/core/tracker"
 )
 
-// Known issue break-no-feed (loader): Just after a marked advert break, `doctor` once said that no files were arriving, although
-// the encoder was well. To look for it, give `encode --as-is` a playlist with `EXT-X-CUE-OUT`, and run `doctor` as the break ends.
-
 func TestCDNBytesSavedAreOfAllRenditionsAndMayBeNegativeOrUnknown(t *testing.T) {
 	d, at := New(), time.Hour
 	// swarm is one whose viewers have had so many bytes of files, for so many of ranges. Each file was 100.

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -67,11 +68,14 @@ func TestEveryKindOfStreamIsCarriedAsItIs(t *testing.T) {
 			head: `#EXT-X-KEY:METHOD=AES-128,URI="nobody-may-have-this"`, opaque: true, length: lasting(3840 * time.Millisecond),
 			name: func(height, n, _ int) string { return fmt.Sprintf("s%d%d.ts", height/360, n) },
 		}, "s2*.ts", 5760 * time.Millisecond},
-		"byte ranges":      {packaging{ranged: true, etag: tagged(`"whole"`)}, "all7*.mp4", 3 * time.Second},
+		"byte ranges":      {packaging{ranged: true, etag: tagged(`"whole"`), sameForAll: true}, "all7*.mp4", 3 * time.Second},
 		"numbered folders": {packaging{name: func(height, n, _ int) string { return fmt.Sprintf("%dp/%d/part.ts", height, n) }}, "720p/*/part.ts", 3 * time.Second},
 		"discontinuities":  {packaging{tags: func(int) string { return "#EXT-X-DISCONTINUITY" }, length: lasting(1920 * time.Millisecond)}, "v720/seg*.m4s", 3 * time.Second},
-		"a DASH timeline":  {packaging{dash: "timeline", token: "secret"}, "v720/seg*.m4s", 3 * time.Second},
-		"a DASH template":  {packaging{dash: "template"}, "v720/seg*.m4s", 3 * time.Second},
+		"a signature in each file's path": {packaging{name: func(height, n, session int) string {
+			return fmt.Sprintf("%.8x/v%d/seg%d.m4s", sha256.Sum256(fmt.Append(nil, n, session)), height, n)
+		}}, "v720/seg*.m4s", 3 * time.Second},
+		"a DASH timeline": {packaging{dash: "timeline", token: "secret"}, "v720/seg*.m4s", 3 * time.Second},
+		"a DASH template": {packaging{dash: "template"}, "v720/seg*.m4s", 3 * time.Second},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
 			r, p := carrying(t, c.packaging)
@@ -153,19 +157,27 @@ func TestAnUnmarkedDifferenceStopsAllSharing(t *testing.T) {
 
 func TestWhatCannotBeSharedIsNamed(t *testing.T) {
 	for words, how := range map[string]packaging{
-		"low-latency parts":        {head: "#EXT-X-PART-INF:PART-TARGET=0.5"},
-		"no strong ETag":           {etag: tagged("")},
-		"strong ETag":              {etag: tagged(`W/"weak"`)},
-		"two ETags":                {etag: func(_ []byte, session int) string { return fmt.Sprintf(`"%d"`, session) }},
-		"as it grows":              {ranged: true},
-		"not fragmented MP4":       {opaque: true},
-		"too little coded picture": {padded: func(int) int { return 100 }},
-		"ignores requests":         {noRanges: true},
-		"other names":              {name: func(height, n, session int) string { return fmt.Sprintf("w%d_%d_%d.ts", session, height, n) }},
-		"tell them apart":          {name: func(height, _, _ int) string { return fmt.Sprintf("v%d/next", height) }},
+		"low-latency parts":           {head: "#EXT-X-PART-INF:PART-TARGET=0.5"},
+		"no strong ETag":              {etag: tagged("")},
+		"strong ETag":                 {etag: tagged(`W/"weak"`)},
+		"two ETags":                   {etag: func(_ []byte, session int) string { return fmt.Sprintf(`"%d"`, session) }},
+		"as it grows":                 {ranged: true, sameForAll: true},
+		"not fragmented MP4":          {opaque: true},
+		"too little coded picture":    {padded: func(int) int { return 100 }},
+		"ignores requests":            {noRanges: true},
+		"not a hash":                  {etag: tagged(`"5f3a-7580"`)},
+		"403 Forbidden to a range":    {edge: forRanges(func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusForbidden) })},
+		"another ETag than the whole": {edge: forRanges(retagged)},
+		"a segment lasts 1m10s":       {length: func(int) time.Duration { return 70 * time.Second }},
+		"SegmentTimeline":             {dash: "template", edge: (&cache{ignoresQuery: true, tellsAge: true}).before},
+		"other names":                 {name: func(height, n, session int) string { return fmt.Sprintf("w%d_%d_%d.ts", session, height, n) }},
+		"tell them apart":             {name: func(height, _, _ int) string { return fmt.Sprintf("v%d/next", height) }},
 	} {
 		memnet.Run(t, words, func(t *testing.T) {
 			r, p := carrying(t, how)
+			if how.length != nil {
+				time.Sleep(2 * how.length(0))
+			}
 			l := awaitList(t, r.Link(), func(l tracks.List) bool { return strings.Contains(l.Note, words) })
 			if how.head != "" {
 				joinSwarm(t, awaitList(t, r.Link(), hasTracks(2)).Tracks[0]).wantAll(t, p, 360)
@@ -190,9 +202,12 @@ func TestAFaultOfTheCDNIsNamedWhileItLasts(t *testing.T) {
 		"a hidden ETag":       {func(p *packaging) { p.cors = cors("Date", "") }, "Expose-Headers: ETag"},
 		"a star with cookies": {func(p *packaging) { p.cors = cors("*", "true") }, "Expose-Headers: ETag"},
 		"a weak ETag":         {func(p *packaging) { p.etag = tagged(`W/"weak"`) }, "no strong ETag"},
+		"refused ranges":      {func(p *packaging) { p.noRanges = true }, "range of bytes"},
 		"a lapsed token":      {func(p *packaging) { p.refused = "1" }, "as a second viewer: its server answered 403"},
 		"a second server for some files": {func(p *packaging) {
-			p.etag = func(body []byte, session int) string { return fmt.Sprintf(`"%d"`, session*int(body[100]%2)) }
+			p.etag = func(body []byte, session int) string {
+				return fmt.Sprintf(`"%x-%d"`, sha256.Sum256(body), session*int(body[100]%2))
+			}
 		}, "two ETags"},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {

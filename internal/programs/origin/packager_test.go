@@ -43,29 +43,34 @@ type packager struct {
 	mu sync.Mutex
 	packaging
 	sessions int
+	home     string // the encoder's folder
 }
 
 // packaging says what the stream is like. Its zero value has files of 2 s, which are MPEG-TS whatever their names.
 type packaging struct {
-	heights  []int
-	length   func(n int) time.Duration
-	name     func(height, n, session int) string
-	tags     func(n int) string // before a file's
-	head     string             // of each list
-	personal func(n int) bool   // the file is made for each session
-	padded   func(n int) int    // so many of its last packets are null
-	marked   func(n int) bool   // one byte amid the file goes by the token
-	etag     func(body []byte, session int) string
-	opaque   bool   // its files are in no container that can be read
-	ranged   bool   // each rendition is one file
-	dash     string // "timeline" or "template"
-	token    string // with which every request's must begin
-	refused  string // a token that has lapsed
-	cors     http.Header
-	noRanges bool
-	slow     time.Duration // for which each file is held up
-	backup   bool          // another packager makes each rendition too
-	down     bool          // and the first has stopped
+	heights    []int
+	length     func(n int) time.Duration
+	name       func(height, n, session int) string
+	tags       func(n int) string // before a file's
+	head       string             // of each list
+	personal   func(n int) bool   // the file is made for each session
+	padded     func(n int) int    // so many of its last packets are null
+	marked     func(n int) bool   // one byte amid the file goes by the token
+	etag       func(body []byte, session int) string
+	opaque     bool   // its files are in no container that can be read
+	ranged     bool   // each rendition is one file
+	dash       string // "timeline" or "template"
+	token      string // with which every request's must begin
+	refused    string // a token that has lapsed
+	cors       http.Header
+	noRanges   bool
+	slow       time.Duration                          // for which each file is held up
+	backup     bool                                   // another packager makes each rendition too
+	down       bool                                   // and the first has stopped
+	lumpy      func(made int) int                     // how many files are listed
+	edge       func(origin http.Handler) http.Handler // stands before it
+	folder     string                                 // that has the master playlist, and in which its files are looked for
+	sameForAll bool                                   // the encoder is told so
 }
 
 const fileLen = 160 * ts.PacketLen
@@ -84,7 +89,11 @@ func newPackager(t *testing.T, how packaging) *packager {
 	if p.name == nil {
 		p.name = func(height, n, _ int) string { return fmt.Sprintf("v%d/seg%d.m4s", height, n) }
 	}
-	p.url = memnet.NewServer(t, p).URL + "/live/master?t=" + p.token
+	var cdn http.Handler = p
+	if p.edge != nil {
+		cdn = p.edge(p)
+	}
+	p.url, p.home = memnet.NewServer(t, cdn).URL+"/live/"+p.folder+"master?t="+p.token, t.TempDir()
 	return p
 }
 
@@ -146,7 +155,7 @@ func (p *packager) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (p *packager) answer(w http.ResponseWriter, r *http.Request) []byte {
-	session, name := 0, strings.TrimPrefix(r.URL.Path, "/live/")
+	session, name := 0, strings.TrimPrefix(r.URL.Path, "/live/"+p.folder)
 	if c, err := r.Cookie("session"); err == nil {
 		fmt.Sscan(c.Value, &session)
 	} else {
@@ -199,9 +208,13 @@ func (p *packager) master() []byte {
 }
 
 func (p *packager) list(height, session int) []byte {
-	first := max(p.made()-6, 0)
+	made := p.made()
+	if p.lumpy != nil {
+		made = p.lumpy(made)
+	}
+	first := max(made-6, 0)
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-MEDIA-SEQUENCE:%d\n%s\n", first, p.head)
-	for n := first; n < p.made(); n++ {
+	for n := first; n < made; n++ {
 		name := p.name(height, n, session)
 		if p.tags != nil {
 			text = fmt.Appendln(text, p.tags(n))
@@ -231,7 +244,7 @@ func (p *packager) manifest() []byte {
 
 // follow runs `encode --as-is` until the function that it returns is called, which gives why that had ended, if it had.
 func (p *packager) follow(t *testing.T, channel string, admins []string, home settings.Config) (stop func() error) {
-	cfg := asis.Config{Log: quiet}
+	cfg := asis.Config{SameForAll: p.sameForAll, VerdictFile: path.Join(p.home, "verdict"), Log: quiet}
 	for i := range cfg.Sessions {
 		cfg.Sessions[i] = playlist.NewSession(&playlist.Client{HTTP: &http.Client{Jar: must(cookiejar.New(nil))}}, must(url.Parse(fmt.Sprint(p.url, i))))
 	}

@@ -50,14 +50,18 @@ type Rendition struct {
 	// Encoders is what it sent the encoders, and Origin all that the origin sent, to its other members too.
 	Encoders float64 `json:"encoder_bytes"`
 	Origin   float64 `json:"origin_bytes"`
+	// Unsigned marks news of bytes that made no file, and so begin or prolong no showing.
+	Unsigned bool `json:"-"`
 }
 
 // Saved returns the bytes that the CDN was spared. A loss is negative.
 func (r Rendition) Saved() float64 { return r.Files - r.Ranges - r.Encoders }
 
+func (r Rendition) isSigned() bool { return r.Encoders > 0 && !r.Unsigned }
+
 // Plus adds another's figures.
 func (r Rendition) Plus(more Rendition) Rendition {
-	return Rendition{r.Name, r.Minutes + more.Minutes, r.Files + more.Files, r.Ranges + more.Ranges, r.Encoders + more.Encoders, r.Origin + more.Origin}
+	return Rendition{r.Name, r.Minutes + more.Minutes, r.Files + more.Files, r.Ranges + more.Ranges, r.Encoders + more.Encoders, r.Origin + more.Origin, false}
 }
 
 // Total adds up some renditions.
@@ -84,7 +88,7 @@ func (b *Showings) Add(now time.Time, audience int, news []Rendition, partly boo
 		b.Covers += gap
 	}
 	b.Looked = now
-	s, signed := b.Latest(), Total(news).Encoders > 0
+	s, signed := b.Latest(), slices.ContainsFunc(news, Rendition.isSigned)
 	switch over := now.Sub(s.End) > showingGap; {
 	case signed && (over || now.Sub(s.Start) > longestShowing):
 		s, b.Away = Showing{Number: s.Number + 1, Start: now}, 0
@@ -106,7 +110,7 @@ func (b *Showings) Add(now time.Time, audience int, news []Rendition, partly boo
 		if i := slices.IndexFunc(s.Renditions, func(had Rendition) bool { return had.Name == r.Name }); i >= 0 {
 			s.Renditions[i] = s.Renditions[i].Plus(r)
 		} else {
-			s.Renditions = append(s.Renditions, r)
+			s.Renditions = append(s.Renditions, r.Plus(Rendition{}))
 		}
 	}
 	b.All = slices.Concat(b.All[:len(b.All)-1], []Showing{s})

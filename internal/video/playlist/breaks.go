@@ -2,7 +2,6 @@ package playlist
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 )
@@ -17,24 +16,42 @@ type Cue struct {
 
 	begins time.Duration // a break of this length
 	ends   bool          // one has, just before the file
+	firm   bool          // no mark will move the end of its break, or of the one that it follows
+	loose  bool          // it is in a date range whose end is only planned
 }
 
 // Breaks follows the cues of a listing's files. The zero value is outside any break.
-type Breaks struct{ left time.Duration }
+type Breaks struct {
+	left  time.Duration
+	open  time.Duration // for which the last one may yet run, since its end has not been marked
+	since time.Duration // its planned end
+}
 
 // Next takes each file once, in order, and reports whether it is in a break.
 func (b *Breaks) Next(f File) bool {
 	if f.begins > 0 || f.ends {
-		b.left = f.begins
+		b.left, b.open = f.begins, 0
 	}
-	inside := b.left > f.Length/2
-	b.left = max(b.left-f.Length, 0)
-	return inside || f.InBreak
+	if f.firm {
+		b.open = 0
+	} else if f.begins > 0 || f.loose {
+		b.open = LongestBreak
+	}
+	inside := b.left > f.Length/2 || f.InBreak
+	b.left, b.open = max(b.left-f.Length, 0), max(b.open-f.Length, 0)
+	b.since += f.Length
+	if inside {
+		b.since = 0
+	}
+	return inside
 }
+
+// Overrun reports whether the last file may be of a break that has run over its plan, and by how much.
+func (b *Breaks) Overrun() (time.Duration, bool) { return b.since, b.open > 0 && b.since > 0 }
 
 // hlsCues returns one for each of a list's entries.
 func hlsCues(d *document, l list) []Cue {
-	cues, i, begun := make([]Cue, len(l.entries)+1), 0, false
+	cues, i := make([]Cue, len(l.entries)+1), 0
 	for _, t := range d.tags {
 		if t.name == "" {
 			i = min(i+1, len(l.entries))
@@ -43,12 +60,20 @@ func hlsCues(d *document, l list) []Cue {
 		}
 	}
 	var breaks Breaks
-	for i, e := range l.entries {
-		for j := 0; j < i && cues[i].ends && !begun; j++ { // the list began in a break
-			cues[j].InBreak = true
+	began := 0 // the list may begin in a break
+	for i := range cues {
+		if cues[i].ends {
+			for j := began; j < i; j++ { // whatever was planned
+				cues[j].InBreak = true
+			}
+			began = len(cues)
 		}
-		begun = begun || cues[i].ends || cues[i].begins > 0
-		cues[i].InBreak = breaks.Next(fileOf(entry{length: e.length}, cues[i]))
+		if cues[i].begins > 0 {
+			began = i
+		}
+		if i < len(l.entries) {
+			cues[i].InBreak = breaks.Next(fileOf(entry{length: l.entries[i].length}, cues[i]))
+		}
 	}
 	l.markRanges(cues)
 	return cues
@@ -72,22 +97,30 @@ func (c *Cue) read(t tag, a attributes) {
 
 // markRanges marks the entries that are within a date range of SCTE-35. Such a tag stays for as long as any of those.
 func (l list) markRanges(cues []Cue) {
-	type stretch struct{ from, to time.Time }
+	type stretch struct {
+		from, to time.Time
+		firm     bool
+	}
 	starts, breaks := map[string]rangeStart{}, map[string]stretch{}
 	for _, t := range l.ranges {
 		id := t.Get("ID")
 		event, start := t.resolve(starts[id])
 		starts[id] = start
 		if length := cmp.Or(t.Seconds("DURATION"), t.Seconds("PLANNED-DURATION"), LongestBreak); t.Get("SCTE35-OUT") != "" {
-			breaks[id] = stretch{start.at, cmp.Or(parseDate(t.Get("END-DATE")), start.at.Add(min(length, LongestBreak)))}
+			end := cmp.Or(parseDate(t.Get("END-DATE")), start.at.Add(min(length, LongestBreak)))
+			breaks[id] = stretch{start.at, end, t.Get("END-DATE")+t.Get("DURATION") != ""}
 		} else if was, known := breaks[id]; known && t.Get("SCTE35-IN") != "" {
-			breaks[id] = stretch{was.from, event.at}
+			breaks[id] = stretch{was.from, event.at, true}
 		}
 	}
 	for _, b := range breaks {
 		for i, e := range l.entries {
 			middle := e.date.Add(e.length / 2)
-			cues[i].InBreak = cues[i].InBreak || !middle.Before(b.from) && middle.Before(b.to)
+			if !middle.Before(b.from) && middle.Before(b.to) {
+				cues[i].InBreak, cues[i].loose = true, !b.firm
+			} else if b.firm && !middle.Before(b.to) && middle.Sub(b.to) < e.length {
+				cues[i].firm = true
+			}
 		}
 	}
 }
@@ -105,13 +138,18 @@ type event struct {
 	Length int64 `xml:"duration,attr"`
 }
 
-// hasBreakAt reports whether an event of SCTE-35 covers a moment of a period.
-func (e element) hasBreakAt(at time.Duration) bool {
-	return slices.ContainsFunc(e.EventStream, func(s eventStream) bool {
-		return strings.Contains(s.Scheme, "scte35") && slices.ContainsFunc(s.Event, func(ev event) bool {
-			scale := float64(max(s.Scale, 1))
-			since, length := at.Seconds()-float64(ev.At-s.Offset)/scale, float64(ev.Length)/scale
-			return since >= 0 && since < length && length <= LongestBreak.Seconds()
-		})
-	})
+// breakLeft returns for how long after a moment of a manifest an event of SCTE-35 goes on. One may cover several adverts' periods.
+func (e element) breakLeft(starts []span, at time.Duration) (left time.Duration) {
+	for i, period := range e.Period {
+		for _, s := range period.EventStream {
+			for _, ev := range s.Event {
+				scale := span(max(s.Scale, 1))
+				since, length := at-(starts[i]+span(ev.At-s.Offset)/scale).duration(), (span(ev.Length) / scale).duration()
+				if strings.Contains(s.Scheme, "scte35") && since >= 0 && length <= LongestBreak {
+					left = max(left, length-since)
+				}
+			}
+		}
+	}
+	return left
 }

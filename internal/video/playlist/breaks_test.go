@@ -49,3 +49,21 @@ func FuzzFilesAsTheyAre(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEventOfDASHCoversLaterPeriods(t *testing.T) {
+	const event = `<EventStream schemeIdUri="urn:scte:scte35:2014:xml+bin"><Event duration="8"/></EventStream>`
+	const set = `<AdaptationSet contentType="video"><SegmentTemplate media="$Number$" duration="2"/><Representation id="1"/></AdaptationSet></Period>`
+	const period = `<Period duration="PT4S">`
+	files, err := dashFiles([]byte("<MPD>"+period+set+period+event+set+period+set+period+set+"</MPD>"), "video", atCDN)
+	var breaks Breaks
+	got := ""
+	for i, f := range files.All {
+		if i >= 4 { // the event's period may have gone
+			f.Cue = Cue{}
+		}
+		got += map[bool]string{true: "#", false: "-"}[files.All[i].InBreak] + map[bool]string{true: "#", false: "-"}[breaks.Next(f)]
+	}
+	if err != nil || got != "----########----" {
+		t.Errorf("got %s, %v", got, err)
+	}
+}

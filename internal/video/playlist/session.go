@@ -27,6 +27,7 @@ const (
 type Session struct {
 	client  *Client
 	address *url.URL
+	web     *metered
 
 	mu   sync.Mutex
 	read map[string]reading // the last of each listing, by its name
@@ -40,8 +41,17 @@ type reading struct {
 
 // NewSession returns one that has yet to ask for anything. Its client should have cookies and connections of its own.
 func NewSession(c *Client, address *url.URL) *Session {
-	return &Session{client: c, address: address, read: map[string]reading{}}
+	own := *cmp.Or(c.HTTP, http.DefaultClient)
+	web := &metered{RoundTripper: cmp.Or(own.Transport, http.DefaultTransport)}
+	own.Transport = web
+	return &Session{client: &Client{HTTP: &own}, address: address, web: web, read: map[string]reading{}}
 }
+
+// Address returns the one that it was given.
+func (s *Session) Address() url.URL { return *s.address }
+
+// HasCookies reports whether it has sent any.
+func (s *Session) HasCookies() bool { return s.web.cookies.Load() }
 
 // Listing is one rendition's list of files.
 type Listing struct {
@@ -60,7 +70,8 @@ func (l Listing) Backup(n int) Listing {
 // File is a segment, or a range of bytes that is one.
 type File struct {
 	Path   string // of its address, unescaped
-	Offset int64  // or -1 if it is the whole
+	Query  string
+	Offset int64 // or -1 if it is the whole
 	Length time.Duration
 	Cue
 	// Chained says that it is encrypted whole with AES-128, so that each of its blocks depends on all those before.
@@ -75,13 +86,15 @@ type Files struct {
 	Ended bool
 	// Parts says that players are also offered each file bit by bit, before it is whole.
 	Parts bool
+	// Foreseen says that only the clock has listed them, so the latest may not exist.
+	Foreseen bool
 }
 
 // Listings reads the master playlist or the manifest. Video comes first, from the lowest rate up.
 func (s *Session) Listings(ctx context.Context) ([]Listing, error) {
 	text, from, err := s.client.fetch(ctx, piece{address: s.address.String()}, terms{silence: silentFor, isList: true})
 	if err != nil {
-		return nil, err
+		return nil, fromWeb(err)
 	} else if IsDASH(text) {
 		return dashListings(text, s.address, from)
 	}
@@ -130,7 +143,7 @@ func (s *Session) Files(ctx context.Context, l Listing) (Files, error) {
 	r := l.routes[0]
 	text, from, err := s.client.fetch(ctx, piece{address: undirected(r.address).String()}, terms{silence: silentFor, isList: true})
 	if err != nil {
-		return Files{}, err
+		return Files{}, fromWeb(err)
 	} else if r.part != "" {
 		return dashFiles(text, r.part, from)
 	}
@@ -172,7 +185,7 @@ func hlsFiles(text []byte, r route, from provenance) (Files, error) {
 func fileOf(e entry, cue Cue) File {
 	f := File{Offset: -1, Length: e.length, Cue: cue, Chained: e.data.key != "", piece: e.data.piece, header: e.header.piece}
 	if address, err := url.Parse(e.data.address); err == nil {
-		f.Path = address.Path
+		f.Path, f.Query = address.Path, address.RawQuery
 	}
 	if e.data.length > 0 {
 		f.Offset = e.data.start
@@ -182,44 +195,6 @@ func fileOf(e entry, cue Cue) File {
 
 // Header returns the one that a file of MP4 needs.
 func (f File) Header() File { return File{piece: f.header} }
-
-// Tag is a file's ETag, if it has one.
-type Tag struct {
-	ETag string
-	// Hidden says that CORS lets other sites' pages have the file, but not this. A server that speaks of CORS only to them is not found out.
-	Hidden bool
-}
-
-func tagOf(h http.Header) Tag {
-	exposed := strings.Fields(strings.ToLower(strings.ReplaceAll(strings.Join(h.Values("Access-Control-Expose-Headers"), " "), ",", " ")))
-	all := slices.Contains(exposed, "*") && h.Get("Access-Control-Allow-Credentials") != "true" // with cookies, a star is only a name
-	return Tag{h.Get("ETag"), h.Get("Access-Control-Allow-Origin") != "" && !all && !slices.Contains(exposed, "etag")}
-}
-
-// Fetch returns a file of this session's, as its server has it.
-func (s *Session) Fetch(ctx context.Context, f File) ([]byte, Tag, error) {
-	data, from, err := s.client.fetch(ctx, f.piece, terms{silence: silentFor})
-	if err == nil && IsPage(data) {
-		err = ErrPage
-	}
-	return data, from.tag, err
-}
-
-// Probe reports whether a file's server will send only a part of it, and the ETag that it then gives.
-func (s *Session) Probe(ctx context.Context, f File) (ranged bool, etag string, _ error) {
-	address, err := url.Parse(f.piece.address)
-	if err != nil {
-		return false, "", errors.Unwrap(err)
-	}
-	ctx, cancel := context.WithTimeout(ctx, silentFor)
-	defer cancel()
-	answer, err := s.client.Get(ctx, address, fmt.Sprintf("bytes=%d-%[1]d", f.piece.start+1))
-	if err != nil {
-		return false, "", err
-	}
-	answer.Body.Close()
-	return answer.StatusCode == http.StatusPartialContent, answer.Header.Get("ETag"), nil
-}
 
 // clock returns the time by which a server's manifest is to be read.
 func (p provenance) clock() time.Time {

@@ -48,7 +48,7 @@ func dashListings(text []byte, asked *url.URL, from provenance) (all []Listing, 
 	present := manifest.Period[0]
 	starts, ends := manifest.periods()
 	for i, period := range manifest.Period {
-		if manifest.window(starts[i], ends[i], from.clock()).to > 0 && !period.hasBreakAt(0) {
+		if manifest.window(starts[i], ends[i], from.clock()).to > 0 && manifest.breakLeft(starts, starts[i].duration()) == 0 {
 			present = period
 		}
 	}
@@ -98,8 +98,13 @@ func dashFiles(text []byte, name string, from provenance) (Files, error) {
 		w := manifest.window(starts[i], ends[i], from.clock())
 		w.most = mostFiles
 		for _, e := range t.entries(w) {
-			files.All = append(files.All, fileOf(e, Cue{InBreak: period.hasBreakAt(e.at + e.length/2)}))
+			var cue Cue
+			if left := manifest.breakLeft(starts, starts[i].duration()+e.at+e.length/2); left > 0 { // its period may go before it is over
+				cue = Cue{InBreak: true, begins: left + e.length/2, firm: true}
+			}
+			files.All = append(files.All, fileOf(e, cue))
 		}
+		files.Foreseen = files.Foreseen || t.isForeseen()
 	}
 	files.All = latest(files.All, mostFiles)
 	return files, nil

@@ -22,12 +22,12 @@ const (
 	lengthSlack = 0.02
 	// A rate is noted again once it has changed by a factor of rateSlack, as after a slate. Two encoders never differ by so much.
 	rateSlack = 2
-	// A stream that has differed between viewers is not shared until it has been the same for withheldFor. Adverts come in breaks.
-	withheldFor = 10 * time.Minute
+	// A difference is dated differsSlack late, so that an encoder which repeats it does not change the plan.
+	differsSlack = 5 * time.Second
 	// A note stands for notedFor.
 	notedFor = 30 * time.Second
-	// longestText bounds what an encoder says.
-	longestText = 500
+	// keptCounts is how many of the encoders' counts are remembered, in case one is sent again, and keptNames for how many tracks.
+	keptCounts, keptNames = 16, 4 * tracks.Most
 )
 
 // plan is the memo of the channel's [stream.Tracks] bulletin. So every member has the same, and finds it again after a restart.
@@ -44,8 +44,11 @@ type plan struct {
 	Note     string    `json:",omitzero"`
 	Noted    mesh.Time `json:",omitzero"`
 	Differs  string    `json:",omitzero"` // as in [ingest.Offer],
-	Differed mesh.Time `json:",omitzero"` // and when that was last said
+	Differed mesh.Time `json:",omitzero"` // and when it last did
 	Break    mesh.Time `json:",omitzero"` // when an advert break began, while it lasts
+	// Unsigned adds up the encoders' counts, as in [ingest.Unsigned]. Counted has the latest ones' IDs.
+	Unsigned map[string]int64 `json:",omitempty"`
+	Counted  []string         `json:",omitempty"`
 }
 
 func (p plan) isInUse() bool { return len(p.Tracks) > 0 || p.Differs != "" || p.Note != "" }
@@ -124,6 +127,21 @@ func (p *plan) take(o ingest.Offer, now mesh.Time) {
 		p.hear(o, now)
 	}
 	p.withhold(o, now)
+	p.count(o.Unsigned)
+}
+
+// count adds what an encoder has fetched in vain.
+func (p *plan) count(u ingest.Unsigned) {
+	if u.ID == "" || slices.Contains(p.Counted, u.ID) {
+		return
+	}
+	p.Counted = append(p.Counted[max(len(p.Counted)+1-keptCounts, 0):], u.ID)
+	if p.Unsigned == nil || len(p.Unsigned) > keptNames { // only their rises are of use
+		p.Unsigned = map[string]int64{}
+	}
+	for name, bytes := range u.Bytes {
+		p.Unsigned[name] += max(bytes, 0)
+	}
 }
 
 // hear takes an encoder's word on what is not shared. Each new note reaches every viewer, so two encoders that disagree must not keep changing that.
@@ -138,9 +156,13 @@ func (p *plan) hear(o ingest.Offer, now mesh.Time) {
 
 // withhold takes an encoder's word on whether the stream differs between viewers.
 func (p *plan) withhold(o ingest.Offer, now mesh.Time) {
-	if o.Differs != "" && (p.Differs == "" || now > p.Differed+withheldFor/10) {
-		p.Differs, p.Differed = o.Differs, now
-	} else if o.Differs == "" && len(o.Tracks) > 0 && now > p.Differed+withheldFor {
+	at := now
+	if o.DiffersMs > 0 && o.DiffersMs < ingest.WithheldFor.Milliseconds() {
+		at -= ingest.WithheldFor - time.Duration(o.DiffersMs)*time.Millisecond
+	}
+	if o.Differs != "" && (p.Differs == "" || at > p.Differed) {
+		p.Differs, p.Differed = cmp.Or(p.Differs, o.Differs), at+differsSlack
+	} else if o.Differs == "" && len(o.Tracks) > 0 && now > p.Differed+ingest.WithheldFor {
 		p.Differs, p.Differed = "", 0
 	}
 }
@@ -152,8 +174,11 @@ func (t Track) suits(offered ingest.Track) bool {
 }
 
 // answer returns the plan as an encoder needs it.
-func (p plan) answer() ingest.Offer {
+func (p plan) answer(now mesh.Time) ingest.Offer {
 	o := ingest.Offer{Tracks: []ingest.Track{}, Differs: p.Differs, Note: p.Note}
+	if p.Differs != "" { // so that every encoder can remind an origin that loses its disk
+		o.DiffersMs = max(p.Differed-differsSlack+ingest.WithheldFor-now, 0).Milliseconds()
+	}
 	for _, t := range p.Tracks {
 		o.Tracks = append(o.Tracks, ingest.Track{
 			Name: t.Name, Begins: t.Begins, Ends: t.Ends, Kbps: t.Kbps, SegmentMs: t.Segment.Milliseconds(), DelayMs: t.Delay.Milliseconds(), Channel: t.Swarm,
@@ -166,16 +191,14 @@ func (p plan) answer() ingest.Offer {
 func check(o ingest.Offer) error {
 	if len(o.Tracks) > tracks.Most {
 		return seat.Invalid("the stream has %d renditions; offer at most %d", len(o.Tracks), tracks.Most)
-	} else if max(len(o.Differs), len(o.Note)) > longestText {
-		return seat.Invalid("keep differs and note to %d bytes", longestText)
+	} else if max(len(o.Differs), len(o.Note), len(o.Unsigned.ID)) > ingest.LongestText {
+		return seat.Invalid("keep differs, note and id to %d bytes", ingest.LongestText)
 	}
 	for i, t := range o.Tracks {
-		f := stream.Format{Segment: time.Duration(min(t.SegmentMs, 1<<31)) * time.Millisecond, Ladder: []int{t.Kbps}}
-		f.Delay = f.Segment
-		if err := f.Validate(); err != nil {
+		if err := t.Check(); err != nil {
 			return seat.Invalid("the track %.80q: %v", t.Name, err)
-		} else if t.Name == "" || len(t.Name+t.Begins+t.Ends) > longestText || slices.ContainsFunc(o.Tracks[:i], func(u ingest.Track) bool { return u.Name == t.Name }) {
-			return seat.Invalid("give each track a name of its own, and keep that and its pattern to %d bytes", longestText)
+		} else if slices.ContainsFunc(o.Tracks[:i], func(u ingest.Track) bool { return u.Name == t.Name }) {
+			return seat.Invalid("give each track a name of its own")
 		}
 	}
 	return nil

@@ -14,7 +14,7 @@ func TestOneEncodersWordOfADifferenceOutweighsAnothersForTenMinutes(t *testing.T
 			p.take(ingest.Offer{Differs: "a watermark"}, now)
 		}
 		p.take(same, now)
-		if shared := p.head().Rollout > 0; shared && now < time.Hour+14*time.Minute || !shared && now > time.Hour+15*time.Minute {
+		if shared := p.head().Rollout > 0; shared && now < time.Hour+15*time.Minute || !shared && now > time.Hour+15*time.Minute+differsSlack {
 			t.Fatalf("after %v, it is %+v", now-time.Hour, p.head())
 		}
 	}

@@ -113,7 +113,7 @@ func (k *Keeper) Take(o ingest.Offer) (ingest.Offer, error) {
 		}
 		return nil
 	})
-	return p.answer(), err
+	return p.answer(k.cfg.Seat.Status().Time), err
 }
 
 var errCrowded = errors.New("the channel still has an earlier stream's renditions, and drops them once they have not been fed for half a minute")

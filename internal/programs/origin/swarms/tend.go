@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
+	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/lineup"
@@ -172,7 +173,7 @@ func awaitsLayers(st ledger.Status) bool {
 // isAbandoned reports whether nothing has lately come of the stream. A difference between its viewers is remembered for its whole time.
 func (k *Keeper) isAbandoned(p *plan, v *view, now mesh.Time) bool {
 	isFed := func(t Track) bool { return !v.running[t.Swarm].isUnfed() }
-	isSaid := p.Differs != "" && now <= p.Differed+withheldFor || p.Note != "" && now <= p.Noted+notedFor
+	isSaid := p.Differs != "" && now <= p.Differed+ingest.WithheldFor || p.Note != "" && now <= p.Noted+notedFor
 	return !isSaid && !k.isInBreak(v) && !slices.ContainsFunc(p.Tracks, isFed)
 }
 

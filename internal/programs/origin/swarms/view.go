@@ -13,6 +13,7 @@ func (k *Keeper) Describe() *dashboard.AsIs {
 		return nil
 	}
 	a := &dashboard.AsIs{Rollout: v.Rollout, Forgotten: v.Forgotten, Withheld: v.Differs, Note: v.Note, InBreak: k.isInBreak(v), Tracks: []dashboard.Track{}}
+	a.Unsigned = v.Unsigned
 	for _, t := range v.Tracks {
 		one := dashboard.Track{Name: t.Name, Swarm: t.Swarm, SegmentMs: t.Segment.Milliseconds(), DelayMs: t.Delay.Milliseconds()}
 		one.Status, one.Problem = dashboard.Recovering, "it is not running"

@@ -44,7 +44,7 @@ func startAsIs(t testing.TB, p packaging, playlist string, settings ...string) *
 	t.Cleanup(func() { page.Close() })
 	a.page, address = "http://"+address, publicAddress()
 	a.origin = startOrigin(t, nil, 0, append([]string{"DELAY_MS=3000", "LAYERS_KBPS=400", "LISTEN=" + address, "URL=http://" + address}, settings...)...)
-	a.encoder = a.origin.encode(a.url+"/"+playlist+"?token=origin", "--as-is", "--second", a.url+"/"+playlist+"?token=second")
+	a.encoder = a.origin.encode(a.url+"/"+playlist+"?token=origin", "--as-is", "--same-for-all", "--second", a.url+"/"+playlist+"?token=second")
 	return a
 }
 

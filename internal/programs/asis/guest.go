@@ -1,0 +1,143 @@
+package asis
+
+// The encoder is a guest at a CDN that viewers depend on. It keeps to a budget, and leaves no 404 in a cache: see journal/a-guest-at-the-cdn.md.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"layermesh/internal/video/playlist"
+)
+
+const (
+	// A rendition makes at most requestRate requests a second. It needs about five, and a burst for its trial.
+	requestRate, requestBurst = 12, 100
+	// It takes at most mostCopies of the stream, which is two and some second tries. It can save up for a trial.
+	mostCopies = 2.5
+	savedFiles = 2*trialFiles + 2*backlog
+
+	// A file that only the clock has listed is asked for after foreseenMargin at least, since it must still be written and stored.
+	foreseenMargin = 2 * time.Second
+	// Each file that is missing doubles the margin, from leastMargin up to mostMargin, by when any player has asked for it.
+	leastMargin, mostMargin = 500 * time.Millisecond, 16 * time.Second
+	// The margin halves after firstCalm with none missing. If that proves too soon, the next takes calmGrowth times as long.
+	firstCalm, longestCalm, calmGrowth = 30 * time.Second, time.Hour, 8
+	// With no margin, files are checked until waryFiles in a row were there as soon as they were listed.
+	waryFiles = 8
+)
+
+var errUnchecked = errors.New("only the clock lists its files, and a request for one that is late could leave a 404 in the CDN's cache; " +
+	"give the manifest a SegmentTimeline, or have the CDN allow the query parameter " + playlist.CheckParameter + ", and cache by it")
+
+// budget is what one rendition may take of the CDN.
+type budget struct {
+	playlist.Meter
+	video *rate.Limiter // in ms of the stream
+}
+
+func newBudget() *budget {
+	b := &budget{video: rate.NewLimiter(mostCopies*1000, 0)}
+	b.Requests = rate.NewLimiter(requestRate, requestBurst)
+	return b
+}
+
+// spend waits until both viewers may fetch a file.
+func (b *budget) spend(ctx context.Context, f playlist.File) error {
+	ms := int(max(f.Length.Milliseconds(), 1))
+	if b.video.Burst() == 0 {
+		b.video = rate.NewLimiter(b.video.Limit(), savedFiles*max(ms, 1000))
+	}
+	b.video.SetBurst(max(b.video.Burst(), 2*backlog*ms))
+	return b.video.WaitN(ctx, 2*ms)
+}
+
+// lag is how long after a file is listed it may be asked for.
+type lag struct {
+	foreseen  bool // as in [playlist.Files]
+	checkable bool // the CDN answers a [playlist.Session.Check]
+
+	learned  time.Duration
+	changed  time.Time
+	narrowed bool // that change was a halving
+	calm     time.Duration
+	prompt   int // files in a row that were there with no margin
+}
+
+func (l *lag) least() time.Duration {
+	if l.foreseen {
+		return foreseenMargin
+	}
+	return 0
+}
+
+func (l *lag) margin() time.Duration { return max(l.learned, l.least()) }
+
+// isWary reports whether a file is to be checked before it is fetched. That costs its packager a request, so it is done only in doubt.
+func (l *lag) isWary() bool { return l.foreseen || l.checkable && l.prompt < waryFiles }
+
+// missed notes that a file was not there.
+func (l *lag) missed() {
+	if l.narrowed && time.Since(l.changed) < max(l.calm, firstCalm) {
+		l.calm = min(calmGrowth*max(l.calm, firstCalm), longestCalm)
+	}
+	l.learned = min(max(2*l.margin(), leastMargin), mostMargin)
+	l.changed, l.narrowed, l.prompt = time.Now(), false, 0
+}
+
+// found notes that one was.
+func (l *lag) found() {
+	if l.margin() == 0 {
+		l.prompt++
+	}
+	if l.learned <= l.least() || time.Since(l.changed) < max(l.calm, firstCalm) {
+		return
+	}
+	l.learned /= 2
+	if l.learned < leastMargin {
+		l.learned = 0
+	}
+	l.changed, l.narrowed = time.Now(), true
+}
+
+// isMissing reports whether a file may not have been stored yet. A store that keeps its names to itself answers 403.
+func isMissing(err error) bool {
+	status, _ := errors.AsType[playlist.StatusError](err)
+	return status == 404 || status == 403
+}
+
+// check says why a file must not be asked for, or returns nil.
+func (t *track) check(ctx context.Context, f playlist.File) error {
+	if !t.lag.isWary() {
+		return nil
+	}
+	cached, err := t.first.Check(ctx, f)
+	if cached && t.lag.foreseen {
+		return errUnchecked
+	}
+	return err
+}
+
+// calibrate finds whether checks work, with a file that has just been fetched.
+func (t *track) calibrate(ctx context.Context, f playlist.File) error {
+	if t.lag.foreseen {
+		sleep(ctx, 2*time.Second) // a copy's age is in whole seconds
+	}
+	cached, err := t.first.Check(ctx, f)
+	t.lag.checkable = err == nil && !cached
+	if t.lag.foreseen && !t.lag.checkable {
+		return errUnchecked
+	}
+	return nil
+}
+
+// unchecked explains a check that has failed in a trial, when it is not yet known whether the CDN allows any.
+func unchecked(err error) error {
+	if status, _ := errors.AsType[playlist.StatusError](err); status == 400 || isDenied(err) {
+		return fmt.Errorf("%v to a check; %w", status, errUnchecked)
+	}
+	return err
+}

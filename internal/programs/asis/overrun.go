@@ -1,0 +1,54 @@
+package asis
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"layermesh/internal/video/playlist"
+)
+
+// A break's length is only a plan until its end is marked, and the mark comes with the file after it. So a difference in the
+// first overrunFiles after a planned end is held in doubt, and the rendition is left to the CDN, until that mark comes.
+const overrunFiles = 3
+
+var (
+	errOverrun   = errors.New("it differs between viewers just after a break's planned end, which has yet to be marked")
+	errNeverEnds = fmt.Errorf("%w after a break's planned end, which was never marked", errDiffers)
+)
+
+// doubt is such a difference. Its zero value is none.
+type doubt struct {
+	since time.Time
+	files []playlist.File // that have been held back, of those that were not listed as in a break
+}
+
+func (d doubt) isOpen() bool { return !d.since.IsZero() }
+
+// resolve ends a doubt if a list now has its files in the break, or if no break could have lasted so long.
+func (t *track) resolve(listed []playlist.File) {
+	if !t.doubt.isOpen() {
+		return
+	}
+	for _, held := range t.doubt.files {
+		if i := t.find(listed, held); i >= 0 && listed[i].InBreak {
+			t.doubt = doubt{}
+			return
+		} else if i >= 0 {
+			break
+		}
+		t.doubt.files = slices.Clone(t.doubt.files[1:])
+	}
+	if time.Since(t.doubt.since) > playlist.LongestBreak {
+		t.condemn()
+	}
+}
+
+// condemn takes any doubt for a difference.
+func (t *track) condemn() {
+	if t.doubt.isOpen() {
+		t.doubt = doubt{}
+		t.stream.differ(errNeverEnds)
+	}
+}

@@ -1,0 +1,90 @@
+package asis
+
+import (
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"layermesh/internal/ledger/ingest"
+	"layermesh/internal/ledger/store"
+)
+
+// savedAhead spares the disk: the file has a verdict last so much longer, and is not written again until that is too short.
+const savedAhead = 5 * time.Second
+
+// verdict is that the stream has differed between viewers. The origin and every encoder keep it on their disks, and remind each other.
+// It is safe for concurrent use.
+type verdict struct {
+	file string
+	log  *slog.Logger
+
+	mu sync.Mutex
+	difference
+
+	saving sync.Mutex
+	saved  time.Time
+}
+
+// difference is what a verdict's file holds.
+type difference struct {
+	Why   string
+	Until time.Time
+}
+
+// recallVerdict returns the one in a file, which need not exist. With no file, it is kept only in memory.
+func recallVerdict(file string, log *slog.Logger) *verdict {
+	v := &verdict{file: file, log: log}
+	text, err := os.ReadFile(file)
+	if err == nil {
+		err = json.Unmarshal(text, &v.difference)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		log.Warn("cannot recall whether the stream has differed between viewers; choose another folder with --receipts", "error", err)
+	}
+	v.Until = time.Now().Add(min(time.Until(v.Until), ingest.WithheldFor)) // the clock may have been set
+	return v
+}
+
+// note has it last for at least some time.
+func (v *verdict) note(why string, lasts time.Duration) {
+	v.mu.Lock()
+	left := time.Until(v.Until)
+	if left <= 0 {
+		v.Why = why
+	}
+	v.Until = time.Now().Add(max(left, lasts))
+	d := v.difference
+	v.mu.Unlock()
+	v.save(d)
+}
+
+func (v *verdict) save(d difference) {
+	v.saving.Lock()
+	defer v.saving.Unlock()
+	if v.file == "" || !d.Until.After(v.saved) {
+		return
+	}
+	d.Until = d.Until.Add(savedAhead)
+	v.saved = d.Until
+	text, _ := json.Marshal(d) // it has nothing that can fail
+	dir := filepath.Dir(v.file)
+	err := errors.Join(store.MakeDir(dir), store.Replace(store.Peek(dir), filepath.Base(v.file), text))
+	if err != nil {
+		v.log.Warn("only the origin will remember this difference after a restart; choose another folder with --receipts", "error", err)
+	}
+}
+
+// current returns its reason and how long it has left, or "" if there is none.
+func (v *verdict) current() (why string, left time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	left = time.Until(v.Until)
+	if left <= 0 {
+		return "", 0
+	}
+	return v.Why, max(left, time.Millisecond)
+}

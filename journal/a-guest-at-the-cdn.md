@@ -1,0 +1,54 @@
+# The encoder is a guest at the CDN
+
+**Decided.** A file that may not exist is first asked for under an address of the encoder's own, and only after a margin. Each rendition has a
+budget, and all that it takes is counted. Names that may hold a secret are hashed. A stream with tokens needs a hash in its ETags.
+
+## Asking early
+
+A cache keeps a 404, and the encoder asked before any player: one with no loader was refused 18 files of 18.
+
+| option | result |
+| --- | --- |
+| A margin that grows with each 404 | Not enough alone. It learns by spoiling a file, and any stall of the packager spoils more. |
+| `HEAD`, or `only-if-cached` | Not tried. nginx turns the first into a `GET` of the same entry by default, and a cache that honours the second says nothing of the store. |
+| The lag from `Last-Modified` | Not tried. It is in whole seconds, may be absent, and says nothing of the next stall. |
+| Never share DASH that is numbered by the clock | Safe, but it takes the saving from every CDN that has no such fault. |
+| **One byte, with a random query, after a margin** | Chosen. In virtual time, with files 0.7, 1.5 and 5 s late, or a stall of 10 s, no viewer's address was asked for early. Before, every late file's was. |
+
+The margin is at least 2 s for files that only the clock lists, and they are always checked. Files that a packager lists ought to exist, and a
+check can cost it a whole copy. So those are checked only until eight in a row were there at once, and again after any was not.
+A missing file is never asked for twice. It doubles the margin, up to 16 s, and that halves after 30 s, or eight times as long if it was too soon.
+
+A CDN may leave the query out of its key. If it shows that by an `Age`, or refuses the query, DASH that is numbered by the clock is not shared,
+and the cause is named. **If it hides that, only the margin is left.** No encoder can do better: until it asks for a file, a packager that is on
+time and one that is late have given it the same answers, and if every way of asking has one cache entry, the question itself spoils that.
+So such a CDN loses a file whenever its packager is later than the margin, as it does for any player that asks by then.
+
+## The budget
+
+Every request of a rendition passes one meter, in the transport, which allows 12 a second and counts the bytes as they were sent. Video is
+budgeted in seconds of the stream, 2.5 a second, since a rendition that has never passed a trial has no known rate. A failed trial is repeated
+after up to 30 s, and gives up at its first bad file. We first had an empty budget fail the trial, and saw on reading that long files could then
+never save up for one. It waits instead.
+
+| in 240 s of virtual time | before | now, at most |
+| --- | --- | --- |
+| A weak ETag | 1,051 requests, for 593 files, none counted | 480, for 300, counted |
+| A stopped packager | 2,441 requests | 480 |
+
+The origin still counts two copies of what it signs, which is smooth and costs nothing. The rest comes in numbered batches, at most every 5 s and
+usually once a minute, and is kept in the plan so that every member has it. A file that the origin then refuses as late is still not counted.
+
+## Secrets
+
+We first meant to refuse a stream whose names need a part of the encoder's address. But many packagers put a channel's ID in both, and nothing
+tells that from a token. So such a pattern and its names are hashed, and a false alarm costs only their legibility. That is done for any text of
+six bytes or more from the addresses, headers and cookies, and for any word that looks random. A token that is short enough to guess at the CDN can
+be guessed faster from its hash. Notes have no file's name, and no text from the network's libraries.
+
+## Watermarks
+
+[The lock](the-lock.md) proves that a viewer must trust the ETag, and nginx's let 27 files of 85 through. Refusing only its form would miss every
+other that is made from a time or a path. So where a CDN could tell viewers apart, by an address, a header or a cookie, each file's ETag must
+contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`. A CDN that marks viewers by their IP
+addresses alone is not seen to have tokens.
