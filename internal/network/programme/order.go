@@ -174,6 +174,7 @@ func (p *Programme) apply(o Order, air Air) error {
 	case Cancel:
 		p.Matches = slices.Delete(p.Matches, named, named+1)
 	case Start:
+		p.leaveUnsealed(air)
 		return p.start(named, o.Title, air)
 	case End:
 		if live < 0 || named >= 0 && named != live {
@@ -208,6 +209,15 @@ func (p *Programme) start(named int, title string, air Air) error {
 	}
 	p.Matches[named].Changed, p.Held = p.Changed, false
 	return nil
+}
+
+// leaveUnsealed gives up on the matches that are closing, if the leader is of a release that would never close them.
+func (p *Programme) leaveUnsealed(air Air) {
+	for i, m := range p.Matches {
+		if m.Closing && air.Abrupt {
+			p.Matches[i].Closing, p.Matches[i].Stop = false, 0
+		}
+	}
 }
 
 // add returns the new match's place.

@@ -173,3 +173,13 @@ func TestWhatALaterVersionAddsAfterTheMatchesIsPassedOver(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestAMatchThatALeaderOfRelease04LeftClosingTakesNoneOfTheNextOnesVideo(t *testing.T) {
+	c := newChannel(t).obey(Order{Action: Start, Title: "one"}).feed(2)
+	c.Programme, _ = c.Obey(Order{Action: End}, c.Air)
+	c.Abrupt = true
+	c.Programme, _ = c.Obey(Order{Action: Start, Title: "two"}, c.Air)
+	if first, _ := c.feed(2).want("1 one ended 1-2, 2 two live 3-0").Find(1); first.Sealed() {
+		t.Errorf("%+v is sealed", first)
+	}
+}
