@@ -38,6 +38,7 @@ type Amendment struct {
 type Once struct {
 	ID    uint64    // drawn at random
 	Until mesh.Time // on the broadcast's clock
+	Offer bool      `json:",omitzero"` // it is an encoder's, which no read need wait for
 }
 
 // Bulletin is a [stream.Bulletin] as the log has it.

@@ -6,17 +6,16 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/stream"
 )
 
 // An order's entry is made in time, but a disk that hangs may hold it up for any time. An origin that is alone then takes it back.
 // A group cannot, since a majority may have it already. So while one is undecided, nobody answers a read, which would say that it had not been done.
 // See journal/bugs/orders-late.md.
 
-// isOrder reports whether the page has one of the operator's changes, or had. Encoders' offers come in the same form as the rollout.
+// isOrder reports whether the page has one of the operator's changes, or had.
 func (p page) isOrder() bool {
 	e := p.Entry
-	return p.withdrawn || e != nil && e.Once != Once{} && (e.Bulletin == nil || e.Bulletin.Topic != stream.Tracks)
+	return p.withdrawn || e != nil && e.Once != Once{} && !e.Once.Offer
 }
 
 // hasUndecidedOrder reports whether one is in the log, and has yet to be applied.
@@ -31,7 +30,7 @@ func (m *member) withdrawOverdue(now mesh.Time) {
 		return
 	}
 	last := b.Pages[len(b.Pages)-1] // a leader adds nothing behind a change
-	if e := last.Entry; e == nil || e.Once == (Once{}) || e.Once.Until > m.clock.time(now) || e.confChange() != nil {
+	if e := last.Entry; last.withdrawn || !last.isOrder() || e.Once.Until > m.clock.time(now) || e.confChange() != nil {
 		return
 	}
 	empty := &entry{At: last.Entry.At}

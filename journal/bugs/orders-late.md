@@ -13,8 +13,6 @@ an order is in its log and undecided, and a leader that has one confirms no othe
 cannot tell that from a leader that never did. A further entry that confirms the first can be held up in just the same way. Likewise, an origin that
 is alone and dies between the two saves cannot tell at its next start that it had not confirmed the order. Nobody has been shown otherwise in either case.
 
-**Left.** A group's `rollout` shares its form with encoders' offers, which must not hold up reads, so it can still be read as it was meanwhile.
-
 **Cost.** A read that meets an order waits for its commit. If the disk fails on that very entry, the member refuses reads until it works again.
 
 **Test:** `TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone`.

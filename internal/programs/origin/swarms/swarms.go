@@ -141,7 +141,7 @@ func (k *Keeper) change(claims bool, edit func(*plan, ledger.Status) error) (pla
 		k.witnessed(d)
 		return d.plan, nil
 	} else if claims {
-		a.Once = ledger.Once{ID: rand.Uint64(), Until: st.Time + ledger.LongestHold}
+		a.Once = ledger.Once{ID: rand.Uint64(), Until: st.Time + ledger.LongestHold, Offer: true}
 	} else if !st.Serving {
 		return d.plan, ledger.ErrCatchingUp
 	}
