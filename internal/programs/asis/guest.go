@@ -121,13 +121,18 @@ func (t *track) check(ctx context.Context, f playlist.File) error {
 	return err
 }
 
-// calibrate finds whether checks work, with a file that has just been fetched.
+// tryCheck finds whether checks work, with a file that should exist.
+func (t *track) tryCheck(ctx context.Context, f playlist.File) {
+	cached, err := t.first.Check(ctx, f)
+	t.lag.checkable = err == nil && !cached
+}
+
+// calibrate does so with one that has just been fetched, and says why the track cannot go on without them.
 func (t *track) calibrate(ctx context.Context, f playlist.File) error {
 	if t.lag.foreseen {
 		sleep(ctx, 2*time.Second) // a copy's age is in whole seconds
 	}
-	cached, err := t.first.Check(ctx, f)
-	t.lag.checkable = err == nil && !cached
+	t.tryCheck(ctx, f)
 	if t.lag.foreseen && !t.lag.checkable {
 		return errUnchecked
 	}

@@ -72,6 +72,7 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 	for _, f := range usual {
 		t.measure.listed(f.Length)
 	}
+	t.tryCheck(ctx, shared[0])
 	f, l, err := t.sample(ctx, shared, pattern)
 	if err != nil {
 		return err
@@ -121,10 +122,10 @@ func (t *track) sample(ctx context.Context, files []playlist.File, pattern track
 
 // tryFile compares one, and measures it.
 func (t *track) tryFile(ctx context.Context, f playlist.File, pattern tracks.Pattern) (locked, error) {
-	if t.lag.foreseen {
-		if err := t.check(ctx, f); err != nil {
-			return locked{}, unchecked(err)
-		}
+	if err := t.check(ctx, f); err != nil && t.lag.foreseen {
+		return locked{}, unchecked(err)
+	} else if err != nil {
+		return locked{}, err
 	}
 	l, err := t.lock(ctx, f, pattern, 0)
 	if errors.Is(err, errDiffers) && t.mayOverrun(f) {

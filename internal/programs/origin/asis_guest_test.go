@@ -103,6 +103,7 @@ func TestTheEncoderLeavesNo404InACache(t *testing.T) {
 		"numbered by the clock, and a little late": {"template", &cache{late: always(1500 * time.Millisecond), ignoresQuery: true}},
 		"numbered by the clock, and very late":     {"template", &cache{late: always(5 * time.Second)}},
 		"numbered by the clock, and stalling":      {"template", &cache{late: stalls}},
+		"listed long before":                       {"", &cache{late: always(3 * time.Second)}},
 		"listed before they are stored":            {"", &cache{late: always(700 * time.Millisecond)}},
 	} {
 		memnet.Run(t, name, func(t *testing.T) {
