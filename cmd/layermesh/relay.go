@@ -32,7 +32,7 @@ type relayCmd struct {
 	PublicIP   []netip.Addr `name:"public-ip" placeholder:"IP" help:"The address of a router that forwards that port here."`
 
 	Tickets   ticketFlags `embed:""`
-	HLSSecret string      `name:"hls-secret" env:"LAYERMESH_HLS_SECRET" placeholder:"TEXT" help:"With tickets, what keeps televisions admitted. Give every relay the same (default: from --ticket-key, or else from the origin)."`
+	HLSSecret string      `name:"hls-secret" env:"LAYERMESH_HLS_SECRET" placeholder:"TEXT" help:"With tickets, what keeps televisions admitted. Give every relay the same (default: from the origin)."`
 }
 
 func (c *relayCmd) Run(ctx context.Context) error {
@@ -85,7 +85,7 @@ func (c *relayCmd) stream(name string, link streamlink.Link) (relay.Stream, erro
 		file += "-" + name
 	}
 	tickets, ticketErr := c.Tickets.source(link)
-	secret, secretErr := c.hlsSecret(link)
+	secret, secretErr := c.hlsSecret()
 	return relay.Stream{Link: link, TrackersFile: filepath.Join(c.Port.Data, file), Tickets: tickets, HLSSecret: secret}, cmp.Or(ticketErr, secretErr)
 }
 
@@ -104,16 +104,14 @@ func relayKey(data string, log *slog.Logger) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-func (c *relayCmd) hlsSecret(link streamlink.Link) ([]byte, error) {
+// hlsSecret returns none unless it is given one. The relay then goes by the origin's, as the others do however they get their tickets.
+func (c *relayCmd) hlsSecret() ([]byte, error) {
 	const shortest = 16
 	switch {
 	case len(c.HLSSecret) >= shortest:
 		return []byte(c.HLSSecret), nil
 	case c.HLSSecret != "":
 		return nil, errors.New("--hls-secret could be guessed; use what `openssl rand -hex 16` prints")
-	case link.Issuer != nil && c.Tickets.TicketKey != "":
-		issuer, err := readIssuer(c.Tickets.TicketKey, link)
-		return issuer.Key, err
 	}
 	return nil, nil
 }

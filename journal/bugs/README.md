@@ -798,4 +798,5 @@ The design decisions are in [the journal](../README.md).
 | [asis-like-names](asis-like-names.md) | Like names in two folders were taken for a watermark. |
 | [asis-offer](asis-offer.md) | One bad rendition ended the encoder, and one failed reading lost the list. |
 | [asis-breaks](asis-breaks.md) | A break that overran, or spanned periods, stopped all sharing. |
+| [relay-two-secrets](relay-two-secrets.md) | Relays with different ticket flags refused each other's televisions. |
 | [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |
