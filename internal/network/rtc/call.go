@@ -136,6 +136,8 @@ func (c *Caller) knockAgain(r *race, d servers.Direct, v *call, shown appointmen
 	case ok && (t.Booked() || t.Wait() > turnEarly):
 		c.keep(d, t)
 		r.refuse()
+	case !ok && shown.reserved && (card{pass: shown.Pass}).hasTurn(): // UDP has worked, so the door is away, and must not come back to a pile of sockets
+		r.refuse()
 	default:
 		r.trySocket()
 	}

@@ -23,7 +23,6 @@ func refusedSocket(_ string, ev transport.Events) transport.Pipe {
 // queueUp calls until it is let in, as a viewer does. It returns how long that was after the first turn that it was told.
 func queueUp(c *Caller, d servers.Direct) (late time.Duration, told bool) {
 	var first time.Time
-	c.Fallback = refusedSocket
 	for {
 		in, turn := make(chan bool, 2), make(chan time.Duration, 1)
 		pipe := c.Call("", d, transport.Events{Opened: func() { in <- true }, Message: func(transport.Lane, []byte) {}, Closed: func() { in <- false }})
@@ -65,8 +64,10 @@ func office(t *testing.T, d servers.Direct, size int, apart, most time.Duration)
 	var all sync.WaitGroup
 	var waited atomic.Int32
 	for i := range size {
+		c := callerAt(0)
+		c.Fallback = refusedSocket
 		all.Go(func() {
-			if late, told := queueUp(callerAt(0), d); told && late > most {
+			if late, told := queueUp(c, d); told && late > most {
 				t.Errorf("viewer %d came in %v after its turn", i, late)
 			} else if told {
 				waited.Add(1)
@@ -107,7 +108,14 @@ func TestTurnsOutlastAnOutageOfTheLine(t *testing.T) {
 		l, began := newLobby(t, "127.0.0.1:0", 100_000), time.Now()
 		l.crowd(12 * time.Second)
 		l.publish(Fingerprint([]byte("secret")), l.pathTo(0, func(bool, int) bool { return time.Since(began) > from && time.Since(began) < from+lasts }))
-		office(t, l.direct(), 1, 0, lasts+3*time.Second)
+		c := callerAt(0)
+		c.Fallback = func(url string, ev transport.Events) transport.Pipe {
+			t.Error("it tried a socket")
+			return refusedSocket(url, ev)
+		}
+		if late, told := queueUp(c, l.direct()); !told || late > lasts+3*time.Second {
+			t.Errorf("it came in %v after its turn", late)
+		}
 	})
 }
 
@@ -122,7 +130,7 @@ func TestTurnsOutlastARestartWhicheverStreamsComeBackFirst(t *testing.T) {
 		l.crowd(12 * time.Second)
 		c := callerAt(0)
 		turn, _ := c.ask(l.direct())
-		turn.reserved = true
+		turn.reserved, c.Fallback = true, refusedSocket
 		c.keep(l.direct(), turn)
 
 		l.reception.Close()

@@ -179,6 +179,8 @@ export class Visit {
     const { direct, owner } = shown, turn = await ask(direct);
     if (this.#answered || this.#winner) return;
     if (!turn) turns.push(shown);
+    // UDP has worked, so the door is away, and must not come back to a pile of sockets.
+    if (!turn && shown.reserved && shown.at > shown.told + EARLY) return this.close();
     if (!turn?.reserved && !(turn && turn.at > turn.told + EARLY)) return this.#trySocket();
     turns.push({ ...turn, direct, owner });
     this.close();
