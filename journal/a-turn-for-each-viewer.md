@@ -32,4 +32,13 @@ and a quiet channel's newcomers waited behind them. They now join the ordinary l
 - A socket can show nothing before its handshake, and a browser's cannot choose what it sends. So viewers with no UDP at one address can still take each other's turns.
   The holder then comes in on that tenth. If newcomers there take more than that, some are sent back.
 - An address that brings hundreds within one round trip can be quoted more than 5 s before the turns that are free. Those too depend on that tenth.
-- An office on a quiet channel has only four of its turns brought forward.
+- An office on a quiet channel has its turns brought forward within that tenth too.
+
+## Stalls
+
+A viewer that holds a turn no longer tries a socket while the door is silent. In virtual time, at 90 arrivals a second, a stall of 5 s then brings 436 sockets in place of 631, and one of 10 s
+1,067 in place of 1,749 (three runs each). Before and after, the door is back at its rate within 3 s of a stall of up to 5 s.
+
+`make stalls` is not mended. It was tried only on four cores of a computer with a load of 140 to 240. At 2 and 4 Mbps, release 0.5 missed the rate after 4 stalls of 15, and this code
+after 10 of 20, which that noise cannot tell apart. At the test's own 10 Mbps, in one run before that last change, the door fell to under 50 a second and stayed there.
+Since it recovers in virtual time, want of CPU is the likely cause, at the door or in the crowd.

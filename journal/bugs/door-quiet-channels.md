@@ -6,7 +6,8 @@
 For each channel in turn, the tracker then asked for the list of servers, which could take 2 s.
 
 **Mend.** The lead goes to whichever transport is owed: TCP has a quarter, or nine tenths for what is reserved. The origin [shows a token](../own-servers-at-the-door.md). An invitation has the list already.
+An office on a quiet channel had only four turns brought forward, and one source could use up that channel's part. Both are mended.
 
-**Test.** `TestNeitherTransportStarvesTheOther`.
+**Test.** `TestNeitherTransportStarvesTheOther`, `TestAnOfficeOnAQuietStreamDoesNotWaitForAnothersCrowd`, `TestOneSourceCannotMakeAQuietStreamWait`.
 
 **Cost.** Downloads of the page can now take a quarter of the upload from visits by UDP.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 )
 
 const office = 1
@@ -142,5 +143,19 @@ func TestATurnIsPutOffNoMoreThanTwice(t *testing.T) {
 		if now += wait; !ok || refused == 2 {
 			t.Fatalf("it has been refused %d times", refused+1)
 		}
+	}
+}
+
+// Known issue shared-sockets (arrivals): In a rush, if many viewers with no UDP share one address, a newcomer there can take the turn of one who has waited.
+// Once that happens to over a tenth of the door's visits, some are sent back to the end of the queue.
+
+func TestEveryViewerWithNoUDPAtALargeAddressComesInWhenItWasTold(t *testing.T) {
+	if known.Bug(t, "shared-sockets", `were refused at their turn`) {
+		return
+	}
+	st := newStreet(Config{})
+	st.send(0, 20*s, 2*capacity, func(int) caller { return caller{source: office} })
+	if st.run(); st.misled > 0 {
+		t.Errorf("%d were refused at their turn", st.misled)
 	}
 }

@@ -27,9 +27,14 @@ func (d *Door) Favour(now mesh.Time, from mesh.Source, quoted mesh.Time, stream 
 	d.forget(now)
 	own, each := d.clockOf(now, stream), d.pace.each()
 	at := own.next
-	own.next = max(at, min(at+each*time.Duration(max(len(d.clocks), 2)), quoted))
+	gains := at+LeastGain <= quoted && d.book.len() < mostKept
+	// An office has its turns brought forward too, within a share. Beyond that it may be a flood, which must not move the clock.
 	known := cmp.Or(d.sources[from], &source{})
-	if at+LeastGain > quoted || d.book.len() >= mostKept || len(known.turns) >= fewTurns || known.calls > household {
+	if gains && (len(known.turns) >= fewTurns || known.calls > household) && !d.excuses(now, Direct, doubtShare) {
+		return false
+	}
+	own.next = max(at, min(at+each*time.Duration(max(len(d.clocks), 2)), quoted))
+	if !gains {
 		return false
 	}
 	s := d.note(now, from)

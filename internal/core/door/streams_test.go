@@ -67,3 +67,26 @@ func TestACrowdDoesNotJumpItsOwnQueue(t *testing.T) {
 		t.Errorf("it fares %+v, and did %+v", with, without)
 	}
 }
+
+func TestAnOfficeOnAQuietStreamDoesNotWaitForAnothersCrowd(t *testing.T) {
+	d := queued(time.Minute)
+	for i := range 24 {
+		now := time.Duration(i) * s / 10
+		if !d.Favour(now, office, d.Wait(now), 2) {
+			t.Fatalf("viewer %d waits", i)
+		}
+	}
+}
+
+func TestOneSourceCannotMakeAQuietStreamWait(t *testing.T) {
+	d, favoured := queued(time.Minute), 0
+	for now := mesh.Time(0); now < 10*s; now += 4 * time.Millisecond {
+		if d.Favour(now, office, now+d.Wait(now), 2) {
+			favoured++
+		}
+	}
+	d.Favour(10*s, office+1, 10*s+d.Wait(10*s), 2)
+	if wait, ok := d.Ask(10*s, office+1); !ok || wait > s || float64(favoured) > 2*doubtShare*directCapacity*10 {
+		t.Errorf("it has had %d turns brought forward, and another viewer waits %v", favoured, wait)
+	}
+}

@@ -1,6 +1,8 @@
 package rtc
 
 import (
+	"cmp"
+	"context"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -21,9 +23,9 @@ func refusedSocket(_ string, ev transport.Events) transport.Pipe {
 }
 
 // queueUp calls until it is let in, as a viewer does. It returns how long that was after the first turn that it was told.
-func queueUp(c *Caller, d servers.Direct) (late time.Duration, told bool) {
+func queueUp(ctx context.Context, c *Caller, d servers.Direct) (late time.Duration, told bool) {
 	var first time.Time
-	for {
+	for ctx.Err() == nil {
 		in, turn := make(chan bool, 2), make(chan time.Duration, 1)
 		pipe := c.Call("", d, transport.Events{Opened: func() { in <- true }, Message: func(transport.Lane, []byte) {}, Closed: func() { in <- false }})
 		ok := <-in
@@ -33,12 +35,15 @@ func queueUp(c *Caller, d servers.Direct) (late time.Duration, told bool) {
 		c.Reserve(d, func(wait time.Duration) { turn <- wait })
 		select {
 		case wait := <-turn:
-			if time.Sleep(wait); first.IsZero() {
-				first = time.Now()
+			first = cmp.Or(first, time.Now().Add(wait))
+			select {
+			case <-time.After(wait):
+			case <-ctx.Done():
 			}
 		case <-time.After(time.Second):
 		}
 	}
+	return 0, false
 }
 
 // crowd keeps the door's queue at least so long, and leaves no gaps in it.
@@ -67,7 +72,7 @@ func office(t *testing.T, d servers.Direct, size int, apart, most time.Duration)
 		c := callerAt(0)
 		c.Fallback = refusedSocket
 		all.Go(func() {
-			if late, told := queueUp(c, d); told && late > most {
+			if late, told := queueUp(t.Context(), c, d); told && late > most {
 				t.Errorf("viewer %d came in %v after its turn", i, late)
 			} else if told {
 				waited.Add(1)
@@ -113,7 +118,7 @@ func TestTurnsOutlastAnOutageOfTheLine(t *testing.T) {
 			t.Error("it tried a socket")
 			return refusedSocket(url, ev)
 		}
-		if late, told := queueUp(c, l.direct()); !told || late > lasts+3*time.Second {
+		if late, told := queueUp(t.Context(), c, l.direct()); !told || late > lasts+3*time.Second {
 			t.Errorf("it came in %v after its turn", late)
 		}
 	})
@@ -141,7 +146,7 @@ func TestTurnsOutlastARestartWhicheverStreamsComeBackFirst(t *testing.T) {
 		next.reception.Host(2, []byte("another"), new(transport.SignalServer))
 		next.crowd(time.Minute)
 		time.AfterFunc(8*time.Second, func() { next.reception.Host(1, []byte("secret"), next.board) })
-		if _, told := queueUp(c, l.direct()); told || node.Now()-turn.at() > 11*time.Second {
+		if _, told := queueUp(t.Context(), c, l.direct()); told || node.Now()-turn.at() > 11*time.Second {
 			t.Errorf("it came in %v after its turn, and was told another: %v", node.Now()-turn.at(), told)
 		}
 	})
