@@ -12,6 +12,10 @@ example-loader: build video-tools npm-tools ## Share a stream in hls.js, Shaka a
 	npm ci --prefix examples/loader --ignore-scripts --no-audit --no-fund
 	node examples/loader/run.mjs bin/layermesh
 
+.PHONY: test-twins
+test-twins: build video-tools browser-tools player-tools ## Race each player against a twin with no loader, through faults drawn from LAYERMESH_SEED (Linux; 4 idle cores; 3 minutes)
+	go test -tags browser,twins -count=1 -v -run NoWorseThanATwin ./internal/programs/web/e2e
+
 .PHONY: bench-loader
 bench-loader: build video-tools browser-tools player-tools ## Measure the three players' start, stalls and choice of quality, with and without the loader (Linux; 10 minutes)
 	go test -tags browser -run '^$$' -bench LoaderStart -benchtime 11x ./internal/programs/web/e2e

@@ -53,7 +53,7 @@ func find(list tracks.List, url string, offset int64) any {
 	if !found {
 		return nil
 	}
-	return map[string]any{"track": t.Name, "link": t.Link.String(), "name": name, "segment": t.Segment.Milliseconds()}
+	return map[string]any{"track": t.Name, "link": t.Link.String(), "name": name, "parts": t.Parts(), "segment": t.Segment.Milliseconds()}
 }
 
 func join(text string, upload float64, page events) map[string]any {

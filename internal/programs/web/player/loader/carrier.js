@@ -10,7 +10,7 @@ import { Swarm } from "./swarm.js";
 // A swarm is joined once the player has asked for so many of its files in a row, since it may only be passing through.
 const SETTLED = 2;
 // A rendition's rate is that of its latest files, of which there are so many.
-const RATED = 3;
+const RATED = 5;
 // The mesh brings later files while the player waits for a range of this one. So joining needs a line of ROOM times the rendition's rate.
 // It leaves if the line is under LEAST_ROOM times that: as the mesh finds it, or as a request does that takes SLOW of a segment.
 const ROOM = 2, SLOW = 0.5, LEAST_ROOM = 1.5;
@@ -24,8 +24,10 @@ const FIRST_REST = 4000, LONGEST_REST = 300_000;
 // The list may be out of date once the player has asked for files for so long, and the list or the swarm has known none of them.
 const LOST = 15_000;
 // A full mesh says nothing of the CDN's speed. So while the player is told of less than AMPLE times its best rendition's rate,
-// a file comes whole from there after each UNSAMPLED of video.
-const AMPLE = 1.5, UNSAMPLED = 7000;
+// a file comes whole from there after each UNSAMPLED of video, and each does while the line is rising.
+const AMPLE = 1.5, UNSAMPLED = 6000;
+// A player's own average follows a fallen line within so many files. It is hurried only if it cannot afford those.
+const AVERAGED = 3;
 // The CDN is taken to refuse ranges once so many in a row have failed, though the whole file then came.
 const REFUSALS = 3;
 
@@ -92,7 +94,7 @@ export class Carrier {
     }
     this.#mindBuffer(errand);
     if (!found) return;
-    const folder = folderOf(errand.url, found.name);
+    const folder = folderOf(errand.url, found);
     if (this.#folders.isBarred(folder)) {
       if (!this.swarm) this.state = "differs";
       return;
@@ -102,12 +104,13 @@ export class Carrier {
     const { swarm } = this;
     if (!swarm || this.stock.left(errand) <= 0) return;
     const asks = hopeful && swarm.link === found.link && !swarm.awaits(found.name);
-    return this.#carry(swarm, found.name, errand, asks && !this.#wantsSample(errand));
+    return this.#carry(swarm, found, errand, asks && !this.#wantsSample(errand));
   }
 
   /** @param {Errand} errand */
   #wantsSample({ best = 0 }) {
-    return ++this.#unsampled * this.stock.segment > UNSAMPLED && this.#line.told < AMPLE * best;
+    const due = ++this.#unsampled * this.stock.segment > UNSAMPLED;
+    return (due || this.#line.rising) && this.#line.told < AMPLE * best;
   }
 
   // On a busy computer, the mesh may be why a player is losing ground.
@@ -141,7 +144,7 @@ export class Carrier {
     const failedAt = this.#failedAt.get(errand);
     if (failedAt === undefined) return;
     // CORS often hides a CDN's answer that a range begins beyond the end of its file.
-    if (size <= failedAt) this.#bar(folderOf(errand.url, found.name));
+    if (size <= failedAt) this.#bar(folderOf(errand.url, found));
     else if (++this.#refusals >= REFUSALS) this.#stayOut("no_ranges");
   }
 
@@ -151,6 +154,7 @@ export class Carrier {
     const former = this.#formerRate, { size } = receipt;
     this.#formerRate = 0;
     if (!former || this.#judgeLine(size, size, receipt, 0) !== "fallen") return;
+    if (this.stock.spare(errand) > (AVERAGED * size) / this.#line.rate) return;
     errand.slowed(this.#line.rate, Math.max(former / this.#line.rate, 1), size);
   }
 
@@ -215,19 +219,19 @@ export class Carrier {
    * carry gives nothing if the player is to load the file by itself.
    * @template R
    * @param {Swarm} swarm
-   * @param {string} name
+   * @param {Found} found
    * @param {Errand<R>} errand
    * @param {boolean} asks whether to ask the mesh
    * @returns {Promise<Got<R> | undefined>}
    */
-  async #carry(swarm, name, errand, asks) {
+  async #carry(swarm, found, errand, asks) {
     /** @type {import("./swarm.js").Wait} */
     let wait = { verdict: "not_carried", fromMesh: 0, ranges: [] };
-    if (asks) wait = await this.#wait(swarm, name, errand);
+    if (asks) wait = await this.#wait(swarm, found.name, errand);
     const answers = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
     for (const { bytes } of answers) this.#countRequest(bytes.length);
     if (errand.signal.aborted) return;
-    if (swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url, name));
+    if (swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url, found));
     if (wait.failedAt !== undefined) this.#failedAt.set(errand, wait.failedAt);
     if (wait.file) return { ...this.#handOver(swarm, wait.file, wait.fromMesh, answers), signed: true };
     if (swarm !== this.swarm || wait.verdict !== "not_carried") return;
@@ -256,6 +260,7 @@ export class Carrier {
     if (fromMesh) this.#rest.succeed();
     this.stock.received();
     this.#noteSize(size);
+    for (const { wait } of answers) this.stock.cdnWasLate(wait - line.wait);
     const signs = answers.map((got) => this.#judgeLine(size, got.bytes.length, got, got.beside));
     if (signs.includes("fallen")) {
       if (swarm === this.swarm) this.#giveWay(former);

@@ -4,13 +4,13 @@
 const STRAYS = 3;
 
 /**
- * folderOf returns the parts of an address that come before a file's name, which may have slashes of its own.
+ * folderOf returns the parts of an address that come before a file's name.
  * @param {string} url
- * @param {string} name
+ * @param {Found} found
  */
-export function folderOf(url, name) {
+export function folderOf(url, { parts }) {
   const { host, pathname } = new URL(url, document.baseURI);
-  return `${host}${pathname}`.split("/").slice(0, -name.split("/").length);
+  return `${host}${pathname}`.split("/").slice(0, -parts);
 }
 
 export class Folders {

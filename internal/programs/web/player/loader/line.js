@@ -6,6 +6,8 @@ const TELLING = 0.25;
 const SLOW_START = 4;
 // The middle one of so many samples is used, since it may be repeated for many files.
 const KEPT = 3;
+// A connection that has lost packets regains its speed only as it is used. It is doing so while a sample is RISING times the oldest.
+const RISING = 1.2;
 // The round trip is the least wait for a first byte, of so many.
 const WAITS = 16;
 
@@ -23,6 +25,11 @@ export class Line {
   // rate is 0 until there has been a sample.
   get rate() {
     return [...this.#rates].sort((a, b) => a - b)[this.#rates.length >> 1] ?? 0;
+  }
+
+  get rising() {
+    const [first = 0] = this.#rates;
+    return (this.#rates.at(-1) ?? 0) > RISING * first;
   }
 
   /**

@@ -18,7 +18,8 @@ const PLENTY = 6000, OF_MOST = 0.6, STEP = 500, STEADY = 3000;
 const NEVER = 20_000;
 // Until the list has come, a file is taken to last so long.
 const USUAL = 2000;
-// One that asks for so many files in a row with less than the reserve is losing ground.
+// One that asks for so many files in a row with less than the reserve is losing ground. So is one that has each time lost
+// half a file, and at least STEP, beyond what it waited for the mesh.
 const LOSING = 2;
 
 /** @param {HTMLMediaElement} video */
@@ -36,6 +37,7 @@ export class Stock {
   #waiting = 0; #waitedUntil = -Infinity;
   #latest = 0; #most = 0; #rose = 0; // what it had at its latest request, the most that it has had, and when that last grew
   #lacked = 0; #short = 0;
+  #waited = 0; // since its latest request
 
   get #kept() {
     return Math.max(this.#reserve.ms, this.segment && LEAST_IN_HAND - this.segment);
@@ -45,7 +47,7 @@ export class Stock {
    * spare returns for how long the player can do without a file, and keep its reserve.
    * @param {Errand} errand
    */
-  #spare({ video, start = 0 }) {
+  spare({ video, start = 0 }) {
     const has = video ? inHand(video) : 0;
     if (!video || !has) return -this.#kept;
     // Shaka asks for a file while the one before is still on its way.
@@ -60,8 +62,10 @@ export class Stock {
   note(errand) {
     const { video } = errand;
     if (!video?.played.length) return;
-    this.#short = this.#spare(errand) < 0 && !this.#waiting ? this.#short + 1 : 0;
-    this.#latest = inHand(video);
+    const has = inHand(video), slipping = this.#latest - this.#waited - has > Math.max(this.segment / 2, STEP);
+    this.#short = (slipping || this.spare(errand) < 0) && !this.#waiting ? this.#short + 1 : 0;
+    this.#latest = has;
+    this.#waited = 0;
     if (this.#latest > this.#most + STEP) [this.#most, this.#rose] = [this.#latest, time()];
     else if (time() - this.#rose > NEVER) [this.#most, this.#rose] = [this.#latest, time() - STEADY];
   }
@@ -84,7 +88,7 @@ export class Stock {
    * @param {Errand} errand
    */
   left(errand) {
-    return Math.min(this.#spare(errand), errand.began + OF_PATIENCE * (errand.patience ?? Infinity) - time());
+    return Math.min(this.spare(errand), errand.began + OF_PATIENCE * (errand.patience ?? Infinity) - time());
   }
 
   /**
@@ -92,12 +96,14 @@ export class Stock {
    * @param {() => Promise<T>} wait
    */
   async spend(wait) {
+    const began = time();
     this.#waiting++;
     try {
       return await wait();
     } finally {
       this.#waiting--;
       this.#waitedUntil = time();
+      this.#waited += time() - began;
     }
   }
 
@@ -109,6 +115,12 @@ export class Stock {
   /** @param {number} ms for which the page has stood still */
   paused(ms) {
     if (ms < MOST_RESERVE) this.#reserve.raise(RESERVE + PAUSES * ms);
+  }
+
+  // One that has stood still may do so again, just as the rest of a file is asked for.
+  /** @param {number} ms */
+  cdnWasLate(ms) {
+    this.#reserve.raise(RESERVE + ms);
   }
 
   // stalled reports whether waiting for the mesh may have been the cause.

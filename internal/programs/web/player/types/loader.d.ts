@@ -58,8 +58,8 @@ interface Depot {
 
 interface Head { rollout: number; edition: number; again: number; note: string }
 
-/** A file, as the list of tracks knows it. A segment is in ms. */
-interface Found { track: string; link: string; name: string; segment: number }
+/** A file, as the list of tracks knows it. Its name is made from so many parts of its path. A segment is in ms. */
+interface Found { track: string; link: string; name: string; parts: number; segment: number }
 
 type Verdict = "whole" | "not_carried" | "unanswered" | "differs" | "no_ranges";
 

@@ -19,7 +19,7 @@ function joined({ size = 100e3, ms = 40, best = 0 } = {}) {
     stats: () => ({ fromPeers: 0, fromOrigin: 0, parents: 1, download: peer.download }),
   };
   const core = {
-    find: () => ({ link: "link", name: "high/1.ts", segment: 1000 }),
+    find: () => ({ link: "link", name: "high/1.ts", parts: 2, segment: 1000 }),
     join: (/** @type {any[]} */ ...[, , events]) => Object.assign(peer, { events }),
   };
   const carrier = new Carrier({ included: true, core }, () => 0);
@@ -76,13 +76,13 @@ function tail(change) {
 }
 
 /** @param {number} download */
-async function lineIsFull(download) {
+async function lineIsFull(download, inHand = 4) {
   const { peer, carrier, world, file } = joined();
   await file();
   peer.download = download;
   carrier.everySecond();
   const { state } = carrier;
-  world.ms = 1000;
+  Object.assign(world, { ms: 1000, inHand });
   if (!carrier.swarm) await file();
   return `${state} ${world.slowed}`.trim();
 }
@@ -123,10 +123,13 @@ const stories = {
   late: () => tail({ wait: 2500 }),
   broken: () => tail({ tailMs: 2500 }),
   full: () => lineIsFull(90),
+  stocked: () => lineIsFull(90, 7),
   ample: () => lineIsFull(2000),
   filling: () => buffer([2, 2.6, 3.2, 3.8, 4.4]),
   steady: () => buffer([4, 4, 4, 4]),
   losing: () => buffer([7, 1.9, 1.5, ...Array(12).fill(3)]),
+  slipping: () => buffer([7, 7, 6.2, 5]),
+  jittery: () => buffer([7, 6.2, 7, 6.2, 7, 6.2]),
   close: () => buffer(Array(30).fill(1.5)),
   closer: () => buffer([9, 1.9, 1.5, ...Array(30).fill(4)]),
   lapsed: () => buffer([7, ...Array(40).fill(0)], true),
@@ -145,6 +148,14 @@ const stories = {
   async pauses() {
     const { peer, carrier, file } = joined();
     carrier.stock.paused(1500);
+    await file();
+    return Math.round(peer.within / 500) / 2;
+  },
+  async wary() {
+    const { peer, world, file } = joined();
+    world.wait = 2550;
+    await file();
+    peer.within = undefined;
     await file();
     return Math.round(peer.within / 500) / 2;
   },
@@ -203,6 +214,16 @@ const stories = {
     let seconds = 1;
     while ((await file()).ms > 100 && seconds < 200) seconds++;
     return `${seconds <= 8} ${told(await file())}`;
+  },
+  async regrows() {
+    const { world, file, files } = joined({ ms: 300, best: 600 });
+    await files(20);
+    let seconds = 0, got;
+    do {
+      got = await file();
+      if (!got.signed) world.ms *= 0.7;
+    } while (got.ms > 80 && ++seconds < 200);
+    return seconds < 20;
   },
   async stranded() {
     const { carrier, world, files } = joined();

@@ -80,6 +80,8 @@ const players = {
         }),
       });
     });
+    // With DRM, the engine empties its buffer at some changes of rendition, with or without the loader.
+    player.on("loadedmetadata", () => (player.tech(true).vhs.playlistController_.fastQualityChange_ = () => {}));
     player.on("error", () => seen.Errors.push(player.error().message));
     return {
       load: (src) => player.src({ src, type: "application/x-mpegURL", ...(licence && { keySystems: { [CLEARKEY]: licence } }) }),
