@@ -34,10 +34,12 @@ An input that only ffmpeg takes apart has no line, since its times cannot be see
 
 ## What went wrong on the way
 
-The seeded test in `video/trials` found three faults in the first version, two of them races.
+The seeded test in `video/trials` found five faults in the first version, three of them races.
 
 - After a discontinuity, any later stretch within 3 s beat the track's own. 13 of 200 ladders lost sound, depending on how far the pictures had been read.
 - Sound that ended 0.12 s short of its advert was judged before the pictures had reached the discontinuity, and took a return of 2 s for a gap.
+- At a discontinuity that changed nothing, sound took the stretch after the next advert, since that had the same shift.
+- A lost second looked like the end of an advert of one second that was long over.
 - Muxed sound that leapt by just under 2 s counted as even, and the pictures then took it for sound that had run on without them.
 
 ## What it cannot know

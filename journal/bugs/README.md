@@ -724,8 +724,9 @@ The design decisions are in [the journal](../README.md).
 | [feed-308](feed-308.md) | An encrypted stretch kept the broadcast off air for as long as it was listed. |
 | [feed-309](feed-309.md) | With `low_delay`, a stall added its length to the delay for minutes. |
 | [feed-310](feed-310.md) | A change of size in MPEG-TS lost a picture, and a change to interlaced HEVC half the frame. |
-| [feed-312](feed-312.md) | ffmpeg's encrypted `single_file` playlist could not be followed. |
 | [feed-311](feed-311.md) | A live playlist that had ended went on air. |
+| [feed-312](feed-312.md) | ffmpeg's encrypted `single_file` playlist could not be followed. |
+| [feed-313](feed-313.md) | A test of a change of codec once found frames missing. |
 
 ## Exports and figures
 

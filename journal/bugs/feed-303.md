@@ -6,7 +6,7 @@
 
 **Cause.** The ledger took one feed's consecutive segments to be adjacent, and only a pause of over a quarter of the delay showed in the due times.
 
-**Mend.** Each frame says how far into the source it is, and whatever lies between two that go out is written in the base. The ledger also goes by one feed's timestamps. A take-over with no shared clock is signed as unproved, and streams now have named clocks. See [the design](../holes-by-the-sources-clock.md).
+**Mend.** Each frame says how far into the source it is, and whatever lies between two that go out is written in the base. The ledger also goes by one feed's timestamps. A take-over with no shared clock is signed as unproved, and streams now have named clocks. A sender that begins again over UDP has lost the time that it was away. See [the design](../holes-by-the-sources-clock.md).
 
 **Test.** `TestTheSegmentsTellOfAllThatLiesBetweenTheirFrames`, `TestWhatALiveFeedLosesBetweenOpeningsIsCounted`, `TestWhatOneFeedsClockSkipsIsSignedWithTheNextSegment`, `TestWhatTheEncoderLeftOutIsListedOnce`, `TestATakeOverAtAnUnknownPointIsNoProof`, `TestTwoReadersOfOneStreamShareAClockUntilItJumps`.
 

@@ -14,6 +14,9 @@ import (
 	"layermesh/internal/video/timed"
 )
 
+// inEncoder is about how much video an encoder holds, besides the segment that it is making.
+const inEncoder = 2 * time.Second
+
 func gapsOf(seg stream.Segment) []timed.Gap { return timed.Gaps(media.Layers(seg, 1)[0]) }
 
 // cutBefore returns how much its encoder says that it left out just before a segment.
@@ -58,7 +61,19 @@ func (w *writer) join(next stream.Segment) {
 			w.Holes = slices.Delete(w.Holes, listed+paused, listed+paused+1)
 		}
 	}
+	w.shortenPause(w.Length, missing-pause)
 	w.Holes = append(w.Holes, leftOut(w.Length, missing-pause)...)
+}
+
+// shortenPause is for a cut. The frames just before that were still in the encoder when its feed stopped, so the wait came before them.
+func (w *writer) shortenPause(at, cut time.Duration) {
+	n := len(w.Holes) - 1
+	if n < 0 || w.Holes[n].Cause != Pause || w.Holes[n].At == at || w.Holes[n].At < at-inEncoder-w.length || cut < leastPause {
+		return
+	}
+	if w.Holes[n].Length -= cut; w.Holes[n].Length < leastPause {
+		w.Holes = w.Holes[:n]
+	}
 }
 
 // noteGaps lists where the encoder repeated a picture or left some out, within a segment that begins at the file's length so far.
@@ -70,6 +85,7 @@ func (w *writer) noteGaps(seg stream.Segment) {
 		at, n := max(end-gap.Length, 0), len(w.Holes)-1
 		switch {
 		case gap.Cut && gap.End > 0:
+			w.shortenPause(end, gap.Length)
 			w.Holes, w.cut = append(w.Holes, leftOut(end, gap.Length)...), w.cut+gap.Length
 		case gap.Cut:
 		case n >= 0 && w.Holes[n].Cause == Frozen && at <= w.Holes[n].At+w.Holes[n].Length+rounding:

@@ -18,18 +18,19 @@ func TestWhatTheEncoderLeftOutIsListedOnce(t *testing.T) {
 		e.At = at * time.Millisecond
 		return []timed.Event{e}
 	}
-	cuts := map[int][]timed.Event{0: cut(0, 9000), 1: cut(0, 1500), 4: cut(0, 2500), 5: cut(400, 1000)}
-	a := broadcast(t, "vvppvvpv", func(n int) [][]byte {
+	cuts := map[int][]timed.Event{0: cut(0, 9000), 1: cut(0, 1500), 4: cut(0, 2500), 5: cut(400, 1000), 10: cut(400, 1000)}
+	a := broadcast(t, "vvppvvpvpvv", func(n int) [][]byte {
 		layers := theClip(n)
 		layers[0] = timed.Append(slices.Clone(layers[0]), cuts[n], slog.Default())
 		return layers
 	})
-	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 5}), 1)
+	got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 7}), 1)
 	wantHoles(t, got,
 		"at 0:00:01, 1.5s is missing ("+string(LeftOut)+")",
 		"at 0:00:02, 2s is missing (the feed paused)",
 		"at 0:00:02, 500ms is missing ("+string(LeftOut)+")",
 		"at 0:00:03, 1s is missing ("+string(LeftOut)+")",
+		"at 0:00:06, 1s is missing ("+string(LeftOut)+")",
 	)
 }
 

@@ -193,6 +193,7 @@ func (p *picker) main() int {
 func (f *feed) reopen() {
 	f.choosing.Lock()
 	defer f.choosing.Unlock()
+	f.sounds.roster.Reopened = true
 	f.sounds.most, f.texts.most = 1+extras.MaxCommentaries, extras.MaxSubtitles
 	f.sounds.picked, f.sounds.tracks, f.texts.picked = slices.Clone(f.sounds.picked[:min(len(f.sounds.picked), 1)]), nil, nil
 }

@@ -67,3 +67,17 @@ func TestAFilmInDASHIsPlayedAtItsBest(t *testing.T) {
 		}
 	}
 }
+
+func TestDASHWithAFileForEachTrackIsPlayedFromItsOffsets(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=s=128x72:r=25:d=6,geq=30+N:128:128", "-qp", "0", filepath.Join(dir, "v.mp4"))
+	mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "sine=d=4,adelay=2000", filepath.Join(dir, "a.mp4"))
+	const set = `<AdaptationSet contentType=%q><SegmentBase timescale="10" presentationTimeOffset="%d"/>` +
+		`<Representation><BaseURL>%s</BaseURL></Representation></AdaptationSet>`
+	sets := fmt.Sprintf(set, "video", 20, "v.mp4") + fmt.Sprintf(set, "audio", 10, "a.mp4")
+	frames := allFrames(t, config(save(t, dir, "a.mpd", `<MPD mediaPresentationDuration="PT3S"><Period>`+sets+"</Period></MPD>")))
+	if len(frames) != 75 || frames[0].Picture[0] != 80 || loud(frames[22]) || !loud(frames[26]) {
+		t.Errorf("the tone begins at frame %d of %v", slices.IndexFunc(frames, loud), brightness(frames))
+	}
+}

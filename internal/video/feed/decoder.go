@@ -62,7 +62,8 @@ type run struct {
 	cues         timed.Queue
 	line         *timeline.Line
 	came         demux.Arrivals
-	isRecording  bool // though it may have no end
+	outage       time.Duration // of that, as far as it has been told of
+	isRecording  bool          // though it may have no end
 	part         source.Part
 	isCut        atomic.Bool // to that, by [run.skips] and [run.place]
 	reached      bool        // its first picture
@@ -153,10 +154,10 @@ func (r *run) decode(p *pacer) error {
 			if stream == noSound {
 				return nil
 			}
-			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), nil, tell(sound))
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, sound.Args, r.soundOptions(stream)), sound.Coding, tell(sound))
 		})
 		start(demux.Picture, func() error {
-			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, colours, r.Args, pictures), nil, tell(r.Opening))
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat([]string{"-copyts"}, colours, r.Args, pictures), r.Coding, tell(r.Opening))
 		})
 	}
 	r.play(p)

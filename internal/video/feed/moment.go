@@ -28,6 +28,9 @@ func (r *run) place(b *block) bool {
 	case found && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
 		m.Made = r.opened
 	}
+	if outage := r.came.Outage(); !r.isRecording {
+		b.lost, r.outage = outage-r.outage, outage
+	}
 	m.Ticks, _ = r.line.Source(ticks(b.at))
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond

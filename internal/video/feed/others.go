@@ -82,7 +82,7 @@ func (r *run) decodeCommentaries(start func(demux.Kind, func() error)) {
 		}
 		r.tracks[kind].decoded <- block{expected: true}
 		start(kind, func() error {
-			if err := r.ffmpeg(r.ctx, kind, slices.Concat([]string{"-copyts"}, from.Args, r.soundOptions(stream)), nil, tell(from)); err != nil {
+			if err := r.ffmpeg(r.ctx, kind, slices.Concat([]string{"-copyts"}, from.Args, r.soundOptions(stream)), from.Coding, tell(from)); err != nil {
 				r.failed(kind, err)
 			}
 			return nil

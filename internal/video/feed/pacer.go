@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 )
 
 // Times here are in samples.
@@ -48,8 +49,9 @@ type block struct {
 	data, captions []byte
 	events         []timed.Event
 	moment         media.Moment
-	rate           float64 // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
-	leap           int64   // from the one before, if that is a leap that has been borne out
+	rate           float64       // of pictures, as ffmpeg guesses it: twice what the feed claims, to leave room for fields
+	leap           int64         // from the one before, if that is a leap that has been borne out
+	lost           time.Duration // before it, though its time does not show that
 	expected       bool
 	mapped         bool // its time is on the timeline, which has no jumps
 }
@@ -101,11 +103,11 @@ type pacer struct {
 	next     int64         // the number of the next frame
 	waiting  []block
 	shown    []byte
-	showings int    // of that picture
-	stoodIn  int64  // frames of a gap, which no event has yet told of
-	skipped  int64  // of the source, since the last frame
-	clock    string // as in its moment
-	shift    int64  // in ticks, from that clock to the timeline
+	showings int           // of that picture
+	stoodIn  int64         // frames of a gap, which no event has yet told of
+	skipped  time.Duration // of the source, since the last frame
+	clock    string        // as in its moment
+	shift    int64         // in ticks, from that clock to the timeline
 
 	ctx          context.Context
 	ear          // of the main sound
@@ -163,7 +165,7 @@ func (p *pacer) closeJump() {
 	if p.cadence.Frames > 0 && len(p.waiting) > 0 && p.waiting[0].at-p.frameTime(p.next) > p.jump && !p.hasSound(p.jump/4, 3*p.jump/4) {
 		gap := p.waiting[0].at - p.frameTime(p.next)
 		if p.start += gap; p.waiting[0].mapped || gap <= mostLoss {
-			p.skipped += gap
+			p.skipped += timeline.Duration(ticks(gap))
 		}
 	}
 }
@@ -215,7 +217,7 @@ func (p *pacer) frame() {
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
 		p.waiting[0], f.Events, f.Moment.Made, p.clock = block{}, append(f.Events, b.events...), b.moment.Made, b.moment.Clock
-		p.shift = ticks(b.at) - b.moment.Ticks
+		p.shift, p.skipped = ticks(b.at)-b.moment.Ticks, p.skipped+b.lost
 		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
 		}

@@ -123,3 +123,26 @@ func TestThePicturesAfterALeapSayIfItIsReal(t *testing.T) {
 		}
 	}
 }
+
+// This is an input that only ffmpeg takes apart, so it has no timeline.
+func TestSoundThatGoesBackFurtherThanItsPicturesIsHeardWithThem(t *testing.T) {
+	const step = media.SampleRate / 25
+	pictures, sounds := make(chan block, 200), make(chan block, 200)
+	seen, heard := sieve{pass: func(b block) { pictures <- b }}, sieve{pass: func(b block) { sounds <- b }}
+	for _, run := range [][3]int64{{1000, 1000, 1050}, {50, 38, 100}} {
+		for n := run[1]; n < run[2]; n++ {
+			if heard.add(block{at: n * step, data: make([]byte, step*media.SampleLen)}); n >= run[0] {
+				seen.add(block{at: n * step, data: []byte{1}, rate: 50})
+			}
+		}
+	}
+	close(pictures)
+	close(sounds)
+	silences := 0
+	p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, patience: patience, emit: func(_ media.Frame, _, silent bool) {
+		silences += map[bool]int{true: 1}[silent]
+	}}
+	if p.play(t.Context(), pictures, sounds); p.next != 100 || silences > 0 {
+		t.Errorf("of %d frames, %d are silent", p.next, silences)
+	}
+}

@@ -88,16 +88,11 @@ func changes(t *testing.T) map[string][2][]byte {
 	return map[string][2][]byte{"none at first": {clapperFilm(t, 48000, 0, 3, 9, "", "-an"), then()[1]}, "codec": then("-c:a", "mp2"), "track": then("-streamid", "1:400"), "both": then("-c:a", "ac3", "-streamid", "1:400", "-mpegts_flags", "system_b")}
 }
 
-// Known issue busy-feed (tests): `make test SUITE='-run KeepsItsSoundThrough'` once found frames missing, with four runnable
-// threads to a core and perhaps a full disk.
-
 func TestAFileKeepsItsSoundThroughAChangeOfCodec(t *testing.T) {
 	t.Parallel()
 	for name, films := range changes(t) {
-		one, two, whole := filepath.Join(t.TempDir(), "1.ts"), filepath.Join(t.TempDir(), "2.ts"), filepath.Join(t.TempDir(), "film.ts")
-		os.WriteFile(one, films[0], 0o600)
-		os.WriteFile(two, films[1], 0o600)
-		os.WriteFile(whole, slices.Concat(films[0], films[1], films[0], films[1]), 0o600)
+		one, two := written(t, "1.ts", films[0]), written(t, "2.ts", films[1])
+		whole := written(t, "film.ts", slices.Concat(films[0], films[1], films[0], films[1]))
 		for _, input := range []string{whole, "concat:" + strings.Join([]string{one, two, one, two}, "|")} {
 			if seen, heard := hurried(t, input); len(seen) != 2*60*25 || heard < 2*57*25 || heard > 2*57*25+4 {
 				t.Errorf("%s: of %d frames, %d have sound", name, len(seen), heard)

@@ -73,6 +73,8 @@ type Roster struct {
 	Main int
 	// Insists says that Main was asked for, so a feed's only track does not become one in another language.
 	Insists bool
+	// Reopened says that the next listing may be another sender's, whose only track follows that of the last whatever it is.
+	Reopened bool
 
 	known []Track
 }
@@ -106,6 +108,7 @@ func (r *Roster) Number(tracks []Track) []int {
 			l.numbers[i], r.known = len(r.known), append(r.known, t)
 		}
 	}
+	r.Reopened = r.Reopened && len(tracks) == 0
 	return l.numbers
 }
 
@@ -146,7 +149,8 @@ func (r *Roster) pair(l listing, index, number int) {
 // matchLone is for a listing of one track, which is not plainly any that is known.
 func (r *Roster) matchLone(l listing) {
 	t := l.tracks[0]
-	if len(r.known) == 1 && !r.Insists { // there has never been a choice
+	isOnly := len(r.known) == 1 && !r.Insists // so there has never been a choice
+	if isOnly && (r.Reopened || t.sharesID(r.known[0]) || agree(t.Language, r.known[0].Language)) {
 		r.pair(l, 0, 0)
 		return
 	}

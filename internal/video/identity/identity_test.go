@@ -26,7 +26,8 @@ func TestATrackIsKnownAgainOnlyIfItCanBeNoOther(t *testing.T) {
 		"an advert with no role":         {"1:eng:main 2:spa:dub / 7:spa 8:eng", "[1 0]"},
 		"back from an advert":            {"1:eng 2:eng / 7: / 2:eng 1:eng", "[1 0]"},
 		"an advert in another language":  {"1:eng 2:spa / 1:fra", "[2]"},
-		"the only track changes":         {"1:eng / 2:fra", "[0]"},
+		"the only track changes":         {"1:eng / 1:fra", "[0]"},
+		"the only track is replaced":     {"1:eng / 2:fra", "[1]"},
 		"the tags go":                    {"1:eng 2:spa / 2: 1:", "[1 0]"},
 		"the tags come":                  {"1: / 1:eng / 1: 2:eng", "[1 0]"},
 	} {

@@ -80,8 +80,8 @@ type demuxer struct {
 }
 
 // newDemuxer returns one that keeps to the sound track which is first chosen. If that is not AAC, it takes any copy that is.
-func newDemuxer(segments *demux.Segments, choose func([]demux.Track) int) *demuxer {
-	return &demuxer{segments: segments, choose: demux.Hold(func(tracks []demux.Track) int {
+func newDemuxer(segments *demux.Segments, insists bool, choose func([]demux.Track) int) *demuxer {
+	return &demuxer{segments: segments, choose: demux.Hold(insists, func(tracks []demux.Track) int {
 		i := choose(tracks)
 		if i < 0 || isAAC(tracks[i]) {
 			return i

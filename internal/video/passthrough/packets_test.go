@@ -22,7 +22,7 @@ func usualSound(tracks []demux.Track) int { return demux.Usual(tracks, "") }
 // readAll returns what is in some segments, and how much was damaged.
 func readAll(segments ...[]byte) (s *source, damaged int) {
 	line := timeline.New()
-	d := newDemuxer(demux.Leading(line), usualSound)
+	d := newDemuxer(demux.Leading(line), false, usualSound)
 	s = &source{line: line, heard: true, cues: &d.cues, log: slog.New(slog.DiscardHandler)}
 	for _, data := range segments {
 		p := must(d.read(playlist.Segment{Data: data}))

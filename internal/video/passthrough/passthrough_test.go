@@ -211,7 +211,7 @@ func TestPackedSoundIsInStep(t *testing.T) {
 	t.Parallel()
 	master := recipe{video: "-g 50", hls: "-hls_time 2", apart: true}.make(t)
 	for _, path := range must(filepath.Glob(filepath.Join(filepath.Dir(master), "2?.ts"))) {
-		at := must(newDemuxer(demux.Leading(nil), usualSound).read(playlist.Segment{Data: must(os.ReadFile(path))})).packets[0].at
+		at := must(newDemuxer(demux.Leading(nil), false, usualSound).read(playlist.Segment{Data: must(os.ReadFile(path))})).packets[0].at
 		frame := fmt.Appendf(nil, "PRIV\x00\x00\x00\x35\x00\x00%s\x00\x00\x00\x00%s", timeOwner, []byte{byte(at >> 24), byte(at >> 16), byte(at >> 8), byte(at)})
 		packed := slices.Concat([]byte("ID3\x04\x00\x00\x00\x00\x00\x3f"), frame, ffmpeg(t, "", nil, "-i "+path+" -c copy -f adts -"))
 		rewrite(master, filepath.Base(path), func(string) string { return string(packed) })
@@ -247,7 +247,7 @@ func FuzzDemux(f *testing.F) {
 	}
 	f.Add([]byte{}, []byte("ID3\x04\x00\x00\x00\x00\x00\x35"+timeOwner+"\x00\x00\x00\x00\x00\x00\x00\x01\xff\xf1\x4c\x80\x01\x1f\xfc\x00"))
 	f.Fuzz(func(t *testing.T, header, data []byte) {
-		p, err := newDemuxer(demux.Leading(nil), usualSound).read(playlist.Segment{Header: header, Data: data})
+		p, err := newDemuxer(demux.Leading(nil), false, usualSound).read(playlist.Segment{Header: header, Data: data})
 		if s := (&source{line: timeline.New(), log: slog.New(slog.DiscardHandler)}); err == nil {
 			if s.add(p); playable(s) == nil {
 				n, end, _ := s.cut(s.pictures[0].shown+second, s.slack())

@@ -64,7 +64,7 @@ func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, choo
 		segments = demux.Leading(l.line)
 		context.AfterFunc(ctx, l.line.End)
 	}
-	out, d := make(chan fetched, readAhead), newDemuxer(segments, choose)
+	out, d := make(chan fetched, readAhead), newDemuxer(segments, l.wish != "", choose)
 	send := func(f fetched) {
 		select {
 		case out <- f:

@@ -38,28 +38,28 @@ func IsDASH(head []byte) bool {
 
 // element is the manifest, a period, an adaptation set or a representation. Each inherits from those before it.
 type element struct {
-	Type                                    string `xml:"type,attr"`
-	Available                               string `xml:"availabilityStartTime,attr"`
-	Depth                                   span   `xml:"timeShiftBufferDepth,attr"`
-	Total                                   span   `xml:"mediaPresentationDuration,attr"`
-	Start                                   span   `xml:"start,attr"`
-	Length                                  span   `xml:"duration,attr"`
-	ID                                      string `xml:"id,attr"`
-	Content                                 string `xml:"contentType,attr"`
-	Mime                                    string `xml:"mimeType,attr"`
-	Codecs                                  string `xml:"codecs,attr"`
-	Language                                string `xml:"lang,attr"`
-	Bandwidth                               int64  `xml:"bandwidth,attr"`
-	Height                                  string `xml:"height,attr"`
-	Label                                   string
-	Location                                string
-	BaseURL                                 []string
-	Role, Accessibility                     []property
-	ContentProtection                       *struct{}
-	EssentialProperty, SupplementalProperty []property
-	EventStream                             []eventStream
-	SegmentTemplate, SegmentList            addressing
-	Period, AdaptationSet, Representation   []element
+	Type                                      string `xml:"type,attr"`
+	Available                                 string `xml:"availabilityStartTime,attr"`
+	Depth                                     span   `xml:"timeShiftBufferDepth,attr"`
+	Total                                     span   `xml:"mediaPresentationDuration,attr"`
+	Start                                     span   `xml:"start,attr"`
+	Length                                    span   `xml:"duration,attr"`
+	ID                                        string `xml:"id,attr"`
+	Content                                   string `xml:"contentType,attr"`
+	Mime                                      string `xml:"mimeType,attr"`
+	Codecs                                    string `xml:"codecs,attr"`
+	Language                                  string `xml:"lang,attr"`
+	Bandwidth                                 int64  `xml:"bandwidth,attr"`
+	Height                                    string `xml:"height,attr"`
+	Label                                     string
+	Location                                  string
+	BaseURL                                   []string
+	Role, Accessibility                       []property
+	ContentProtection                         *struct{}
+	EssentialProperty, SupplementalProperty   []property
+	EventStream                               []eventStream
+	SegmentBase, SegmentTemplate, SegmentList addressing
+	Period, AdaptationSet, Representation     []element
 }
 
 type property struct {
@@ -125,6 +125,7 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 	if set, found := period.track(v.routes[0]); found {
 		v.HDR = set.isHDR()
 		v.File, err = manifest.file(base, set)
+		v.Clip = manifest.clip(base, set)
 	} else if len(manifest.Period) == 1 && len(period.sets("audio")) > 0 {
 		err = errors.New("it has sound but no picture")
 	}
@@ -134,7 +135,7 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 		r.routes = []route{{address: asked, part: dashSound, among: sounds, place: i}}
 		t, _ := newTrack(base, manifest, period, set, set.best()) // its follower will say what is wrong
 		if v.File != nil {
-			r.File = t.base
+			r.File, r.Clip = t.base, manifest.clip(base, set)
 		}
 		v.Sound = append(v.Sound, r)
 	}
@@ -152,7 +153,7 @@ func (e element) subtitles(asked, base *url.URL) (all []Rendition) {
 	for i, set := range period.textSets() {
 		r := Rendition{Identity: texts[i], isText: true, format: set.Codecs + set.Mime + set.best().Codecs + set.best().Mime}
 		r.routes = []route{{address: asked, part: dashText, among: texts, place: i}}
-		if t, err := newTrack(base, e, period, set, set.best()); err == errOneFile {
+		if t, err := newTrack(base, e, period, set, set.best()); err == errOneFile && len(e.Period) == 1 {
 			r.File = t.base
 		}
 		all = append(all, r)
@@ -170,6 +171,12 @@ func (e element) file(base *url.URL, set element) (*url.URL, error) {
 		return nil, errors.New("its manifest has several periods, and no list or template of segments; join them into one file")
 	}
 	return t.base, nil
+}
+
+// clip returns the part of a set's one file that is the first period's.
+func (e element) clip(base *url.URL, set element) Clip {
+	t, _ := newTrack(base, e, e.Period[0], set, set.best())
+	return Clip{From: t.offset(), Length: cmp.Or(e.Period[0].Length, e.Total).duration()}
 }
 
 func (e element) remarks() (r remarks) {
@@ -226,10 +233,12 @@ func parseDASH(text []byte, r route, from provenance) (list, error) {
 			continue
 		}
 		t, err := newTrack(from.address, manifest, period, set, set.best())
-		if err != nil {
+		w := manifest.window(starts[i], ends[i], cmp.Or(from.now, time.Now()))
+		if err == errOneFile && r.part == dashText {
+			t.asOneSegment(min(ends[i]-starts[i], span(longestPeriod.Seconds())))
+		} else if err != nil {
 			return l, err
 		}
-		w := manifest.window(starts[i], ends[i], cmp.Or(from.now, time.Now()))
 		end := ends[i]
 		if i == len(starts)-1 && manifest.Type != "dynamic" {
 			end = min(end, cmp.Or(manifest.Total, end))

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// addressing is a SegmentTemplate or a SegmentList.
+// addressing is a SegmentBase, a SegmentTemplate or a SegmentList.
 type addressing struct {
 	Scale  int64  `xml:"timescale,attr"`
 	Length int64  `xml:"duration,attr"`
@@ -71,7 +71,7 @@ func newTrack(base *url.URL, levels ...element) (t dashTrack, err error) {
 		} else if len(e.BaseURL) > 0 {
 			t.base = t.beside(e.BaseURL[0])
 		}
-		for _, a := range []addressing{e.SegmentList, e.SegmentTemplate} {
+		for _, a := range []addressing{e.SegmentBase, e.SegmentList, e.SegmentTemplate} {
 			t.Scale, t.Length, t.Offset, t.First = cmp.Or(a.Scale, t.Scale), cmp.Or(a.Length, t.Length), cmp.Or(a.Offset, t.Offset), cmp.Or(a.First, t.First)
 			t.Media, t.Header, t.Initialization = cmp.Or(a.Media, t.Media), cmp.Or(a.Header, a.Initialization.Address, t.Header), cmp.Or(a.Initialization, t.Initialization)
 			if t.SegmentURL = append(t.SegmentURL, a.SegmentURL...); a.Timeline != nil {
@@ -156,13 +156,22 @@ func (t dashTrack) entries(w window) (entries []entry) {
 	return entries
 }
 
+// offset returns the time in its media at which its period begins.
+func (t dashTrack) offset() time.Duration {
+	scale := max(t.Scale, 1)
+	return time.Duration(t.Offset/scale)*time.Second + (span(t.Offset%scale) / span(scale)).duration()
+}
+
+// asOneSegment is for a file of subtitles that covers its period.
+func (t *dashTrack) asOneSegment(length span) {
+	t.Timeline = []series{{At: new(t.Offset), Length: int64(math.Ceil(float64(length) * float64(t.Scale)))}}
+}
+
 // place puts a period's entries on the presentation's clock, and leaves out any that lie outside it.
 // If that would be all, its manifest has left out their offset, and they are taken as they are.
 func (t dashTrack) place(entries []entry, start, end span, isLast bool) (within []entry) {
-	scale := max(t.Scale, 1)
-	offset := time.Duration(t.Offset/scale)*time.Second + (span(t.Offset%scale) / span(scale)).duration()
 	for _, e := range entries {
-		p := Placement{Placed: true, At: start.duration() + e.at, Offset: start.duration() - offset, Skip: max(-e.at, 0)}
+		p := Placement{Placed: true, At: start.duration() + e.at, Offset: start.duration() - t.offset(), Skip: max(-e.at, 0)}
 		if over := span((p.At + e.length).Seconds()) - end; over > 0 {
 			p.Excess = over.duration()
 		}

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"layermesh/internal/video/identity"
 )
@@ -30,6 +31,7 @@ type Variant struct {
 	Sound      []Rendition
 	Subtitles  []Rendition
 	File       *url.URL // if it and its sound are each one file, with no list
+	Clip       Clip     // of that
 
 	routes                        []route
 	id, pathway, group, textGroup string
@@ -37,6 +39,9 @@ type Variant struct {
 	spatial                       bool // it is for a headset
 	rank, peers                   int  // among those that differ only in their rates
 }
+
+// Clip is the part of a file that is to be played, by its own times. Its length is 0 if that is not given.
+type Clip struct{ From, Length time.Duration }
 
 // Identity is what a rendition is known by.
 type Identity = identity.Track
@@ -46,6 +51,7 @@ type Rendition struct {
 	Identity
 	Default bool
 	File    *url.URL // if it is one file
+	Clip    Clip     // of that
 
 	routes                          []route
 	group, channels, codecs, format string

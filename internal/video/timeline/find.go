@@ -71,6 +71,7 @@ func (t *Track) placeIn(l *Line, s stretch, shift int64, overdue bool) place {
 	case !isOpen:
 		last = first
 	}
+	p.error += max(s.from-mostOverlap-first, 0) // a later stretch may have the same clock
 	p.isBeside = first >= s.from-t.tolerance(l) && last <= end
 	return p
 }
@@ -85,7 +86,7 @@ func (t *Track) best(l *Line, overdue bool) (best place) {
 	}
 	for _, s := range l.stretches {
 		isOwn := s.number == t.stretch && timed.Since(s.shift, t.shift) == 0
-		if t.placed && (s.number < t.stretch || isOwn) {
+		if t.placed && (s.number < t.stretch && s.to <= t.near(l) || isOwn) {
 			continue
 		}
 		if p := t.placeIn(l, s, s.shift, overdue); p.isBeside && (!best.isBeside || rank(p) < rank(best)) {

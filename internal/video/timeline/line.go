@@ -75,6 +75,7 @@ type Line struct {
 	step      int64
 	heard     int64 // how far the sound that comes with the pictures has got
 	stray     stray
+	returned  int // the number of the last stretch that ended a break; no earlier clock is waited for
 	seam      Seam
 	listed    bool // the pictures come from a playlist
 	blind     bool // their last segment had no times
@@ -147,6 +148,9 @@ func (l *Line) place(decoded, delay int64, isKey bool) int64 {
 	case step < -leastLeap && l.now <= l.stray.until && abs(at-l.stray.from) <= leastLeap+strayFor:
 		s.to, l.heard = l.stray.to, min(l.heard, at)
 	case l.hasJumped(decoded, at-expected):
+		if l.isReturn(decoded) {
+			l.returned = s.number + 1
+		}
 		return l.open(decoded, l.resume(expected, delay, isKey), delay)
 	case step > leastLeap:
 		l.stray = stray{expected, s.to, at + strayFor}
@@ -175,7 +179,7 @@ func (l *Line) isReturn(decoded int64) bool {
 	earlier := l.stretches[max(len(l.stretches)-1-mostReturns, 0) : len(l.stretches)-1]
 	return slices.ContainsFunc(earlier, func(s stretch) bool {
 		at := beside(l.now, decoded+s.shift)
-		return abs(at-l.now-l.seam.Lost) <= leastLeap || abs(at-s.to) <= leastLeap
+		return s.number >= l.returned && (abs(at-l.now-l.seam.Lost) <= leastLeap || abs(at-s.to) <= leastLeap)
 	})
 }
 

@@ -130,3 +130,23 @@ func TestSubtitlesFindTheirPicturesHoweverLongTheirSegments(t *testing.T) {
 		}
 	}
 }
+
+// The programme has a discontinuity that changes nothing, and soon an advert, after which it has the same clock again.
+func TestATrackIsNotTakenPastAnAdvertByALaterRunOfItsOwnClock(t *testing.T) {
+	starts := []int64{100, 101, 102, 103, 7, 105, 106, 8, 9}
+	periods := []int64{0, 0, 1, 1, 2, 3, 3, 4, 4}
+	seamOf := func(n int) Seam {
+		return Seam{Length: second, Period: periods[n], Tagged: n > 0 && periods[n] != periods[n-1]}
+	}
+	line := New()
+	for n, at := range starts {
+		segment(line, seamOf(n), at*second)
+	}
+	line.End()
+	sound := line.Apart()
+	for n, at := range starts {
+		if sound.Begin(seamOf(n)); at*second+sound.Shift(at*second, second, func() {}) != int64(100+n)*second {
+			t.Errorf("segment %d is out of place", n)
+		}
+	}
+}

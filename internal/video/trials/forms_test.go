@@ -203,10 +203,23 @@ func (w writer) manifest() string {
 		for i, track := range w.plan[from].tracks {
 			text += w.set(from, to, track, fmt.Sprintf(`contentType="audio" id="%d" lang=%q`, w.plan[from].pid(i), languages[track]), w.fragment)
 		}
-		text += w.set(from, to, len(languages), `contentType="text"`, func(p part, _ int) []byte { return w.webVTT(p, "", p.clock+int64(p.second)*second) })
+		text += w.textSet(from, to)
 		text += "</Period>"
 	}
 	return w.save("feed.mpd", []byte(text+"</MPD>"))
+}
+
+// textSet has a period's subtitles in segments, or in one file.
+func (w writer) textSet(from, to int) string {
+	if len(w.plan)%2 == 0 {
+		return w.set(from, to, len(languages), `contentType="text"`, func(p part, _ int) []byte { return w.webVTT(p, "", p.clock+int64(p.second)*second) })
+	}
+	var all []byte
+	for _, p := range w.plan[from:to] {
+		all = append(append(all, w.webVTT(p, "", int64(p.second-from)*second)...), '\n')
+	}
+	name := filepath.Base(w.save(fmt.Sprint(from, ".vtt"), all))
+	return `<AdaptationSet contentType="text"><Representation id="r"><BaseURL>` + name + "</BaseURL></Representation></AdaptationSet>"
 }
 
 func (w writer) set(from, to, track int, attributes string, segment func(part, int) []byte) string {

@@ -15,6 +15,8 @@ import (
 const (
 	// mostArrivals bounds the pictures that have been read and not yet decoded. It is more than a decoder's queue can hold.
 	mostArrivals = 1 << 18
+	// A picture that is less late than leastOutage has only met with jitter.
+	leastOutage = 250 * time.Millisecond
 	// The clock has jumped if it goes on by over longestStep ticks, or back by more than a picture can be reordered.
 	longestStep, reordering = 10 * timed.Second, timed.Second / 4
 )
@@ -28,6 +30,7 @@ type Arrivals struct {
 	step     time.Duration // the last that was no jump
 	listed   time.Time     // if they come from a playlist
 	clock    string
+	outage   time.Duration
 	isListed bool
 	namer    namer // unless they do
 }
@@ -37,6 +40,8 @@ type arrival struct {
 	run        time.Duration // of the feed before it
 	began      time.Time     // the latest at which that run can have begun
 	clock      string
+	shift      int64
+	outage     time.Duration // see [Arrivals.Outage]
 }
 
 // From says that the pictures which follow are a segment's.
@@ -65,7 +70,7 @@ func (a *Arrivals) Note(own, shift int64) {
 		a.clock = a.namer.name
 	}
 	at := own + shift
-	next, n := arrival{at: at, clock: a.clock}, len(a.pictures)
+	next, n := arrival{at: at, clock: a.clock, shift: shift}, len(a.pictures)
 	if n > 0 {
 		last := a.pictures[n-1]
 		if step := timed.Since(last.at, at); step >= -2*reordering && step <= longestStep {
@@ -74,9 +79,29 @@ func (a *Arrivals) Note(own, shift int64) {
 		next.number, next.run = last.number+1, last.run+a.step
 	}
 	next.began = cmp.Or(a.listed, time.Now()).Add(-next.run)
+	if n > 0 {
+		next.outage = a.pictures[n-1].outage + a.outageBefore(next)
+	}
 	kept := sort.Search(len(a.quickest), func(i int) bool { return !a.quickest[i].began.Before(next.began) })
 	a.quickest = append(a.quickest[max(kept-mostArrivals, 0):kept], next)
 	a.pictures = append(a.pictures[max(n-mostArrivals, 0):], next)
+}
+
+// outageBefore returns how late the next picture is, if a stream's clock has jumped to it.
+func (a *Arrivals) outageBefore(next arrival) time.Duration {
+	last := a.pictures[len(a.pictures)-1]
+	if late := next.began.Sub(last.began); !a.isListed && timed.Since(last.shift, next.shift) != 0 && late >= leastOutage {
+		return late
+	}
+	return 0
+}
+
+// Outage returns for how long a stream has been away at the jumps of its clock, up to the picture that was last taken.
+// A sender that begins again over UDP leaves no other sign of what it missed.
+func (a *Arrivals) Outage() time.Duration {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.outage
 }
 
 func (p arrival) until(at int64) time.Duration {
@@ -96,6 +121,7 @@ func (a *Arrivals) Take(at int64) (m media.Moment, run time.Duration, found bool
 		i++
 	}
 	p := a.pictures[i]
+	a.outage = max(a.outage, p.outage)
 	quickest := a.quickest[sort.Search(len(a.quickest), func(i int) bool { return a.quickest[i].number >= p.number })]
 	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock}, p.run + p.until(at), true
 }

@@ -49,3 +49,19 @@ func TestTwoReadersOfOneStreamShareAClockUntilItJumps(t *testing.T) {
 		}
 	}
 }
+
+// The clock jumps twice, and only the second time has the sender been away. A stall with no jump loses nothing.
+func TestASenderThatBeginsAgainHasLostTheTimeThatItWasAway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var a Arrivals
+		for n := range int64(100) {
+			time.Sleep(40*time.Millisecond + map[int64]time.Duration{20: time.Second, 80: 2 * time.Second}[n])
+			a.Note(n%40*timed.Second/25, n/40*40*timed.Second/25)
+		}
+		for n := range int64(100) {
+			if a.Take(n * timed.Second / 25); a.Outage() != time.Duration(n/80)*2*time.Second {
+				t.Fatalf("by picture %d it has been away for %v", n, a.Outage())
+			}
+		}
+	})
+}

@@ -15,6 +15,9 @@ import (
 	"layermesh/internal/video/timeline"
 )
 
+// rounding is more than that of a decoder's times.
+const rounding = timed.Second / 500
+
 // Segments takes apart those of one playlist.
 type Segments struct {
 	*clocks
@@ -155,7 +158,6 @@ func (s *Segments) place(kind Kind, track mp4time.Track, offset, from, until int
 
 // boundsOf returns the part of a track's own times that lies within its period. They are gone by only if they are about as its manifest says.
 func boundsOf(s playlist.Segment, track mp4time.Track) (from, until int64) {
-	const rounding = timed.Second / 500
 	from, until = -unbounded, unbounded
 	offset := timeline.Ticks(s.Offset)
 	if len(track.Shown) == 0 || abs(track.Shown[0]+offset-timeline.Ticks(s.At)) > timeline.Ticks(s.Length) {
@@ -168,6 +170,18 @@ func boundsOf(s playlist.Segment, track mp4time.Track) (from, until int64) {
 		until = timeline.Ticks(s.At+s.Length-s.Excess) - offset - rounding
 	}
 	return from, until
+}
+
+// Clipped returns the coding that plays only a part of a file, from the time 0.
+func Clipped(clip playlist.Clip) *Coding {
+	c := &Coding{Shift: -timeline.Ticks(clip.From), Bounds: new(Bounds)}
+	if clip.From > 0 {
+		c.Bounds.narrow(-rounding, unbounded, 0)
+	}
+	if clip.Length > 0 { // a packager may round the length of a whole film down
+		c.Bounds.narrow(-unbounded, timeline.Ticks(clip.Length)+map[bool]int64{true: -rounding, false: timed.Second / 4}[clip.From > 0], 0)
+	}
+	return c
 }
 
 func webMTracks(s playlist.Segment) []mp4time.Track {

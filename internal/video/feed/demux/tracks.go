@@ -45,9 +45,9 @@ func Usual(tracks []Track, wish string) int {
 	return chosen
 }
 
-// Hold returns a [Sink.Choose] that has one choice made, and from then on gives that track or none.
-func Hold(choose func([]Track) int) func([]Track) int {
-	roster := identity.Roster{Main: -1}
+// Hold returns a [Sink.Choose] that has one choice made, and from then on gives that track or none. See [identity.Roster.Insists].
+func Hold(insists bool, choose func([]Track) int) func([]Track) int {
+	roster := identity.Roster{Main: -1, Insists: insists}
 	return func(tracks []Track) int {
 		numbers := roster.Number(Identities(tracks))
 		if roster.Main >= 0 {

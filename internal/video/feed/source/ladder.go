@@ -168,8 +168,10 @@ func (s *Source) openTracks(ctx context.Context, v playlist.Variant) (Opening, e
 		return s.lend(ctx, download{address: address})
 	}
 	o, err := open(v.File)
+	o.Coding = demux.Clipped(v.Clip)
 	for _, r := range v.Sound {
 		sound, failure := open(r.File)
+		sound.Coding = demux.Clipped(r.Clip)
 		o.Sounds, err = append(o.Sounds, sound), cmp.Or(err, failure)
 	}
 	o.Tracks, o.Words = tracksOf(v), func(to demux.Sink) { s.followSubtitles(ctx, v, nil, to) }
@@ -201,7 +203,7 @@ func (s *Source) within(v playlist.Variant, r playlist.Rendition) func([]demux.T
 		s.held = map[playlist.Identity]func([]demux.Track) int{}
 	}
 	if s.held[r.Identity] == nil {
-		s.held[r.Identity] = demux.Hold(func(tracks []demux.Track) int { return demux.Within(tracks, v.Sound, r) })
+		s.held[r.Identity] = demux.Hold(len(v.Sound) > 1, func(tracks []demux.Track) int { return demux.Within(tracks, v.Sound, r) })
 	}
 	return s.held[r.Identity]
 }

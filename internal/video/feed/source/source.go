@@ -75,6 +75,7 @@ type Opening struct {
 	Input  []byte                 // and its standard input then
 	Into   time.Duration          // a film, at which it begins
 	Lost   time.Duration          // of a playlist, since the last opening
+	Coding *demux.Coding          // if set, moves and bounds the times of what it opens
 	// If ffmpeg opens each sound track apart, these are the tracks, and their openings.
 	Tracks []demux.Track
 	Sounds []Opening
