@@ -41,13 +41,20 @@ func (all *ranges) add(m mark) {
 	if r.id = fmt.Sprint(r.name, "-", at.Milliseconds()); r.name == "" {
 		return
 	}
-	if first, amends := all.amended(r.name, a); amends {
+	first, amends := all.amended(r.name, a)
+	if amends {
 		r.id, r.start, r.longest = first.id, first.start, first.longest
 		if m.Kind == timed.SCTE35 {
 			a = a.WithSeconds("DURATION", max(at-r.start, 0))
 		}
 	} else if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" { // its start was missed
 		a = a.With("DURATION", "")
+	}
+	if !amends {
+		r.id = all.unused(r.id)
+	}
+	if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" {
+		all.endBreaks(r.name, at)
 	}
 	length := cmp.Or(a.Seconds("DURATION"), a.Seconds("PLANNED-DURATION"))
 	if length == 0 && a.Get("SCTE35-OUT")+a.Get("END-ON-NEXT") != "" {
@@ -66,6 +73,25 @@ func (all *ranges) add(m mark) {
 		all.makeRoom()
 	}
 	*all = append(*all, r)
+}
+
+// unused returns an ID that no other range has. Two signals may be for one frame.
+func (all ranges) unused(id string) string {
+	for n, plain := 2, id; slices.ContainsFunc(all, func(r dateRange) bool { return r.id == id }); n++ {
+		id = fmt.Sprint(plain, "-", n)
+	}
+	return id
+}
+
+// endBreaks ends every open break of a name or, if there is none, of any name. That is what its end does for a viewer.
+func (all ranges) endBreaks(name string, at mesh.Time) {
+	isOpen := func(r dateRange) bool { return r.attributes.Get("SCTE35-OUT") != "" && r.end > at }
+	isKnown := slices.ContainsFunc(all, func(r dateRange) bool { return isOpen(r) && r.name == name })
+	for i, r := range all {
+		if isOpen(r) && (r.name == name || !isKnown) {
+			all[i].end = at
+		}
+	}
 }
 
 // makeRoom forgets the range that ends first, so an open break outlasts any number of short ranges.

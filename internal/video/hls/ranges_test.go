@@ -112,3 +112,30 @@ func TestANewTagIsAppendedAndAnOldOneKeepsItsPlace(t *testing.T) {
 		before = now
 	}
 }
+
+func TestTwoSignalsForOneFrameHaveAnIDEach(t *testing.T) {
+	var all ranges
+	for _, event := range []int{7, 8} {
+		all.add(mark{Seq: 1, Event: timed.Event{Kind: timed.SCTE35, Data: mediatest.Signal(timed.Second, event)}})
+	}
+	if len(all) != 2 || all[0].id == all[1].id {
+		t.Errorf("they are %+v", all)
+	}
+}
+
+func TestABreakThatHasEndedIsNotRepeatedWithoutItsEnd(t *testing.T) {
+	tag := func(list string) timed.Event { return timed.Event{Kind: timed.DateRange, Data: []byte(list)} }
+	for name, events := range map[string]map[int]timed.Event{
+		"its end has another ID": {2: tag(`ID="a",SCTE35-OUT=0xFC`), 5: tag(`ID="b",SCTE35-IN=0xFC`)},
+		"its start came twice":   {2: tag(`ID="a",SCTE35-OUT=0xFC`), 3: tag(`ID="a",SCTE35-OUT=0xFC`), 5: tag(`ID="a",SCTE35-IN=0xFC`)},
+	} {
+		for n := 6; n < 60; n++ {
+			events[n] = tag(fmt.Sprintf(`ID="%d"`, n))
+		}
+		for n, base := range basesOf(events)[6:] {
+			if told := new(timed.Latecomer).Missed(base, time.Second); len(told) > 0 {
+				t.Fatalf("%s: one who joins at %d is told %q", name, 6+n, told[0].Data)
+			}
+		}
+	}
+}

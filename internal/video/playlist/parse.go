@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -274,14 +275,34 @@ func (p *listParser) checkMethod() {
 	}
 }
 
-// dateRange leaves out any attribute that has a variable from the feed's address, since every viewer is sent it.
+// dateRange leaves out any attribute that could give away some of the feed's address, since every viewer is sent it.
 func (p *listParser) dateRange(text string) {
 	all := timed.ParseAttributes(p.expand(text, false))
 	kept := slices.DeleteFunc(slices.Clone(all), func(one [2]string) bool { return reference.MatchString(one[1]) })
 	if len(kept) < len(all) {
 		p.leave("a date range's attribute is not carried, since it has a variable that may be a secret")
 	}
+	all, kept = kept, slices.DeleteFunc(slices.Clone(kept), p.isPrivateAddress)
+	if len(kept) < len(all) {
+		p.leave("an interstitial's address is not carried, since it is relative to the feed's, or has its query; have the packager give a public one")
+	}
 	p.list.ranges = append(p.list.ranges, rangeTag{kept, p.next.date})
+}
+
+func (p *listParser) isPrivateAddress(attribute [2]string) bool {
+	if !slices.Contains([]string{"X-ASSET-URI", "X-ASSET-LIST", "X-URI"}, attribute[0]) {
+		return false
+	}
+	address, err := url.Parse(strings.Trim(attribute[1], `"`))
+	if err != nil || !address.IsAbs() {
+		return true
+	}
+	for name, values := range p.base.Query() {
+		if address.Query().Get(name) == values[0] && values[0] != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // dateBack dates the segments before the first that has a date (RFC 8216, 6.3.3). It reports whether any has one.

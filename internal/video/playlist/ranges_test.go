@@ -20,3 +20,14 @@ func TestABreakEndsWhereItsLastTagSays(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInterstitialKeepsOnlyAnAddressThatIsPublic(t *testing.T) {
+	base, _ := Address("http://packager/PATH/list?token=SECRET")
+	for address, kept := range map[string]bool{"http://ads/a?id=1": true, "a.m3u8": false, "http://packager/a?token=SECRET": false} {
+		text := fmt.Sprintf("#EXTM3U\n#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=%q\n#EXTINF:1,\na\n", address)
+		d, _ := readDocument([]byte(text), base, base, nil)
+		if l, _ := parseList(d, list{}); (l.ranges[0].Get("X-ASSET-URI") == address) != kept {
+			t.Errorf("with %s, it has %s", address, l.ranges[0].Attributes)
+		}
+	}
+}
