@@ -19,6 +19,8 @@ The last was built. Across two openings the distance is by the source's clock if
 
 Dates are those of arrival, so a standby whose input is a second ahead loses that second with no sign. Only a shared clock proves a take-over. Any other is signed with an omission of 1 ms, which no real one can be, so no format changes. The export then says `not known to be whole`.
 
+The first version doubted two encoders of the test pattern too, which a siege showed. A device or a pattern has no input to be behind, so those say that their dates are of capture.
+
 Only playlists had named clocks, so two encoders of one UDP stream could never have been proved. A stream's clock is now named by a digest of each second's pictures.
 
 ## What is left

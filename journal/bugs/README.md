@@ -727,6 +727,9 @@ The design decisions are in [the journal](../README.md).
 | [feed-311](feed-311.md) | A live playlist that had ended went on air. |
 | [feed-312](feed-312.md) | ffmpeg's encrypted `single_file` playlist could not be followed. |
 | [feed-313](feed-313.md) | A test of a change of codec once found frames missing. |
+| [feed-314](feed-314.md) | A break that had ended began again. |
+| [feed-315](feed-315.md) | Two signals at one frame had one ID in HLS. |
+| [feed-316](feed-316.md) | An interstitial's address gave televisions the encoder's token. |
 
 ## Exports and figures
 

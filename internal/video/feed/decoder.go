@@ -96,6 +96,11 @@ type piece struct {
 // That cannot be kept waiting for just one of them.
 func (r *run) together() bool { return r.Read == nil && !r.Finite }
 
+// captures reports whether the pictures are made on this machine.
+func (r *run) captures() bool {
+	return r.together() && (r.source.Returns || r.Config.Input == TestPattern)
+}
+
 func (r *run) prepare() {
 	r.opened, r.part = time.Now(), r.source.Part()
 	r.line = timeline.New()

@@ -28,13 +28,19 @@ func (r *run) place(b *block) bool {
 	case found && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
 		m.Made = r.opened
 	}
-	if outage := r.came.Outage(); !r.isRecording {
-		b.lost, r.outage = outage-r.outage, outage
-	}
+	b.lost = r.newOutage()
 	m.Ticks, _ = r.line.Source(ticks(b.at))
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond
 	return r.reached
+}
+
+// newOutage returns for how long a live stream was away before the picture that has just been taken.
+func (r *run) newOutage() (d time.Duration) {
+	if outage := r.came.Outage(); !r.isRecording {
+		d, r.outage = outage-r.outage, outage
+	}
+	return d
 }
 
 // cuts reports whether the part of a film that is wanted is found here. ffmpeg would seek with only its first decoder.

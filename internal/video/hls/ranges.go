@@ -41,19 +41,20 @@ func (all *ranges) add(m mark) {
 	if r.id = fmt.Sprint(r.name, "-", at.Milliseconds()); r.name == "" {
 		return
 	}
+	isEnd := a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == ""
 	first, amends := all.amended(r.name, a)
 	if amends {
 		r.id, r.start, r.longest = first.id, first.start, first.longest
 		if m.Kind == timed.SCTE35 {
 			a = a.WithSeconds("DURATION", max(at-r.start, 0))
 		}
-	} else if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" { // its start was missed
+	} else if isEnd { // its start was missed
 		a = a.With("DURATION", "")
 	}
 	if !amends {
 		r.id = all.unused(r.id)
 	}
-	if a.Get("SCTE35-IN") != "" && a.Get("SCTE35-OUT") == "" {
+	if isEnd {
 		all.endBreaks(r.name, at)
 	}
 	length := cmp.Or(a.Seconds("DURATION"), a.Seconds("PLANNED-DURATION"))

@@ -50,7 +50,9 @@ type Moment struct {
 	Made time.Time // at the latest
 	// Clock names the source's, if that is known, by digests of its latest bytes with commas between. Encoders with one in common share it.
 	Clock string
-	Ticks int64 // on that, at 90 kHz
+	// Captured says that Made is exact, since the picture is of a device or a pattern on this machine.
+	Captured bool
+	Ticks    int64 // on that, at 90 kHz
 }
 
 // After returns how much later in a live feed one moment is than another, and whether the source's own clock says so.
