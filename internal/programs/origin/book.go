@@ -74,11 +74,24 @@ func about(role servers.Role, address string) func(roster.Decision) bool {
 
 // keepBook has the book learn of the commands that other members take.
 func (c *Channel) keepBook(ctx context.Context) {
-	chore.Every(ctx, learnEvery, func() { _ = c.learnBook() }) // the tender reports a disk that fails
-	_ = c.learnBook()
+	learn := func() { _ = c.house.book.learn(c.roster.Decisions()) } // the tender reports a disk that fails
+	chore.Every(ctx, learnEvery, learn)
+	learn()
 }
 
-func (c *Channel) learnBook() error { return c.house.book.learn(c.roster.Decisions()) }
+// spread saves a command that has just been confirmed. A member of release 0.5 may already have taken its date out of the ledger.
+func (c *Channel) spread(named ...servers.Server) error {
+	return c.house.book.learn(withDates(c.roster.Decisions(), named, uint64(c.seat.Status().Time.Milliseconds())))
+}
+
+func withDates(decisions []roster.Decision, named []servers.Server, now uint64) []roster.Decision {
+	for _, s := range named {
+		if i := slices.IndexFunc(decisions, about(s.Role, s.Address)); i >= 0 && decisions[i].At == 0 {
+			decisions[i].At, decisions[i].Whole = now, true
+		}
+	}
+	return decisions
+}
 
 // knownBeside reports whether another channel lists a server, or has just been told to retire it.
 func (s *Server) knownBeside(server servers.Server) bool {

@@ -193,7 +193,7 @@ func (c *Channel) assemble(o Options) {
 	c.desk = &control.Desk{
 		Name: id.Name, Address: cfg.Address, Seat: c.seat, Roster: c.roster, Archive: c.library, Rescue: c.tally.Rescue,
 		Link: c.tender.Text, Condition: c.condition, Swarms: c.swarms, Log: c.log, Running: c.ctx, Stop: c.fail,
-		KnownBeside: c.house.known, Spread: c.learnBook,
+		KnownBeside: c.house.known, Spread: c.spread,
 		Resting: func(ctx context.Context) []string { return c.house.resting.anywhere(ctx, c.seat) },
 	}
 	c.house.resting.mount(c.seat)

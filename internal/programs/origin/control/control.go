@@ -109,7 +109,7 @@ type Desk struct {
 	Rescue func(ctx context.Context, member string) error
 	// KnownBeside reports whether another channel has a tracker or relay, and Spread saves this one's commands for the others.
 	KnownBeside func(servers.Server) bool
-	Spread      func() error
+	Spread      func(...servers.Server) error
 	// Resting returns the channels of which any member has data, but that it is not running.
 	Resting   func(context.Context) []string
 	Link      func() string // as it has been given out, or ""
@@ -251,7 +251,7 @@ func (d *Desk) changeServer(e *errand, role servers.Role, c Change) (err error) 
 	} else if err := e.amend(func() (ledger.Amendment, error) { return d.Roster.ReplaceEverywhere(retired, added) }); err != nil {
 		return err
 	}
-	if err := d.Spread(); err != nil {
+	if err := d.Spread(retired, added); err != nil {
 		return fmt.Errorf("the change has been made, but a channel that is not running may miss it: %w", err)
 	}
 	return nil
