@@ -209,6 +209,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [the-archive](the-archive.md) | The archive pulls what it lacks from the ledger and the other members, and an export is a plain MP4. |
 | [the-archive-loses-nothing](the-archive-loses-nothing.md) | Only `archive_gb` deletes video, and the ledger keeps a segment until the archive has it. |
 | [rewind](rewind.md) | A replay borrows the page's video, and takes older segments over HTTPS, outside the peer. |
+| [what-a-summary-can-prove](what-a-summary-can-prove.md) | It records which reports it has, and what its files weighed. As-is streams use the same minutes. |
 | [the-summary](the-summary.md) | Viewers send what they saw since their last answer, and members keep the fullest count of each minute. |
 
 ## Operating

@@ -68,7 +68,7 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 
 func (c *exportCmd) open(ctx context.Context, cfg settings.Config) (library.Kept, error) {
 	kept, err := library.OpenMatch(ctx, cfg, c.Broadcast, c.Origin, c.Match)
-	if c.Broadcast == "" && kept.Last.Seq == 0 && tally.CarriedAsIs(cfg, 0) {
+	if c.Broadcast == "" && kept.Last.Seq == 0 && tally.CarriedAsIs(cfg) {
 		err = errors.New("this channel carries a stream as it is, and keeps none of it; take the recording from your own packager")
 	}
 	return kept, err

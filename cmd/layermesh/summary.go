@@ -17,7 +17,8 @@ import (
 type summaryCmd struct {
 	originFlags `embed:""`
 
-	Match     uint32 `placeholder:"N" help:"The match's number, as in 'layermesh match list' (default: the live one, or else the last)."`
+	Match     uint32 `xor:"what" placeholder:"N" help:"The match's number, as in 'layermesh match list' (default: the live one, or else the last)."`
+	Showing   uint32 `xor:"what" placeholder:"N" help:"The number of a showing of a stream that is shared as it is."`
 	Out       string `short:"o" placeholder:"FILE" help:"Also write it as a web page, with charts and tables."`
 	JSON      bool   `help:"Print every figure as JSON, in place of the sentences."`
 	Broadcast string `placeholder:"NAME" help:"An earlier broadcast of this data folder (default: the current one)."`
@@ -28,7 +29,7 @@ func (c *summaryCmd) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return err
 	}
-	sum, err := tally.Summarise(ctx, cfg, c.Broadcast, c.Origin, c.Match)
+	sum, err := tally.Choice{Match: c.Match, Showing: c.Showing}.Summarise(ctx, cfg, c.Broadcast, c.Origin)
 	if err == nil && c.Out != "" {
 		err = c.save(sum)
 	}

@@ -784,6 +784,11 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [summary-saving](summary-saving.md) | The saving left out over half of what the origin sent. |
+| [summary-feed](summary-feed.md) | A feed's outage counted as time with a picture. |
+| [summary-files](summary-files.md) | A damaged, missing or old file changed a summary with no doubts. |
+| [summary-crashes](summary-crashes.md) | Crashes seconds apart left a summary low or high, with no doubts. |
+| [summary-showings](summary-showings.md) | As-is summaries were deleted, restored with no doubts, and hid those of matches. |
 | [verdict-refusal](verdict-refusal.md) | Between matches, one wrong token kept the verdict red. |
 | [verdict-outsider](verdict-outsider.md) | A machine that was no member silenced the critical alert. |
 | [verdict-paywall](verdict-paywall.md) | A paywall's outage darkened the audience, and the verdict was green or grey. |

@@ -39,6 +39,7 @@ type Census struct {
 	Unreached int                       // those of them who are queued or joining because the stream does not reach them
 	Lapsed    int                       // those of them who are queued because their tickets have expired
 	Declined  int                       // no part of Audience: their tickets have expired, and the site refuses them another
+	Handed    int                       // those of them who are still reporting, and have been handed files of a sliced stream
 	Joins     int64                     // through this tracker, since it started
 	Drawn     Drawn                     // bytes from the CDN, likewise
 	Kept      *Kept                     // nil unless some video has been reported
@@ -66,7 +67,8 @@ type census struct {
 	elsewhere       func(mesh.Addr) bool // may be nil
 	format          stream.Format
 	drawn           Drawn
-	heard           func(Testimony) // may be nil
+	heard           func(Testimony)  // may be nil
+	saved           func() mesh.Time // likewise
 }
 
 type seat struct {
@@ -83,9 +85,11 @@ type seat struct {
 	means     wire.Means
 	stated    mesh.Time // when those were
 	drawn     wire.Drawn
+	handed    int     // 1 once a second report has shown files
 	drawing   float64 // bytes a second of the live base, between its last two reports
 	told      wire.Experience
 	toldAt    mesh.Time
+	heard     [2]mesh.Time // when that was, and the one before
 }
 
 func newCensus(now mesh.Time, elsewhere func(mesh.Addr) bool) *census {
@@ -112,6 +116,7 @@ func (c *census) count(now mesh.Time, t lot, m wire.Return) bool {
 		c.resize(now)
 	} else if floor := c.floor(now); t.rank >= floor {
 		s.drawing = c.drawn.add(c.format, wardOf(m.Source), s.drawn, m.Drawn, now-s.reported, 1/share(floor))
+		s.handed = int(min(m.Drawn.Files, 1))
 	}
 	s.drawn, s.means, s.stated, s.lapse = m.Drawn, m.Means, now, m.Lapse
 	s.source, s.reported, s.state, s.layers, s.room, s.unreached = m.Source, now, m.State, 0, m.Room, m.Unreached
@@ -198,6 +203,7 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 		if !out.add(s) || now-s.reported > freshFor {
 			continue
 		}
+		out.Handed += s.handed
 		if fresh++; s.state == mesh.Joining {
 			continue
 		}
@@ -221,7 +227,7 @@ func (c *census) estimate(now mesh.Time) (out Census) {
 	}
 	out.Margin = int(2 * math.Sqrt(float64(out.Audience+1)*(1-sampled)) / sampled)
 	out.Audience, out.NoRoom, out.Unreached = viewers(out.Audience), viewers(out.NoRoom), viewers(out.Unreached)
-	out.Lapsed, out.Declined = viewers(out.Lapsed), viewers(out.Declined)
+	out.Lapsed, out.Declined, out.Handed = viewers(out.Lapsed), viewers(out.Declined), viewers(out.Handed)
 	return out
 }
 

@@ -23,5 +23,6 @@ func (t *Tracker) acknowledge(now mesh.Time, to mesh.Addr, lot lot, m *wire.Hell
 		Nonce: m.Nonce, ComeBack: lot.untilNextPeriod(earliest), OnPanel: t.panel.includes(lot), Floor: t.panel.Floor,
 		Unheard: t.unheard(now), Newest: t.newest, Jumped: t.jumped, Contacts: t.reply.Contacts[:0],
 	}
+	t.holdBack(now, to, m.Experience)
 	t.sendReply(to, earliest, latest)
 }

@@ -10,6 +10,10 @@ import (
 // A viewer is heard no oftener than testifyEvery, so that it cannot make the members talk more.
 const testifyEvery = 2 * time.Second
 
+// Viewers keep their reports for a disk that has failed, but only for longestHold, since they may leave.
+// A whole minute then has no file, which shows if the origin is stopped before the disk is mended.
+const longestHold = 2 * time.Minute
+
 // Testimony is the experience of a viewer on the panel, without its address.
 type Testimony struct {
 	wire.Experience
@@ -19,8 +23,6 @@ type Testimony struct {
 	ID uint64
 	// Guessed says that the report never came, and that this is what its viewer is credited with instead.
 	Guessed bool
-	// Repeated says that the report was answered before its viewer took this seat, and so may have been counted.
-	Repeated bool
 }
 
 // hear takes a seated viewer's experience, and says whether that was new. No two of them may cover the same time.
@@ -34,13 +36,13 @@ func (c *census) hear(now mesh.Time, m wire.Return) bool {
 	// The last may have gone to a tracker that could not pass it on, or that crashed before it was saved.
 	recovered := s.awaits(now-testifyEvery, m.Previous)
 	if recovered {
-		c.take(now, s, m.Previous, s.told.Number == 0)
+		c.take(now, s, m.Previous)
 		s.told.Age, s.toldAt = s.told.Age-testifyEvery, now-testifyEvery // so that it does not hold up the next
 	}
 	if !s.awaits(now, e) {
 		return recovered
 	}
-	c.take(now, s, e, false)
+	c.take(now, s, e)
 	return true
 }
 
@@ -49,12 +51,13 @@ func (s *seat) awaits(now mesh.Time, e wire.Experience) bool {
 	return e.Number != 0 && (s.told.Number == 0 || int8(e.Number-s.told.Number) > 0 && now >= s.toldAt+testifyEvery)
 }
 
-func (c *census) take(now mesh.Time, s *seat, e wire.Experience, repeated bool) {
+func (c *census) take(now mesh.Time, s *seat, e wire.Experience) {
 	if s.told.Number != 0 {
 		e.Span = max(min(e.Span, now-e.Age-(s.toldAt-s.told.Age)+testifyEvery), 0)
 	}
 	s.told, s.toldAt = e, now
-	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number), Repeated: repeated})
+	s.heard = [2]mesh.Time{now, s.heard[0]}
+	c.testify(now, s, Testimony{Until: now - e.Age, Viewers: 1, ID: s.id(e.Number)})
 }
 
 // lose accounts for a viewer who has gone. On average it watched for half a period after its last report, as it had been doing.
@@ -78,3 +81,28 @@ func (c *census) testify(now mesh.Time, s *seat, t Testimony) {
 
 // Listen has a member's tracker tell of each testimony. The function must not block, or call back.
 func (t *Tracker) Listen(heard func(Testimony)) { t.census.heard = heard }
+
+// AwaitSaving has it leave a report with its viewer until the one before is saved, since an answer makes the viewer forget that one.
+// The function returns the time by which all testimonies are on the disk. It must not block, or call back.
+func (t *Tracker) AwaitSaving(saved func() mesh.Time) { t.census.saved = saved }
+
+// holdBack changes the reply to a Hello, if its viewer is to keep its reports.
+func (t *Tracker) holdBack(now mesh.Time, from mesh.Addr, e wire.Experience) {
+	if t.census == nil || t.census.saved == nil {
+		return
+	}
+	s, saved := t.census.seats.find(from), t.census.saved()
+	if s == nil || e.Number == 0 {
+		return
+	}
+	before := s.heard[0]
+	if s.told.Number == e.Number {
+		before = s.heard[1]
+	}
+	if before == 0 || before < saved || now-max(saved, t.census.began) > longestHold {
+		return
+	}
+	if t.reply.Unheard = true; now-before < testifyEvery { // it has only just come, and will soon be saved
+		t.reply.ComeBack = min(t.reply.ComeBack, testifyEvery)
+	}
+}

@@ -4,26 +4,23 @@ package dashboard
 
 import (
 	"cmp"
-	"context"
-	"encoding/json"
 	"maps"
-	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/tracker"
-	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/summary"
 )
 
-const (
-	// An encoder reads each file readsPerFile times, as so many viewers.
-	readsPerFile = 2
-	// showingsEvery is how often the showings are saved.
-	showingsEvery = 5 * time.Second
-)
+// An encoder reads each file readsPerFile times, as so many viewers.
+const readsPerFile = 2
+
+// Showings keeps what is counted of such a stream. Neither method may wait.
+type Showings interface {
+	Show(summary.Sample)
+	Showing() summary.Showing
+}
 
 // AsIs is such a stream.
 type AsIs struct {
@@ -82,22 +79,17 @@ func (d *Dashboard) Swarming() Swarming {
 
 // asIs is what a dashboard keeps of such a stream.
 type asIs struct {
-	showings summary.Showings
 	last     map[string]Swarming // by the swarm
-	unsigned *AsIs               // whose count of that was last taken
-	partly   bool                // it has been away in this showing, and not all viewers have reported since
 	sent     int64               // by all swarms, since the start
 	total    summary.Rendition   // likewise
 	recent   []summary.Rendition // one for each of the latest points
+	unsigned *AsIs               // whose [AsIs.Unsigned] was last taken
 }
 
 // addTracks counts what a snapshot's swarms have done since the last, and adds them to its own figures. It returns that count.
 func (d *Dashboard) addTracks(s *Snapshot) (news []summary.Rendition) {
 	a, last := &d.asIs, d.asIs.last
 	a.last = map[string]Swarming{}
-	if a.showings.Tag != s.Tag {
-		a.showings = summary.Showings{Tag: s.Tag}
-	}
 	elapsed := min(max(s.At-d.latest.At, 0), memberSilence)
 	for _, t := range s.AsIs.tracks() {
 		was := last[t.Swarm]
@@ -106,7 +98,7 @@ func (d *Dashboard) addTracks(s *Snapshot) (news []summary.Rendition) {
 		s.Children, s.UploadLimit = s.Children+t.children, s.UploadLimit+t.limit
 		readers := len(slices.DeleteFunc(slices.Clone(t.encoders), func(e encoderView) bool { return e.Lost }))
 		news = append(news, summary.Rendition{
-			Name: t.Name, Minutes: float64(t.Audience) * elapsed.Minutes(), Origin: t.Upload * elapsed.Seconds(),
+			Name: t.Name, Minutes: float64(t.census.Handed) * elapsed.Minutes(), Origin: t.Upload * elapsed.Seconds(),
 			Files: max(t.census.Drawn.Files-was.census.Drawn.Files, 0), Ranges: max(t.census.Drawn.All()-was.census.Drawn.All(), 0),
 			Encoders: float64(readsPerFile*max(readers, 1)) * float64(max(t.signed-was.signed, 0)),
 		})
@@ -145,10 +137,15 @@ func (a *AsIs) isKnown() bool {
 // saveAsIs counts the latest point, and gives it the CDN's figures. Viewers report every few seconds, so those are means over shareWindow.
 func (d *Dashboard) saveAsIs(p *point, news []summary.Rendition) {
 	a, s := &d.asIs, d.latest
-	now, showing := time.Unix(0, int64(s.At)), a.showings.Latest()
-	a.partly = d.wholeCensus(time.Now()) == nil && now.Sub(showing.Start) > time.Since(d.away) && now.Sub(showing.End) < time.Hour
-	if !s.NoMajority {
-		a.showings.Add(now, p.Total, news, a.partly)
+	sample := summary.Sample{At: s.At, News: news, Restored: s.AsIs.Forgotten}
+	for _, t := range s.AsIs.Tracks { // the audience has those who have lately left a rendition too, and any doctor
+		sample.Audience += t.census.Handed
+	}
+	if d.wholeCensus(time.Now()) == nil {
+		sample.Back = s.At - time.Since(d.away)
+	}
+	if !s.NoMajority && d.Showings != nil {
+		d.Showings.Show(sample)
 	}
 	a.total = a.total.Plus(summary.Total(news))
 	a.recent = append(a.recent[max(len(a.recent)+1-shareWindow, 0):], summary.Total(news))
@@ -157,43 +154,6 @@ func (d *Dashboard) saveAsIs(p *point, news []summary.Rendition) {
 	if lately.Files > 0 && s.AsIs.isKnown() {
 		p.Saved = new(lately.Saved() / lately.Files)
 	}
-}
-
-// adopt takes another member's showings, if this one has missed some of them.
-func (a *asIs) adopt(other summary.Showings) {
-	if ahead := other.Covers - a.showings.Covers; other.Tag == a.showings.Tag && (ahead > coversSlack || a.partly && ahead > 0) {
-		a.showings = other
-	}
-}
-
-// Showings returns what has been counted.
-func (d *Dashboard) Showings() summary.Showings {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.asIs.showings
-}
-
-// KeepShowings is [Dashboard.Keep] for those.
-func (d *Dashboard) KeepShowings(path string) func(context.Context) {
-	stored, err := summary.ReadShowings(path)
-	if err != nil {
-		d.Log.Warn("what the CDN has been spared is counted afresh", "error", err)
-	}
-	d.asIs.showings = stored
-	var warn sync.Once
-	save := func() {
-		b := d.Showings()
-		if len(b.All) == 0 || b.Looked.Equal(stored.Looked) {
-			return
-		}
-		text, _ := json.Marshal(b) // fails only for numbers that are not finite
-		if err := store.Replace(store.Peek(filepath.Dir(path)), filepath.Base(path), text); err != nil {
-			warn.Do(func() { d.Log.Warn("what the CDN has been spared will not outlive a restart", "error", err) })
-			return
-		}
-		stored = b
-	}
-	return func(ctx context.Context) { store.Regularly(ctx, showingsEvery, save) }
 }
 
 // asIsView is the stream as the page is shown it.
@@ -208,7 +168,10 @@ func (d *Dashboard) viewAsIs(s Snapshot) *asIsView {
 	if s.AsIs == nil {
 		return nil
 	}
-	showing := d.asIs.showings.Latest()
+	var showing summary.Showing
+	if d.Showings != nil {
+		showing = d.Showings.Showing()
+	}
 	return &asIsView{s.AsIs, s.AsIs.isKnown(), showing, summary.Total(showing.Renditions).Saved()}
 }
 

@@ -134,6 +134,8 @@ type Dashboard struct {
 	// shows the relays that it visits: see [Invite]. Set them before the first snapshot too.
 	Access     func() Access
 	Invitation string
+	// Showings, if set, is told of a stream that is carried as it is. Set it then too.
+	Showings Showings
 	// Client visits the trackers, and Transport returns a new one for each visit to a relay. Replace them before [Dashboard.Run].
 	Client    *http.Client
 	Transport func() *http.Transport

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/tracker"
-	"layermesh/internal/programs/summary"
 )
 
 // SharePath is where, on the port between members, each asks the others what they know.
@@ -47,7 +46,6 @@ type share struct {
 	Relays   []sharedReport // those that were posted to it
 	Keys     map[string][]string
 	Savings  savings
-	Showings summary.Showings
 	Census   *tracker.Census
 }
 
@@ -104,7 +102,7 @@ func (d *Dashboard) members(now time.Time, upload float64) (views []Member) {
 func (d *Dashboard) Shares() http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		d.mu.Lock()
-		now, out := time.Now(), share{Wall: time.Now(), Savings: d.savings, Showings: d.asIs.showings, Keys: map[string][]string{}}
+		now, out := time.Now(), share{Wall: time.Now(), Savings: d.savings, Keys: map[string][]string{}}
 		if len(d.history) > 0 {
 			out.Self = d.self(d.history[len(d.history)-1].own)
 		}
@@ -202,5 +200,4 @@ func (d *Dashboard) learn(s share, asked time.Time) {
 		}
 	}
 	d.savings.adopt(s.Savings)
-	d.asIs.adopt(s.Showings)
 }

@@ -166,7 +166,7 @@ func checkOwners(cfg settings.Config, ownerOf func(path string) (user uint32, kn
 	paths := []string{cfg.Key, cfg.TLSCert, cfg.TLSKey, cfg.Sites, cfg.Providers}
 	current, _ := os.ReadFile(filepath.Join(dir, "current")) // with none, the origin begins a broadcast in a new folder
 	own := "broadcasts/" + strings.TrimSpace(string(current))
-	for _, pattern := range []string{"*.key", "*.token", "current", "used", "lock", "acme", "acme/*", "acme/*/*", "archive", "summaries", "broadcasts", own, own + "/*"} {
+	for _, pattern := range []string{"*.key", "*.token", "current", "used", "lock", "acme", "acme/*", "acme/*/*", "archive", "summaries*", "broadcasts", own, own + "/*"} {
 		names, _ := fs.Glob(os.DirFS(dir), pattern) // one that is malformed matches nothing
 		for _, name := range names {
 			paths = append(paths, filepath.Join(dir, name))

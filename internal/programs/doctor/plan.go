@@ -94,7 +94,7 @@ func forOrigin(ctx context.Context, cfg settings.Config, encoder ffmpeg.Program,
 
 // layerChecks returns those that a stream which is carried as it is has no need of.
 func layerChecks(cfg settings.Config, resumed origin.Saved, encoder ffmpeg.Program, o localOrigin) []Check {
-	if o.AsIs != nil || o.Verdict.Level == "" && resumed.Ladder == nil && tally.CarriedAsIs(cfg, 0) {
+	if o.AsIs != nil || o.Verdict.Level == "" && resumed.Ladder == nil && tally.CarriedAsIs(cfg) {
 		return nil
 	}
 	checks := []Check{{"ffmpeg", func(ctx context.Context) Finding { return checkFFmpeg(ctx, encoder) }}}

@@ -345,7 +345,7 @@ func TestAChannelCarriesFilesOrLayersAndSaysSo(t *testing.T) {
 			t.Errorf("got %s", got)
 		}
 		sum, err := tally.Summarise(t.Context(), r.cfg, "", "", 0)
-		if err != nil || sum.AsIs == nil || len(sum.AsIs.Renditions) != 2 || sum.Peak < 1 || sum.BytesSaved > -2*2*5*fileLen {
+		if err != nil || sum.AsIs == nil || len(sum.AsIs.Renditions) != 2 || sum.Peak != 0 || sum.BytesSaved > -2*2*5*fileLen {
 			t.Errorf("with a viewer who plays nothing, the encoder's reading is not a loss in %+v, %v", sum, err)
 		}
 

@@ -174,12 +174,11 @@ func (c *Channel) assemble(o Options) {
 	c.openSwarms(o)
 	c.intake.HasFiles = c.swarms.IsFed
 	c.tally = tally.Open(cfg, id, c.seat, c.library.Catalogue, c.log)
-	c.tally.Showings = c.showings
 	c.seeding = seeding.New(seeding.Config{
 		Key: c.broadcast.Key, Stream: id, OwnTracker: cfg.OwnTracker, URL: c.roster.URL(), Log: c.log,
 		Stack: c.house.stack, Share: c.house.share, Port: c.house.port, Crowded: c.house.crowded, Places: c.house.places,
-		Connections: seeding.ConnectionsIn(c.folder),
-		Link:        c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.testify, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
+		Connections: seeding.ConnectionsIn(c.folder), Saved: c.counted,
+		Link: c.roster.OwnLink, RelayKeys: c.relayKeys, IsRelay: c.dashboard.IsRelay, Testify: c.testify, Signed: c.signed, Bulletin: c.rollout, Ladder: cfg.Ladder(),
 	}, c.seat)
 	c.shelf = shelf.New(shelf.Config{Key: c.broadcast.Key, Link: c.roster.Bare(), Lease: c.roster.Lease, Clock: c.seeding.Clock})
 	c.fresh = &fresh.Gauge{Ledger: c.seat.Confirm, Follow: func() error { return c.seeding.CatchUp(c.ctx) }}
@@ -212,6 +211,14 @@ func (c *Channel) testify(t tracker.Testimony) {
 	if !c.cfg.IsTrack() {
 		c.tally.Hear(t)
 	}
+}
+
+// counted returns the time by which all testimonies are on the disk.
+func (c *Channel) counted() mesh.Time {
+	if c.cfg.IsTrack() { // which keeps none
+		return mesh.Never
+	}
+	return c.tally.Saved()
 }
 
 // signed hands what the ledger has signed to the parts that are not in the mesh.

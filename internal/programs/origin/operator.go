@@ -23,7 +23,6 @@ import (
 	"layermesh/internal/programs/origin/allowance"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/seat"
-	"layermesh/internal/programs/origin/tally"
 	"layermesh/internal/programs/version"
 )
 
@@ -48,12 +47,11 @@ func (c *Channel) openDashboard() {
 		}
 	})
 	keep := d.Keep(filepath.Join(c.cfg.Data, savedFile))
-	keepShowings := d.KeepShowings(tally.ShowingsIn(c.cfg))
+	d.Showings = c.tally
 	look := c.looker()
 	look()
 	c.seat.Handle("GET "+dashboard.SharePath, d.Shares())
 	c.tasks.Go(func() { keep(c.ctx) })
-	c.tasks.Go(func() { keepShowings(c.ctx) })
 	c.tasks.Go(func() { d.Run(c.ctx, c.seat.Client()) })
 	c.tasks.Go(func() { chore.After(c.ctx, dashboard.Interval, look) })
 }
@@ -79,6 +77,9 @@ func (c *Channel) looker() func() {
 
 func (c *Channel) snapshot() dashboard.Snapshot {
 	now, st, figures := c.condition(), c.seat.Status(), c.seeding.Measure()
+	if !c.cfg.IsTrack() {
+		c.tally.Sent(figures.Sent)
+	}
 	list, _ := c.roster.Current()
 	snap := dashboard.Snapshot{
 		At: node.Now(), Name: c.broadcast.Name, Tag: c.roster.Bare().TagText(), Link: c.tender.Text(), Format: st.Format, Programme: &st.Programme,

@@ -58,6 +58,21 @@ func testASummaryOutlivesTheLedgerAndDoesNotPassToAnotherKey(t *testing.T) {
 	wantSecondsWatched(t, cfg, 1)
 }
 
+func TestASummaryOutlivesItsVideo(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := testConfig(t)
+		playMatch(t, cfg, 3)
+		name := must(folder.Peek(cfg.Data).Broadcast(cfg))
+		must(0, start(t, cfg, true).stop())
+		for _, video := range append(must(filepath.Glob(filepath.Join(cfg.ArchiveRoot(), name+"~*"))), filepath.Join(cfg.Data, folder.BroadcastsDir, name)) {
+			must(0, os.RemoveAll(video))
+		}
+		if sum, err := tally.Summarise(t.Context(), cfg, name, "", 1); err != nil || int(sum.Minutes*60+0.5) != 3 {
+			t.Errorf("it has %v s (%v)", sum.Minutes*60, err)
+		}
+	})
+}
+
 func TestSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart(t *testing.T) {
 	memnet.Test(t, testSummariesThatAreFiledByNameAloneOpenBeforeAndAfterAStart)
 }

@@ -15,7 +15,6 @@ import (
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/origin/swarms"
-	"layermesh/internal/programs/summary"
 )
 
 // The swarm of each of a channel's tracks is a channel too, in a slot that comes and goes. The operator sees only the one that it belongs to.
@@ -121,11 +120,6 @@ func (c *Channel) takeOffer(o ingest.Offer) (ingest.Offer, error) {
 
 // condition returns how the channel is faring, with any swarms that it has.
 func (c *Channel) condition() condition.Condition { return c.swarms.Judge(c.judge.Now()) }
-
-// showings returns what has been counted of the stream that it carries as it is, and whether it has one.
-func (c *Channel) showings() (summary.Showings, bool) {
-	return c.dashboard.Showings(), c.swarms.IsInUse()
-}
 
 // chooseSwarm takes a swarm's folder. Its name was drawn for it, so the folder need not remember which have been used.
 func (c *Channel) chooseSwarm(o Options) (err error) {

@@ -172,7 +172,7 @@ func (c *Clerk) Late() http.Handler {
 			return
 		}
 		for _, r := range reports {
-			if r.Repeated = true; r.Viewers > 0 && r.heardAt() >= a.Now-keptFor {
+			if r.Viewers > 0 && r.heardAt() >= a.Now-keptFor {
 				c.file(a, matches, r.entry(a))
 			}
 		}

@@ -37,11 +37,12 @@ type Air struct {
 	Format    stream.Format
 	Last      stream.Mark
 	Programme programme.Programme
-	Skipped   archive.Spans // the numbers that were passed over
-	Doubted   archive.Spans // those at which a lost or restored disk took up the broadcast
-	Unvouched bool          // no ledger says that this is how far the broadcast has got
-	Over      bool          // another broadcast has followed it
-	Stale     bool          // the other members may have changed what is on screen by now
+	Skipped   archive.Spans   // the numbers that were passed over
+	Doubted   archive.Spans   // those at which a lost or restored disk took up the broadcast
+	Unvouched bool            // no ledger says that this is how far the broadcast has got
+	Over      bool            // another broadcast has followed it
+	Awaited   programme.Match // one that is live, and has had no video yet
+	Stale     bool            // the other members may have changed what is on screen by now
 }
 
 // Matches returns those that have had video, oldest first. A broadcast with no programme is one match, with no number.
@@ -60,21 +61,21 @@ func (s span) seconds() float64       { return max(s.to-s.from, 0).Seconds() }
 
 // onScreen returns when a match was.
 func (a Air) onScreen(m programme.Match) span {
-	return span{m.Start + a.Format.Delay, cmp.Or(m.End, mesh.Never)}
+	return span{m.Start + m.Lag + a.Format.Delay, cmp.Or(m.End, mesh.Never)}
 }
 
 // entry is a report as it is added up.
 type entry struct {
 	span
 	figures
-	id       uint64 // as in [tracker.Testimony], or 0 for a relay's
-	guessed  bool   // likewise
-	repeated bool   // likewise
-	kind     byte
-	many     bool    // it is a relay's, of all its televisions
-	viewers  float64 // for whom each of its own stands
-	relayed  float64
-	stint    stint // of a relay
+	id      uint64 // as in [tracker.Testimony], or 0 for a relay's
+	guessed bool   // likewise
+	kind    byte
+	many    bool    // it is a relay's, of all its televisions
+	viewers float64 // for whom each of its own stands
+	relayed float64
+	sent    float64 // by a member of the origin
+	stint   stint   // of a relay
 }
 
 // audience returns how many of its own viewers were there, on average, in so many seconds of matches.
@@ -101,6 +102,10 @@ type Clerk struct {
 	inGroup, lacking atomic.Bool
 	backlog          backlog
 	layouts          layouts
+	runs             runs
+	saved            atomic.Int64 // the time by which all that had been heard is on the disk
+	samples          chan Sample
+	latest           atomic.Pointer[Showing]
 
 	mu    sync.Mutex
 	own   map[sheet]*minute
@@ -109,7 +114,10 @@ type Clerk struct {
 	counted map[uint64]receipt
 	stints  stints // likewise
 	swept   mesh.Time
+	closed  int64 // the first minute that may still have aliases
 	marks   marks
+	stalls  map[stall]float64 // in viewers' seconds
+	showing showing
 }
 
 // NewClerk returns one that keeps a broadcast's counts in a folder under root, beside those of earlier broadcasts. It saves nothing until it is run.
@@ -117,6 +125,7 @@ func NewClerk(root, broadcast string, air func() Air) *Clerk {
 	return &Clerk{
 		shelf: newShelf(root), broadcast: broadcast, air: air, inbox: make(chan func(Air) entry, mostWaiting), backlog: backlog{met: map[string]time.Time{}},
 		own: map[sheet]*minute{}, dirty: map[sheet]bool{}, counted: map[uint64]receipt{},
+		stalls: map[stall]float64{}, samples: make(chan Sample, mostSamples),
 	}
 }
 
@@ -136,14 +145,17 @@ func (c *Clerk) Hear(t tracker.Testimony) {
 }
 
 func (r report) entry(a Air) entry {
-	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, repeated: r.Repeated, kind: r.Kind, viewers: r.Viewers}
+	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, kind: r.Kind, viewers: r.Viewers}
 	sent := r.Relay
 	if sent == nil {
 		e.figures = believed(r.Experience, a.Format)
 		return e
 	}
 	e.kind, e.relayed, e.stint = diary.Kind("television", "", "hls"), float64(sent.Mesh), stintOf(sent)
-	e.many = true
+	e.many, e.sent = true, float64(sent.Origin)
+	if e.sent > 0 { // that video is on screen a delay later
+		e.span = span{e.from + a.Format.Delay, e.to + a.Format.Delay}
+	}
 	e.Dark, e.Bytes[wire.ByRelays] = float64(sent.Segments[0])*a.Format.Segment.Seconds(), float64(sent.HLS)
 	for j := range e.Watched {
 		e.Watched[j] = float64(sent.Segments[j+1]) * a.Format.Segment.Seconds()
@@ -151,13 +163,14 @@ func (r report) entry(a Air) entry {
 	return e
 }
 
-// Relayed is what a relay has sent between two of its reports.
+// Relayed is what a relay, or a member of the origin, has sent between two of its reports.
 type Relayed struct {
 	Run       string                      // names its process
 	Uptime    time.Duration               // of that, at the first of the two
 	Span, Age time.Duration               // as in [wire.Experience]
 	Segments  [stream.MaxLayers + 1]int64 // of HLS: blanks, then those of each layer
 	HLS, Mesh int64                       // bytes
+	Origin    int64                       // likewise, for a member, which has none of those
 }
 
 // HearRelay takes that. It never waits.
@@ -187,27 +200,31 @@ func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
 	})
 }
 
+// Saved returns the time by which every report that had been heard is on the disk. It never waits.
+func (c *Clerk) Saved() mesh.Time { return mesh.Time(c.saved.Load()) }
+
 // save adds up the reports that are waiting, and waits so long for the disk to have them.
 func (c *Clerk) save(patience time.Duration) error {
-	c.shelve()
+	a := c.shelve()
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	return c.shelf.flush(ctx)
+	err := c.shelf.flush(ctx)
+	if err == nil && !a.Stale {
+		c.saved.Store(int64(a.Now))
+	}
+	return err
 }
 
-// shelve gives the shelf each minute that has changed.
-func (c *Clerk) shelve() {
+// shelve gives the shelf each minute that has changed, and returns what it went by.
+func (c *Clerk) shelve() Air {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, matches := c.fileWaiting()
+	c.fileStalls(a, matches)
+	c.fileSamples()
 	c.mark(a, matches)
-	if a.Now >= c.swept+time.Minute {
-		c.swept = a.Now
-		c.seal(a, matches)
-		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
-	}
 	for s, m := range c.own {
-		if m.Edge.advance(a.Now) || c.dirty[s] {
+		if c.dirty[s] {
 			c.shelf.improve(s, m)
 		}
 		if mesh.Time(s.minute)*time.Minute < a.Now-openFor {
@@ -215,6 +232,13 @@ func (c *Clerk) shelve() {
 		}
 	}
 	clear(c.dirty)
+	if a.Now >= c.swept+time.Minute {
+		c.swept = a.Now
+		c.seal(a, matches)
+		c.closeMinutes(a.Now)
+		maps.DeleteFunc(c.counted, func(_ uint64, r receipt) bool { return r.at < a.Now-keptFor-time.Minute })
+	}
+	return a
 }
 
 // fileWaiting adds up the reports that are waiting, if it knows their matches, and returns what it went by.
@@ -224,6 +248,7 @@ func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 	if a.Stale {
 		return a, matches
 	}
+	c.runs.begin(a, matches)
 	for range len(c.inbox) {
 		c.file(a, matches, (<-c.inbox)(a))
 	}
@@ -245,7 +270,24 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 	}
 	e.stint = e.stint.without(c.stints)
 	c.stints.add(e.stint)
+	if e.sent > 0 {
+		c.charge(a, matches, e)
+		return
+	}
+	e.Dark += c.stalled(a, matches, e)
 	c.divide(a, matches, e)
+}
+
+// charge gives what the origin has sent to the match whose video was on its way. Between matches it is of none.
+func (c *Clerk) charge(a Air, matches []programme.Match, e entry) {
+	for _, m := range slices.Backward(matches) {
+		if shown := a.onScreen(m); shown.from <= e.to {
+			if e.from-a.Format.Delay < min(shown.to, a.Last.Due+a.Format.Segment) {
+				c.write(a, m, e.to-a.Format.Delay, e, e.span, 1, 0)
+			}
+			return
+		}
+	}
 }
 
 // divide shares an entry among the matches that were on screen in its time, since nothing is played live between them.
@@ -275,8 +317,7 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 // open returns this member's own count of a minute, which goes on from what it had before a restart.
 func (c *Clerk) open(s sheet) *minute {
 	if c.own[s] == nil {
-		m := cmp.Or(c.shelf.get(s), &minute{Groups: map[string]*group{}})
-		c.own[s], m.resumed = m, edge{m.Edge.From, maps.Clone(m.Edge.Since), maps.Clone(m.Edge.Relays)}
+		c.own[s] = c.shelf.resume(s)
 	}
 	return c.own[s]
 }
@@ -293,6 +334,7 @@ func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, part 
 	}
 	m.Edge.add(e)
 	m.Relayed += share * e.relayed
+	m.Sent += share * e.sent
 	if c.dirty[s] = true; e.present()+sum(e.Bytes[:]) == 0 {
 		return
 	}

@@ -65,13 +65,62 @@ func TestEachReportCountsOnceThoughEveryMemberCrashes(t *testing.T) {
 				got := must(c.Sum(m))
 				near(t, "seconds", 60*got.Minutes, crowd*length.Seconds(), 1e-9)
 				near(t, "the peak", float64(got.Peak), crowd, 0)
+			}
+			now += openFor + time.Minute
+			for _, c := range clerks {
+				must(0, c.save(time.Minute))
 				for sheet := range must(c.shelf.list(scope{})) {
-					if saved := c.shelf.get(sheet); len(saved.Edge.Since) > 0 {
-						t.Errorf("minute %d still names %d reports", sheet.minute, len(saved.Edge.Since))
+					if saved := c.shelf.get(sheet); len(saved.Edge.Reports) > 0 {
+						t.Errorf("minute %d still names %d viewers", sheet.minute, len(saved.Edge.Reports))
 					}
 				}
 			}
 		})
+	}
+}
+
+// An origin crashes at random, as often as every few seconds. Its disk is sometimes slow or full, and some of its answers are lost.
+func TestEachReportCountsOnceThroughCrashesInARow(t *testing.T) {
+	t.Parallel()
+	const crowd, length, step = 8, 100 * s, s / 4
+	for seed := range uint64(6) {
+		m, id, rng, net := match(1, 0, length), script.Final().Identity, script.Rand(seed, 0), new(answers)
+		now, folder := kickOff, t.TempDir()
+		var clerk *Clerk
+		var census *tracker.Tracker
+		var diaries []*diary.Diary
+		for range crowd {
+			diaries = append(diaries, diary.New(now))
+		}
+		calls, crashes, mended := make([]mesh.Time, crowd), now, now
+		for at := time.Duration(0); at < length+40*s; at += step {
+			if now = kickOff + at; now >= crashes && at < length {
+				clerk = NewClerk(folder, final, func() Air {
+					return Air{Now: now, Format: format, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
+				})
+				census = tracker.New(now, tracker.Config{Stream: id}, net, script.Rand(1, 0))
+				census.Listen(clerk.Hear)
+				census.AwaitSaving(clerk.Saved)
+				crashes, mended = now+time.Duration(2+rng.IntN(int(2+4*seed)))*s, now+time.Duration(rng.IntN(int(1+3*seed)))*s
+			}
+			for i, d := range diaries {
+				if at%s == 0 && at < length {
+					d.Shown(now, 3, s)
+				}
+				if now < calls[i] {
+					continue
+				}
+				hello := wire.Hello{Stream: id.Tag(), State: mesh.Playing, Layers: 3, Experience: d.Report(now, peer.Stats{}), Previous: d.Previous(now)}
+				census.Receive(now, mesh.FirstViewer+mesh.Addr(i), mesh.Frame{Head: hello.Append(nil)})
+				if calls[i] = now + net.last.ComeBack; !net.last.Unheard && rng.IntN(10) > 0 {
+					d.Answered(now, now)
+				}
+			}
+			if at%saveEvery == 3*step && now >= mended {
+				must(0, clerk.save(time.Minute))
+			}
+		}
+		near(t, fmt.Sprint("seconds, with seed ", seed), 60*must(clerk.Sum(m)).Minutes, crowd*length.Seconds(), 1e-9)
 	}
 }
 

@@ -1,33 +1,33 @@
 package summary
 
-// A report is answered before it is saved, so a crash can lose it. Its viewer therefore sends it once more, with the next.
-// Each minute is saved with enough to tell, after a restart, whether that report is in it.
+// A viewer repeats a report until it is known to have been saved, so after a crash it may send one that was.
+// For as long as that can happen, each minute is saved with the numbers of the reports that are in it.
 
 import (
 	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/ledger/archive"
 )
 
-// underway is how long a report may take to reach a member, by way of another tracker. Its times are uncertain by as much.
-const underway = 2 * time.Second
-
-// edge says which reports are in a count: all that ended before From, and of the later ones, those in Since.
+// edge says which reports are in a count.
 type edge struct {
-	From   mesh.Time            `json:"from"`
-	Since  map[uint64]mesh.Time `json:"since,omitempty"` // when each ended, by its ID
-	Relays stints               `json:"relays,omitempty"`
+	Reports map[uint64][]byte `json:"reports,omitempty"` // their numbers, by their viewers' aliases
+	Relays  stints            `json:"relays,omitempty"`
 }
 
-// lacks returns the share of a part of an entry that is not in the count yet. One that is sent for the first time may be of any age.
+// sender splits an entry's ID.
+func (e entry) sender() (alias uint64, number byte) { return e.id >> 8, byte(e.id) }
+
+// lacks returns the share of a part of an entry that is not in the count yet.
 func (g edge) lacks(e entry, part span) float64 {
 	if e.stint.length > 0 {
 		ticks := e.stint.during(part, e.span)
 		return float64(e.stint.without(g.Relays).left.Within(ticks).Len()) / float64(ticks.Last-ticks.First+1)
-	} else if _, listed := g.Since[e.id]; listed && e.id != 0 || e.repeated && e.to < g.From {
+	} else if alias, number := e.sender(); slices.Contains(g.Reports[alias], number) {
 		return 0
 	}
 	return 1
@@ -35,22 +35,36 @@ func (g edge) lacks(e entry, part span) float64 {
 
 func (g *edge) add(e entry) {
 	g.Relays.add(e.stint)
-	if g.Since == nil {
-		g.Since = map[uint64]mesh.Time{}
+	alias, number := e.sender()
+	if e.id == 0 || slices.Contains(g.Reports[alias], number) {
+		return
+	} else if g.Reports == nil {
+		g.Reports = map[uint64][]byte{}
 	}
-	g.Since[e.id] = e.to
+	g.Reports[alias] = append(g.Reports[alias], number)
 }
 
-// advance moves it up to the time at which the count is saved, and reports whether that has dropped any ID.
-func (g *edge) advance(now mesh.Time) bool {
-	had := len(g.Since)
-	g.From = max(g.From, now-underway)
-	maps.DeleteFunc(g.Since, func(_ uint64, ended mesh.Time) bool { return ended < g.From-underway })
-	return len(g.Since) < had
-}
+// clone returns one that no later report changes.
+func (g edge) clone() edge { return edge{maps.Clone(g.Reports), maps.Clone(g.Relays)} }
 
-// closed returns one that has no IDs, and so claims every report that the count may have.
-func (g edge) closed() edge { return edge{From: g.From + 2*underway, Relays: g.Relays} }
+// closeMinutes takes the viewers' aliases out of the minutes of which no report can come any longer. The caller holds the lock.
+func (c *Clerk) closeMinutes(now mesh.Time) {
+	const atFirst = 24 * 60 // minutes, in case the origin was stopped before it had closed them
+	until := int64((now - openFor) / time.Minute)
+	sheets, err := c.shelf.list(scope{From: max(c.closed, until-atFirst)})
+	for s := range sheets {
+		if s.minute >= until {
+			continue
+		}
+		if m := c.shelf.get(s); m != nil && m.Edge.Reports != nil {
+			m.Edge.Reports = nil
+			c.shelf.improve(s, m)
+		}
+	}
+	if err == nil {
+		c.closed = until
+	}
+}
 
 // Members hear different reports of a relay, whose totals only rise. So what they have counted goes by its uptime, in ticks.
 const tick = 100 * time.Millisecond

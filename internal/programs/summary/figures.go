@@ -3,11 +3,16 @@
 //
 //	figures.go  what is added up
 //	clerk.go    putting each report in its match and its minutes
-//	files.go    the disk; edge.go, what a crash lost; members.go, what the other members have counted; apart.go, what they missed
+//	stalls.go   the time for which the feed was missing; showings.go, a stream that is carried as it is
+//	files.go    the disk; edge.go, what a crash lost; witness.go, what the disk has lost
+//	members.go  what the other members have counted; apart.go, what they missed
 //	summary.go  a whole match; proof.go, whether that is all of it; words.go and page.go, that for people
 package summary
 
 import (
+	"cmp"
+	"encoding/json"
+	"hash/crc32"
 	"math"
 	"time"
 
@@ -105,8 +110,16 @@ type minute struct {
 	Groups map[string]*group `json:"groups"` // a viewer is in three: its device's, its network's and its route's
 	// Relayed is the bytes that relays have sent their neighbours in the mesh, who took those for a viewer's.
 	Relayed float64 `json:"relayed,omitzero"`
+	// Sent is all that the origin's members sent, but for what they sent each other. Releases up to 0.5 did not count it.
+	Sent float64 `json:"sent,omitzero"`
 	// Sealed is only in the [sealMinute]. It is the weight of all the others.
 	Sealed float64 `json:"sealed,omitzero"`
+	// Short says that it went on from less than had been saved.
+	Short bool `json:"short,omitzero"`
+
+	// These are only of streams that are carried as they are.
+	AsIs    *asIsMinute `json:"as_is,omitzero"`
+	Earlier *Showing    `json:"earlier,omitzero"` // a whole one, as release 0.5 kept it
 
 	Edge    edge `json:"edge"`
 	resumed edge // as it was when this run of the member took the count from its disk
@@ -116,6 +129,10 @@ type minute struct {
 func (m *minute) weight() (seconds float64) {
 	if m == nil {
 		return -1
+	} else if m.AsIs != nil {
+		return m.AsIs.weight()
+	} else if s := m.Earlier; s != nil {
+		return max(s.End.Sub(s.Start).Seconds()-s.UncountedS, 0)
 	}
 	for _, device := range diary.Devices {
 		if g := m.Groups[device]; g != nil {
@@ -123,6 +140,40 @@ func (m *minute) weight() (seconds float64) {
 		}
 	}
 	return seconds
+}
+
+// rank puts the counts of a minute in one order, so that all members end with the same. One that is added to never falls in it.
+type rank struct {
+	Weight, Bytes float64
+	Digest        uint32
+}
+
+func (m *minute) rank() rank {
+	if m == nil {
+		return rank{Weight: -1}
+	}
+	r := rank{Weight: m.weight(), Bytes: m.Relayed + m.Sent}
+	for _, device := range diary.Devices {
+		if g := m.Groups[device]; g != nil {
+			r.Bytes += sum(g.Bytes[:])
+		}
+	}
+	if m.AsIs != nil {
+		total := Total(m.AsIs.Renditions)
+		r.Bytes = total.Files + total.Ranges + total.Encoders + total.Origin
+	}
+	counts := *m
+	counts.Edge = edge{}
+	text, _ := json.Marshal(counts) // fails only for numbers that are not finite
+	r.Digest = crc32.ChecksumIEEE(text) >> 1
+	if !m.Short {
+		r.Digest |= 1 << 31
+	}
+	return r
+}
+
+func (r rank) over(other rank) bool {
+	return cmp.Or(cmp.Compare(r.Weight, other.Weight), cmp.Compare(r.Bytes, other.Bytes), cmp.Compare(r.Digest, other.Digest)) > 0
 }
 
 // minutes is those of a match, by their numbers from the Unix epoch.

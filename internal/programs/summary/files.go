@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -65,14 +66,40 @@ func (m *minute) isSound() bool {
 	if m == nil || m.Groups == nil || len(m.Ladder) > stream.MaxLayers {
 		return false
 	}
-	numbers := []float64{m.Relayed}
+	numbers := []float64{m.Relayed, m.Sent}
 	for _, g := range m.Groups {
 		if g == nil || slices.ContainsFunc(slices.Collect(maps.Keys(g.Starts)), func(bin int) bool { return bin < -lastBin || bin > lastBin }) {
 			return false
 		}
 		numbers = append(numbers, slices.Concat(g.Watched[:], g.Bytes[:], g.Audience[:], slices.Collect(maps.Values(g.Starts)), []float64{g.Dark, g.Replayed, g.Shown})...)
 	}
+	if m.AsIs != nil {
+		t := Total(m.AsIs.Renditions)
+		numbers = append(numbers, m.weight(), t.Minutes, t.Files, t.Ranges, t.Encoders, t.Origin)
+	}
 	return slices.Min(numbers) >= 0 && slices.Max(numbers) <= largest
+}
+
+// checkField opens a file, with the checksum of all that follows it. Those of releases up to 0.5 have none.
+const checkField = `{"crc":"%08x",`
+
+// encode returns an object that has some field as a file.
+func encode(v any) []byte {
+	text, err := json.Marshal(v)
+	if err != nil { // only for numbers that are not finite
+		return nil
+	}
+	return append(fmt.Appendf(nil, checkField, crc32.ChecksumIEEE(text[1:])), text[1:]...)
+}
+
+// decode reports whether a file is undamaged.
+func decode(data []byte, into any) bool {
+	if _, rest, _ := bytes.Cut(data, []byte(",")); bytes.HasPrefix(data, []byte(`{"crc":`)) {
+		if !bytes.HasPrefix(data, fmt.Appendf(nil, checkField, crc32.ChecksumIEEE(rest))) {
+			return false
+		}
+	}
+	return json.Unmarshal(data, into) == nil
 }
 
 // read returns nil for a minute that is missing or damaged. The caller holds the lock.
@@ -81,7 +108,7 @@ func (f *shelf) read(s sheet) (m *minute) {
 	if data == nil {
 		data, _ = os.ReadFile(filepath.Join(f.of(s.book), s.name()))
 	}
-	if json.Unmarshal(data, &m) != nil || !m.isSound() {
+	if !decode(data, &m) || !m.isSound() {
 		return nil
 	}
 	return m
@@ -97,10 +124,19 @@ func (f *shelf) get(s sheet) *minute {
 func (f *shelf) improve(s sheet, m *minute) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if m.weight() >= f.read(s).weight() {
-		f.unsaved[s], _ = json.Marshal(m) // fails only for numbers that are not finite
+	if !f.read(s).rank().over(m.rank()) {
+		f.unsaved[s] = encode(m)
 		delete(f.digests, s.hour())
 	}
+}
+
+// resume returns a minute to go on counting in.
+func (f *shelf) resume(s sheet) *minute {
+	m := f.get(s)
+	short := m.weight() < f.witnessed(s.hour())[s.minute%minutesAnHour]
+	m = cmp.Or(m, &minute{Groups: map[string]*group{}})
+	m.Short, m.resumed = m.Short || short, m.Edge.clone()
+	return m
 }
 
 // scope chooses sheets: those of one match, or of all if it names none, from a minute on.
@@ -184,6 +220,7 @@ func (f *shelf) writeAll() (failure error) {
 				failure = err
 				break
 			}
+			f.witness(some, unsaved)
 			f.mu.Lock()
 			for _, s := range some {
 				if bytes.Equal(f.unsaved[s], unsaved[s]) {

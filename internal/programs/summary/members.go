@@ -47,11 +47,11 @@ type hour struct {
 func (s sheet) hour() hour       { return hour{s.book, s.minute / minutesAnHour} }
 func (h hour) sheet(i int) sheet { return sheet{h.book, h.Hour*minutesAnHour + int64(i)} }
 
-// A question asks for the digest of each hour in a scope, or else for those minutes of an hour that are over some weights.
+// A question asks for the digest of each hour in a scope, or else for those minutes of an hour that are over some ranks.
 type question struct {
 	Scope *scope `json:",omitzero"`
 	Hour  hour
-	Over  [minutesAnHour]float64
+	Ranks [minutesAnHour]rank
 }
 
 type answer struct {
@@ -64,17 +64,17 @@ type digest struct {
 	Digest uint64
 }
 
-// weigh reads an hour, and returns each minute's weight and a digest of those.
-func (f *shelf) weigh(h hour) (weights [minutesAnHour]float64, digest uint64) {
+// weigh reads an hour, and returns each minute's rank and a digest of those.
+func (f *shelf) weigh(h hour) (ranks [minutesAnHour]rank, digest uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := range weights {
-		weights[i] = f.read(h.sheet(i)).weight()
+	for i := range ranks {
+		ranks[i] = f.read(h.sheet(i)).rank()
 	}
 	sum := fnv.New64a()
-	fmt.Fprint(sum, weights)
+	fmt.Fprint(sum, ranks)
 	f.digests[h] = sum.Sum64()
-	return weights, f.digests[h]
+	return ranks, f.digests[h]
 }
 
 // digest returns that of an hour. One match is read afresh, so that damage to it is found before it is summed.
@@ -90,8 +90,8 @@ func (f *shelf) digest(h hour, c scope) uint64 {
 
 func (f *shelf) answer(q question) (a answer, err error) {
 	if q.Scope == nil {
-		for i, weight := range q.Over {
-			if m := f.get(q.Hour.sheet(i)); m.weight() > weight {
+		for i, theirs := range q.Ranks {
+			if m := f.get(q.Hour.sheet(i)); m.rank().over(theirs) {
 				a.Minutes[i] = m
 			}
 		}
@@ -175,10 +175,14 @@ func each(members []string, try func(string) error) []string {
 
 // Gather takes the others' minutes of a match, where they are fuller. It returns the members that did not answer.
 func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string, match uint32) (silent []string) {
+	return c.gather(ctx, client, others, scope{book: book{c.broadcast, match}})
+}
+
+func (c *Clerk) gather(ctx context.Context, client *http.Client, others []string, within scope) (silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	return each(others, func(member string) error {
-		return c.take(ctx, client, member, scope{book: book{c.broadcast, match}}, func() error { return nil })
+		return c.take(ctx, client, member, within, func() error { return nil })
 	})
 }
 
@@ -221,8 +225,8 @@ func (c *Clerk) take(ctx context.Context, client *http.Client, member string, wi
 		if !label.MatchString(d.Broadcast) || c.shelf.digest(d.hour, within) == d.Digest {
 			continue
 		}
-		weights, _ := c.shelf.weigh(d.hour)
-		fuller, err := ask(ctx, client, member, question{Hour: d.hour, Over: weights})
+		ranks, _ := c.shelf.weigh(d.hour)
+		fuller, err := ask(ctx, client, member, question{Hour: d.hour, Ranks: ranks})
 		if err != nil {
 			return err
 		}
@@ -242,10 +246,9 @@ func (c *Clerk) take(ctx context.Context, client *http.Client, member string, wi
 func (c *Clerk) adopt(s sheet, m *minute) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.Broadcast == c.broadcast {
-		c.open(s) // this member must not go on from that count, which may have reports that it is about to hear
+	if s.Match >= earlierBook {
+		c.showing.changed(s)
 	}
-	m.Edge = m.Edge.closed()
 	c.shelf.improve(s, m)
 }
 

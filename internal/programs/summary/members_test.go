@@ -138,3 +138,23 @@ func TestAMemberThatLeavesHasAnotherSaveItsMinutes(t *testing.T) {
 		near(t, "seconds", 60*must(Saved(folder, final, Air{}, m)).Minutes, 30, 1e-9)
 	})
 }
+
+func TestMembersThatPricedAMinuteDifferentlyEndWithTheSame(t *testing.T) {
+	m := match(1, 0, 60*s)
+	var clerks [2]*Clerk
+	for i := range clerks {
+		clerks[i] = NewClerk(t.TempDir(), final, func() Air {
+			f := format
+			f.Ladder = []int{400, 1200, 2400 + 100*i}
+			return Air{Now: m.End, Format: f, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
+		})
+		clerks[i].Hear(watched(30*s, 30*s, 60*s))
+		must(0, clerks[i].save(time.Minute))
+	}
+	var shown [2]float64
+	for i, c := range clerks {
+		c.Gather(t.Context(), reaching(clerks[1-i]), theOther(), m.First)
+		shown[i] = must(c.Sum(m)).ShownKbps
+	}
+	near(t, "the other's rate", shown[1], shown[0], 0)
+}

@@ -1,8 +1,10 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -27,28 +29,36 @@ const (
 
 // marks is how far a clerk has got with those files.
 type marks struct {
-	until  mesh.Time
-	sealed map[uint32]bool // by the matches' first segments
+	until   mesh.Time
+	awaited uint32          // as in [Air]
+	sealed  map[uint32]bool // by the matches' first segments
 }
 
 // doubts returns a sentence for each reason why a match's figures may not be whole.
-func (a Air) doubts(m programme.Match, all minutes, damaged int) (doubts []string) {
-	if why := a.unproved(m, all, damaged); why != "" {
+func (a Air) doubts(m programme.Match, k kept) []string { return k.doubts(a.unproved(m, k)) }
+
+// doubts adds what the files themselves show to any other reason.
+func (k kept) doubts(why string) (doubts []string) {
+	if why == "" && k.lost {
+		why = "some of its files have been lost, or put back from a backup"
+	}
+	if why != "" {
 		doubts = append(doubts, "The figures may be too low: "+why+".")
 	}
-	if damaged > 0 {
-		doubts = append(doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", damaged, all.played()+damaged))
+	if k.damaged > 0 {
+		doubts = append(doubts, fmt.Sprintf("The figures are too low: the files of %d of its %d minutes are damaged.", k.damaged, k.played()+k.damaged))
 	}
 	return doubts
 }
 
-func (a Air) unproved(m programme.Match, all minutes, damaged int) string {
+func (a Air) unproved(m programme.Match, k kept) string {
+	all := k.minutes
 	switch why := m.Unproved(!a.Unvouched); {
 	case a.wasCut(m):
 		return programme.ErrRestored.Error()
 	case why != nil:
 		return why.Error()
-	case damaged == 0 && a.lacksMinutes(m, all):
+	case k.damaged == 0 && a.lacksMinutes(m, all):
 		return "some of the match's minutes have no count, since the origin was off or their files have been lost"
 	case all[sealMinute] == nil && !a.isUnbrokenSince(m):
 		return "the origin's folder is a copy, or has been restored, from before the last of the match's viewers can have reported"
@@ -77,7 +87,18 @@ func (a Air) lacksMinutes(m programme.Match, all minutes) bool {
 		return false
 	}
 	last := int64((m.End - 1) / time.Minute)
-	return all.played() < int(math.Round(a.video(m)/60)) || m.Sealed() && all[last] == nil
+	return all.played() < int(math.Round(a.video(m)/60)) || m.Sealed() && all[last] == nil || all.skipsAny(a.onScreen(m))
+}
+
+// skipsAny reports whether a minute is missing between two that are in a span.
+func (all minutes) skipsAny(during span) bool {
+	var within []int64
+	for at := range all {
+		if at >= int64(during.from/time.Minute) && at <= int64((during.to-1)/time.Minute) {
+			within = append(within, at)
+		}
+	}
+	return len(within) > 0 && slices.Max(within)-slices.Min(within) >= int64(len(within))
 }
 
 // played returns how many are real ones.
@@ -106,6 +127,9 @@ func (c *Clerk) mark(a Air, matches []programme.Match) {
 	c.marks.until = a.Now
 	for _, m := range matches {
 		part := since.within(a.onScreen(m))
+		if m.ID != 0 && m.ID == c.marks.awaited { // its viewers may have been waiting for its first picture
+			part.from, c.marks.awaited = max(a.onScreen(m).from, a.Now-longestStall), 0
+		}
 		for at := part.from.Truncate(time.Minute); m.ID != 0 && at < part.to && part.from < part.to; at += time.Minute {
 			c.shelf.begin(sheet{book{c.broadcast, m.First}, int64(at / time.Minute)}, 0)
 		}
@@ -113,6 +137,7 @@ func (c *Clerk) mark(a Air, matches []programme.Match) {
 			c.shelf.begin(sheet{book{c.broadcast, m.First}, heardMinute}, 0)
 		}
 	}
+	c.marks.awaited = cmp.Or(a.Awaited.ID, c.marks.awaited)
 }
 
 // seal closes the count of each match that can no longer be replayed, once any reports that were held up have come. The caller holds the lock.
@@ -126,9 +151,9 @@ func (c *Clerk) seal(a Air, matches []programme.Match) {
 			continue
 		}
 		b := book{c.broadcast, m.First}
-		all, damaged, err := c.shelf.minutesOf(b)
-		if err == nil && len(a.doubts(m, all, damaged)) == 0 {
-			c.shelf.begin(sheet{b, sealMinute}, all.weight())
+		k, err := c.shelf.minutesOf(b)
+		if err == nil && len(a.doubts(m, k)) == 0 {
+			c.shelf.begin(sheet{b, sealMinute}, k.weight())
 		}
 		c.marks.sealed[m.First] = err == nil
 	}
@@ -137,6 +162,8 @@ func (c *Clerk) seal(a Air, matches []programme.Match) {
 // begin gives a sheet a file with no viewers, unless it has one.
 func (f *shelf) begin(s sheet, sealed float64) {
 	if f.get(s) == nil {
-		f.improve(s, &minute{Groups: map[string]*group{}, Sealed: sealed})
+		m := f.resume(s)
+		m.Sealed = sealed
+		f.improve(s, m)
 	}
 }

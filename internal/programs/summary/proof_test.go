@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -65,6 +66,46 @@ func TestAMatchIsDoubtedIfTheOriginWasOffForItsLastReports(t *testing.T) {
 		restarted := must(NewClerk(folder, final, func() Air { return air }).Sum(m)).Doubts
 		if len(stopped) != want || len(restarted) != want {
 			t.Errorf("stopped %v after the kick-off, it says %q, and once started again %q", until, stopped, restarted)
+		}
+	}
+}
+
+// flipDigit changes one bit of the first digit after some text, which leaves it a digit.
+func flipDigit(path, after string) {
+	data := must(os.ReadFile(path))
+	data[bytes.Index(data, []byte(after))+len(after)] ^= 1
+	must(0, os.WriteFile(path, data, 0o600))
+}
+
+func TestAMatchIsDoubtedWhateverItsFilesLose(t *testing.T) {
+	t.Parallel()
+	m := match(1, 30*s, 150*s) // which is in three minutes
+	m.Changed = m.Stop
+	for story, befall := range map[string]func(files []string, old []byte){
+		"":                     func([]string, []byte) {},
+		"the first is missing": func(files []string, _ []byte) { must(0, os.Remove(files[0])) },
+		"a bit is flipped":     func(files []string, _ []byte) { flipDigit(files[1], `"watched":[0,0,`) },
+		"an old one is back":   func(files []string, old []byte) { must(0, os.WriteFile(files[2], old, 0o600)) },
+	} {
+		folder, air := t.TempDir(), Air{Format: format, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
+		c := NewClerk(folder, final, func() Air { return air })
+		var files []string
+		for i := range int64(3) {
+			one := sheet{book{final, m.First}, int64(kickOff/time.Minute) + i}
+			files = append(files, filepath.Join(c.shelf.of(one.book), one.name()))
+		}
+		var old []byte
+		for at := 40 * s; at <= 170*s; at += 10 * s {
+			if air.Now = kickOff + at; at <= 150*s {
+				c.Hear(watched(10*s, at-10*s, at))
+			}
+			if must(0, c.save(time.Minute)); at == 130*s {
+				old = must(os.ReadFile(files[2]))
+			}
+		}
+		befall(files, old)
+		if got := must(Saved(folder, final, air, m)); (got.Doubts == nil) != (story == "") {
+			t.Errorf("when %q, it says %q", story, got.Sentences())
 		}
 	}
 }

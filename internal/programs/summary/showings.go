@@ -1,36 +1,44 @@
 package summary
 
-// A stream that is carried as it is has no matches, so it is summed up by showings: the stretches of time in which its files were being signed.
+// A stream that is carried as it is has no matches, so it is summed up by showings. All of a broadcast's minutes of those are in one book,
+// which is saved, checked and copied like a match's. Where one showing ends and the next begins is read from the minutes that have files.
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"net/http"
 	"os"
 	"slices"
 	"time"
+
+	"layermesh/internal/core/mesh"
+)
+
+// No segment has these numbers, so no match has these books.
+const (
+	showingsBook = math.MaxUint32
+	earlierBook  = showingsBook - 1 // has release 0.5's showings, by their numbers
 )
 
 const (
 	// A showing is over once no file has been signed for showingGap, which outlasts any break. One that never stops is cut after longestShowing.
 	showingGap     = 30 * time.Minute
 	longestShowing = 24 * time.Hour
-	mostShowings   = 100
+	// Its end is proved by quietFor with no file, which is longer than any file lasts, and than its viewers take to report.
+	quietFor = 20 * time.Second
 	// An origin that has not looked for lookedWithin has been away.
 	lookedWithin = 3 * time.Second
 )
 
-// Showings is a broadcast's, from the oldest. Its slices are replaced, and never changed.
-type Showings struct {
-	Tag string    `json:"tag"` // the broadcast's
-	All []Showing `json:"all"`
-	// Covers is for how long it has been kept. Of two members', the one that covers more is nearer the truth.
-	Covers time.Duration `json:"covers_ns"`
-	Looked time.Time     `json:"looked"`
-	Away   time.Duration `json:"away_ns"` // since the last file
-}
+// ErrNoShowing says that a broadcast has carried no stream as it is.
+var ErrNoShowing = errors.New("the stream has had no file signed yet")
 
-// Showing is one of them.
+// Showing is a stretch of time in which such a stream's files were being signed.
 type Showing struct {
 	Number     uint32      `json:"number"`
 	Start      time.Time   `json:"start"`
@@ -72,77 +80,174 @@ func Total(all []Rendition) (sum Rendition) {
 	return sum
 }
 
-// Latest returns the zero one if there has been none.
-func (b Showings) Latest() Showing {
-	if len(b.All) == 0 {
-		return Showing{}
-	}
-	return b.All[len(b.All)-1]
-}
-
-// Add counts what has happened since the last call. That is only partly known while viewers have yet to report to an origin that has been away.
-func (b *Showings) Add(now time.Time, audience int, news []Rendition, partly bool) {
-	if gap := max(now.Sub(b.Looked), 0); gap > lookedWithin || partly {
-		b.Away += min(gap, showingGap)
-	} else {
-		b.Covers += gap
-	}
-	b.Looked = now
-	s, signed := b.Latest(), slices.ContainsFunc(news, Rendition.isSigned)
-	switch over := now.Sub(s.End) > showingGap; {
-	case signed && (over || now.Sub(s.Start) > longestShowing):
-		s, b.Away = Showing{Number: s.Number + 1, Start: now}, 0
-		b.All = slices.Concat(b.All[max(len(b.All)+1-mostShowings, 0):], []Showing{s})
-	case over:
-		return
-	}
-	if signed && b.Away > lookedWithin {
-		s.UncountedS += b.Away.Seconds()
-	}
-	if signed {
-		s.End = now
-	}
-	if signed && (b.Away > lookedWithin || !partly) {
-		b.Away = 0
-	}
-	s.Peak, s.Renditions = max(s.Peak, audience), slices.Clone(s.Renditions)
-	for _, r := range news {
-		if i := slices.IndexFunc(s.Renditions, func(had Rendition) bool { return had.Name == r.Name }); i >= 0 {
-			s.Renditions[i] = s.Renditions[i].Plus(r)
+// addAll returns some renditions with more figures.
+func addAll(all, more []Rendition) []Rendition {
+	for _, r := range more {
+		if i := slices.IndexFunc(all, func(had Rendition) bool { return had.Name == r.Name }); i >= 0 {
+			all[i] = all[i].Plus(r)
 		} else {
-			s.Renditions = append(s.Renditions, r.Plus(Rendition{}))
+			all = append(all, r.Plus(Rendition{}))
 		}
 	}
-	b.All = slices.Concat(b.All[:len(b.All)-1], []Showing{s})
+	return all
 }
 
-// ReadShowings returns those in a file, or none if there is no such file.
-func ReadShowings(path string) (b Showings, _ error) {
-	text, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return b, nil
-	} else if err == nil && json.Unmarshal(text, &b) != nil {
-		return Showings{}, fmt.Errorf("%s is damaged, so its figures are lost", path)
+// ReadEarlier returns the showings in release 0.5's file, if they are of the broadcast that has a tag.
+func ReadEarlier(path, tag string) []Showing {
+	var file struct {
+		Tag string
+		All []Showing
 	}
-	return b, err
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &file) != nil || file.Tag != tag {
+		return nil
+	}
+	return file.All
 }
 
-// Sum returns how a showing went, or the latest if the number is 0.
-func (b Showings) Sum(number uint32, now time.Time) (Summary, error) {
-	i := slices.IndexFunc(b.All, func(s Showing) bool { return s.Number == number || number == 0 && s.Number == b.Latest().Number })
-	if len(b.All) == 0 {
-		return Summary{}, errors.New("the stream has had no file signed yet")
-	} else if i < 0 {
-		return Summary{}, fmt.Errorf("the stream has no showing %d; it has %d to %d", number, b.All[0].Number, b.Latest().Number)
+func (f *shelf) takeEarlier(broadcast string, earlier []Showing) {
+	for _, s := range earlier {
+		f.improve(sheet{book{broadcast, earlierBook}, int64(s.Number)}, &minute{Groups: map[string]*group{}, Earlier: &s})
 	}
-	one := b.All[i]
+}
+
+// TakeEarlier keeps those with the rest. Call it before the clerk is run.
+func (c *Clerk) TakeEarlier(earlier []Showing) { c.shelf.takeEarlier(c.broadcast, earlier) }
+
+// extent is where a showing's files are.
+type extent struct {
+	book
+	number      uint32
+	first, last int64 // minutes
+	next        int64 // the first of the next showing
+}
+
+// showings returns a broadcast's, from the oldest.
+func (f *shelf) showings(broadcast string) (all []extent, failure error) {
+	for _, b := range []book{{broadcast, earlierBook}, {broadcast, showingsBook}} {
+		sheets, err := f.list(scope{book: b})
+		failure = cmp.Or(failure, err)
+		for _, s := range slices.SortedFunc(maps.Keys(sheets), func(a, b sheet) int { return cmp.Compare(a.minute, b.minute) }) {
+			all = extend(all, s)
+		}
+	}
+	return all, failure
+}
+
+// extend adds a sheet to the last showing, or begins another with it.
+func extend(all []extent, s sheet) []extent {
+	next := extent{s.book, 1, s.minute, s.minute, lastMinute}
+	if s.Match == earlierBook {
+		next.number = uint32(s.minute)
+		return append(all, next)
+	} else if len(all) == 0 {
+		return append(all, next)
+	}
+	last := &all[len(all)-1]
+	if last.book == s.book && s.minute-last.last <= int64(showingGap/time.Minute) && s.minute-last.first < int64(longestShowing/time.Minute) {
+		last.last = s.minute
+		return all
+	}
+	last.next, next.number = s.minute, last.number+1
+	return append(all, next)
+}
+
+// findShowing returns the one with a number, or the latest if that is 0.
+func (f *shelf) findShowing(broadcast string, number uint32) (extent, error) {
+	all, err := f.showings(broadcast)
+	if err != nil || len(all) == 0 {
+		return extent{}, cmp.Or(err, ErrNoShowing)
+	}
+	latest := all[len(all)-1]
+	i := slices.IndexFunc(all, func(x extent) bool { return x.number == cmp.Or(number, latest.number) })
+	if i < 0 {
+		return extent{}, fmt.Errorf("the stream has no showing %d; it has %d to %d", number, all[0].number, latest.number)
+	}
+	return all[i], nil
+}
+
+// add returns a showing as of a time, from its minutes, and any reason why it may have had more.
+func (x extent) add(all minutes, now mesh.Time) (s Showing, why string) {
+	if m := all[x.first]; m != nil && m.Earlier != nil {
+		return *m.Earlier, ""
+	}
+	signed := span{mesh.Never, 0}
+	for _, at := range slices.Sorted(maps.Keys(all)) {
+		m := cmp.Or(all[at].AsIs, new(asIsMinute))
+		s.Peak, s.Renditions = max(s.Peak, m.Peak), addAll(s.Renditions, m.Renditions)
+		if m.First != 0 {
+			signed = span{min(signed.from, m.First), m.Last}
+		}
+		if m.Restored && at == x.first {
+			why = "it may have begun before the origin's folder was lost or restored"
+		}
+	}
+	if signed.to == 0 {
+		signed = span{mesh.Time(x.first) * time.Minute, mesh.Time(x.first) * time.Minute}
+	}
+	s.Number, s.Start, s.End = x.number, time.Unix(0, int64(signed.from)), time.Unix(0, int64(signed.to))
+	s.UncountedS = all.uncounted(signed)
+	if all.uncounted(span{signed.to, min(signed.to+quietFor, now-lookedWithin, mesh.Time(x.next)*time.Minute)}) > 0 {
+		why = "the origin was off just after the last file that it knows of, or its folder has been restored"
+	}
+	return s, why
+}
+
+// uncounted returns for how many seconds of a span's whole slots nobody counted everything, unless that is only a moment.
+func (all minutes) uncounted(during span) float64 {
+	var missed time.Duration
+	for at := (during.from + slotLength - 1).Truncate(slotLength); at+slotLength <= during.to; at += slotLength {
+		missed += slotLength
+		if m := all[int64(at/time.Minute)]; m != nil && m.AsIs != nil {
+			missed -= m.AsIs.Counted[at%time.Minute/slotLength]
+		}
+	}
+	if missed <= lookedWithin {
+		return 0
+	}
+	return missed.Seconds()
+}
+
+func (f *shelf) sumShowing(broadcast string, number uint32, now mesh.Time) (Summary, error) {
+	x, err := f.findShowing(broadcast, number)
+	if err != nil {
+		return Summary{}, err
+	}
+	margin := int64(0)
+	if x.Match == showingsBook { // the files of its first or last minutes may be the ones that are lost
+		margin = int64(showingGap / time.Minute)
+	}
+	k, err := f.minutesIn(x.book, x.first, min(x.last+margin, max(x.next-1, x.last)))
+	for at := range f.witnessedIn(x.book, x.first-margin, x.first-1) {
+		k.lost = k.lost || f.get(sheet{x.book, at}) == nil
+	}
+	one, why := x.add(k.minutes, now)
 	total := Total(one.Renditions)
-	s := Summary{Match: one.Number, Title: fmt.Sprint("Showing ", one.Number), Live: now.Sub(one.End) < time.Minute, Start: one.Start.Local(), End: one.End.Local(), AsIs: &one}
-	s.Peak, s.Minutes, s.BytesSaved = one.Peak, total.Minutes, total.Saved()
+	s := Summary{Match: one.Number, Title: fmt.Sprint("Showing ", one.Number), Start: one.Start.Local(), End: one.End.Local(), AsIs: &one}
+	s.Live = dated(now).Sub(one.End) < time.Minute
+	s.Peak, s.Minutes, s.BytesSaved, s.Doubts = one.Peak, total.Minutes, total.Saved(), k.doubts(why)
 	if one.UncountedS > 0 {
-		s.Doubts = []string{fmt.Sprintf("For %s the origin was away, or had just returned, and does not know all that the mesh saved or cost then.", length(one.UncountedS))}
+		const text = "For %s the origin was away, or had just returned, and does not know all that the mesh saved or cost then."
+		s.Doubts = append(s.Doubts, fmt.Sprintf(text, length(one.UncountedS)))
 	}
-	return s, nil
+	return s, err
+}
+
+// SumShowing is [Clerk.Sum] for a showing, or for the latest if the number is 0.
+func (c *Clerk) SumShowing(number uint32) (Summary, error) {
+	return c.sumSaved(func(a Air) (Summary, error) { return c.shelf.sumShowing(c.broadcast, number, a.Now) })
+}
+
+// GatherShowing is [Clerk.Gather] for one.
+func (c *Clerk) GatherShowing(ctx context.Context, client *http.Client, others []string, number uint32) (silent []string) {
+	x, _ := c.shelf.findShowing(c.broadcast, number) // if this member has none, it takes all
+	return c.gather(ctx, client, others, scope{book{c.broadcast, showingsBook}, x.first - int64(showingGap/time.Minute)})
+}
+
+// SavedShowing is [Saved] for one, which may be among some from [ReadEarlier].
+func SavedShowing(root, broadcast string, earlier []Showing, number uint32, now mesh.Time) (Summary, error) {
+	f := newShelf(root)
+	f.takeEarlier(broadcast, earlier)
+	return f.sumShowing(broadcast, number, now)
 }
 
 // findings says how it went.

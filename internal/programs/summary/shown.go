@@ -26,6 +26,7 @@ type layout struct {
 
 // Signed takes each new segment's manifest. It never waits for the disk.
 func (c *Clerk) Signed(m *stream.Manifest) {
+	c.runs.add(span{m.Due, m.Due + m.Length()})
 	l, next := &c.layouts, layout{ladder.MadeLayout(m), m.Due}
 	l.mu.Lock()
 	defer l.mu.Unlock()

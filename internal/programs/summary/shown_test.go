@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/network/programme"
 )
 
 func TestTheRateThatWasShownFollowsTheLadder(t *testing.T) {
@@ -59,4 +60,20 @@ func TestAMinuteFromBeforeRatesCouldChangeIsShownAtItsLadder(t *testing.T) {
 	got := must(clerkOf(folder, m).Sum(m))
 	near(t, "shown", got.ShownKbps, 1800, 0.001)
 	near(t, "carried", got.CarriedKbps, 2800, 0.001)
+}
+
+func TestTheSavingGoesByWhatTheOriginSentAndNotByWhatViewersKept(t *testing.T) {
+	m := match(1, 0, 60*s)
+	air := Air{Format: format, Last: stream.Mark{Seq: 60, Due: kickOff + 59*s}, Programme: programme.Programme{Matches: []programme.Match{m}, Count: 1}}
+	c, report := NewClerk(t.TempDir(), final, func() Air { return air }), watched(60*s, 0, 60*s)
+	report.Bytes[wire.ByOrigin], report.Bytes[wire.ByViewers] = 1e6, 9e6
+	for i, at := range []time.Duration{-time.Minute, 0, 30 * s, 5 * time.Minute} { // the first and the last are of no match
+		air.Now = kickOff + at
+		c.HearRelay(Relayed{Run: "origin", Uptime: time.Duration(i) * s, Span: s, Origin: 2e6})
+		c.shelve()
+	}
+	c.Hear(report)
+	got := must(c.Sum(m))
+	near(t, "the origin's bytes", got.Bytes.Origin, 4e6, 1e-9)
+	near(t, "the saving", got.BytesSaved, 60*2400*bytesPerKbit-4e6, 1e-9)
 }

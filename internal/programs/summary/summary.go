@@ -72,7 +72,7 @@ type Waits struct {
 	P95S    float64 `json:"p95_s"`
 }
 
-// Carried is the bytes of video that viewers had from each kind of sender.
+// Carried is the bytes of video that viewers had from each kind of sender. For the origin, it is all that was sent.
 type Carried struct {
 	Viewers float64 `json:"viewers"`
 	Origin  float64 `json:"origin"`
@@ -82,8 +82,11 @@ type Carried struct {
 
 // Sum returns how a match went, by all that has been reported so far. It saves that first, so that a power cut lowers no figure.
 func (c *Clerk) Sum(m programme.Match) (Summary, error) {
-	c.shelve()
-	s, err := c.shelf.sum(c.broadcast, c.air(), m)
+	return c.sumSaved(func(a Air) (Summary, error) { return c.shelf.sum(c.broadcast, a, m) })
+}
+
+func (c *Clerk) sumSaved(sum func(Air) (Summary, error)) (Summary, error) {
+	s, err := sum(c.shelve())
 	if unsaved := c.save(sumWaits); unsaved != nil {
 		s.Doubts = append(s.Doubts, "The latest figures are not saved yet, so a restart may lower them. Check the disk.")
 	}
@@ -96,11 +99,11 @@ func Saved(root, broadcast string, a Air, m programme.Match) (Summary, error) {
 }
 
 func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error) {
-	all, damaged, err := f.minutesOf(book{broadcast, m.First})
+	kept, err := f.minutesOf(book{broadcast, m.First})
 	if err != nil {
 		return Summary{}, err
 	}
-	doubts := a.doubts(m, all, damaged)
+	doubts := a.doubts(m, kept)
 	if a.Over && m.End == 0 { // it ended with its broadcast
 		m.State, m.Last, m.End = programme.Ended, a.Last.Seq, a.Last.Due+a.Format.Segment
 		a.Now = max(a.Now, m.End)
@@ -111,7 +114,7 @@ func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error)
 	s := Summary{Match: m.ID, Title: m.Title, Live: made.to > a.Now || m.ID > 0 && m.End == 0, Start: dated(shown.from), End: dated(shown.to)}
 	s.Doubts, s.FeedPausedS = doubts, a.paused(m, made)
 
-	t := add(all)
+	t := add(kept.minutes)
 	s.LayersKbps, s.Viewers = t.ladder, t.viewers("", diary.Devices[:]...)
 	s.Devices, s.Networks, s.Routes = t.each(diary.Devices[:]), t.each(diary.Networks[:]), t.each(diary.Routes[:])
 	if s.Live { // viewers have yet to report the last few seconds
@@ -121,16 +124,34 @@ func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error)
 	return s, nil
 }
 
-// minutesOf returns a match's, and how many more are damaged.
-func (f *shelf) minutesOf(b book) (all minutes, damaged int, _ error) {
-	sheets, err := f.list(scope{book: b})
-	all = minutes{}
+// kept is what the shelf has of a match or a showing.
+type kept struct {
+	minutes
+	damaged int  // how many more there are
+	lost    bool // some have less than was once saved
+}
+
+// minutesOf returns a match's.
+func (f *shelf) minutesOf(b book) (kept, error) { return f.minutesIn(b, 0, lastMinute) }
+
+// minutesIn returns those of a book between two, both included.
+func (f *shelf) minutesIn(b book, first, last int64) (kept, error) {
+	k, witnessed := kept{minutes: minutes{}}, f.witnessedIn(b, first, last)
+	sheets, err := f.list(scope{b, first})
 	for s := range sheets {
-		if sound := f.get(s); sound != nil {
-			all[s.minute] = sound
+		if s.minute > last {
+			continue
+		} else if sound := f.get(s); sound != nil {
+			k.minutes[s.minute], k.lost = sound, k.lost || sound.Short
+		} else {
+			k.damaged++
+			delete(witnessed, s.minute)
 		}
 	}
-	return all, len(sheets) - len(all), err
+	for at, weight := range witnessed {
+		k.lost = k.lost || k.minutes[at].weight() < weight
+	}
+	return k, err
 }
 
 func (a Air) numbers(m programme.Match) archive.Span {
@@ -164,12 +185,16 @@ type totals struct {
 	groups  map[string]*figures
 	slots   map[string]map[int64]float64 // each group's audience, by the slot's number from the Unix epoch
 	relayed float64                      // the share of what came from neighbours that was sent by relays
+	// unreported is what the origin sent beyond what viewers kept, such as copies and headers, for each byte that they kept from anyone.
+	unreported float64
 }
 
 func add(all minutes) totals {
 	t, fromNeighbours := totals{groups: map[string]*figures{}, slots: map[string]map[int64]float64{}}, 0.0
+	var unreported, received float64
 	for _, n := range slices.Sorted(maps.Keys(all)) {
 		m := all[n]
+		unreported += m.Sent
 		if t.relayed += m.Relayed; t.ladder == nil {
 			t.ladder = m.Ladder
 		}
@@ -183,10 +208,12 @@ func add(all minutes) totals {
 			}
 			if slices.Contains(diary.Devices[:], name) {
 				fromNeighbours += g.Bytes[wire.ByViewers]
+				unreported, received = unreported-g.Bytes[wire.ByOrigin], received+sum(g.Bytes[:])
 			}
 		}
 	}
 	t.relayed = min(t.relayed/max(fromNeighbours, 1), 1)
+	t.unreported = max(unreported, 0) / max(received, 1)
 	return t
 }
 
@@ -227,8 +254,9 @@ func (t totals) viewers(kind string, groups ...string) Viewers {
 		Bytes: Carried{f.Bytes[wire.ByViewers] - relayed, f.Bytes[wire.ByOrigin], f.Bytes[wire.ByRelays] + relayed, f.Bytes[wire.ByCDN]},
 	}
 	v.BytesInSite, v.BytesInProvider = f.InSite, f.InProvider
-	v.BytesSaved = f.worth(t.ladder) - v.Bytes.served()
 	v.ShownKbps, v.CarriedKbps = f.kbps(f.worth(t.ladder)), f.kbps(v.Bytes.all())
+	v.Bytes.Origin += t.unreported * sum(f.Bytes[:])
+	v.BytesSaved = f.worth(t.ladder) - v.Bytes.served()
 	for j := range t.ladder {
 		v.MinutesByLayers = append(v.MinutesByLayers, f.Watched[j]/60)
 	}

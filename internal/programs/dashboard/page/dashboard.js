@@ -176,7 +176,9 @@ function showTiles(state, now) {
   const loss = as_is ? "the CDN sends more than with no mesh" : "servers send more than is watched";
   $("#saved h2").textContent = as_is ? "CDN bytes saved" : "Bandwidth saved";
   tile("#saved", {
-    figure: now.saved === null ? UNKNOWN : percent(now.saved, 1), value: (p) => p.saved && Math.max(p.saved, 0),
+    // With next to nobody in the mesh, what the encoders fetch is a loss that is no share of anything.
+    figure: now.saved === null || as_is && now.saved < -1 ? UNKNOWN : percent(now.saved, 1),
+    value: (p) => p.saved && Math.max(p.saved, 0),
     note: list(Number(now.saved) < 0 && loss, as_is?.known === false && "not known while viewers are being counted",
       `${balance((as_is ?? state).saved_bytes)} so far`, uncounted && `${count(uncounted)} s were not counted`, kept(now)),
     tone: Number(now.saved) < 0 ? "warn" : "",

@@ -91,6 +91,7 @@ func (s *Seeding) join(st ledger.Status, ahead time.Duration, serving bool) *pre
 		g.Vouch(relays)
 		g.endpoint.NameRelays(relays)
 		g.Tracker.Listen(cfg.Testify)
+		g.Tracker.AwaitSaving(cfg.Saved)
 		g.upload = func() float64 { return g.Seeder.Stats().Upload }
 		if g.board != nil {
 			g.board.Serve(g.Tracker)

@@ -47,6 +47,7 @@ type Config struct {
 	RelayKeys func() []ed25519.PublicKey          // of the operator's own
 	IsRelay   func(mesh.Addr) bool
 	Testify   func(tracker.Testimony) // is given what viewers say of their playback
+	Saved     func() mesh.Time        // as in [tracker.Tracker.AwaitSaving], or nil
 	Signed    func(keeper.Signed)     // is given what the ledger has signed, before the mesh is
 	// Bulletin, if set, returns one on [stream.Tracks] that is signed elsewhere, if that is later than a version.
 	Bulletin func(after uint64) (stream.Bulletin, bool)

@@ -15,40 +15,47 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/origin/control"
 	"layermesh/internal/programs/origin/folder"
-	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/summary"
 )
 
-// Summarise returns how a match went, or the latest if the number is 0. The name and the address are as for [library.OpenArchive].
-// It asks the origin, and if that is not running, reads its folder.
-func Summarise(ctx context.Context, cfg settings.Config, name, address string, id uint32) (sum summary.Summary, err error) {
+// Summarise returns how a match went, or the latest if the number is 0.
+func Summarise(ctx context.Context, cfg settings.Config, name, address string, id uint32) (summary.Summary, error) {
+	return Choice{Match: id}.Summarise(ctx, cfg, name, address)
+}
+
+// Summarise asks the origin, and if that is not running, reads its folder. The name and the address are as for [library.OpenArchive].
+func (ch Choice) Summarise(ctx context.Context, cfg settings.Config, name, address string) (sum summary.Summary, err error) {
 	current, err := folder.Peek(cfg.Data).Broadcast(cfg)
 	if name = cmp.Or(name, current); !settings.IsName(name) {
 		return sum, cmp.Or(err, fmt.Errorf("%s has no such broadcast; give the origin's --config or --data", cfg.Data))
 	}
 	if name == current {
-		if sum, answered, err := askForSummary(ctx, cfg, name, address, id); answered || address != "" {
+		if sum, answered, err := askForSummary(ctx, cfg, name, address, ch); answered || address != "" {
 			return sum, err
 		}
 	}
-	broadcast, catalogue, err := library.ReadCatalogue(cfg, name)
-	if name == current && CarriedAsIs(cfg, catalogue.Last.Due) {
-		return savedShowing(cfg, id)
-	} else if err != nil {
-		return sum, err
+	return ch.fromFolder(cfg, name, name != current)
+}
+
+// fromFolder sums up by the data folder alone. Over says that another broadcast has followed.
+func (ch Choice) fromFolder(cfg settings.Config, name string, over bool) (summary.Summary, error) {
+	broadcast, catalogue, err := readCatalogue(cfg, name)
+	if err != nil {
+		return summary.Summary{}, err
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
-	match, err := summaryOf(catalogue, id)
-	air.Over = name != current
-	if err == nil {
-		sum, err = summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, match)
-	}
-	if catalogue.At == 0 {
-		sum.Doubts = append(sum.Doubts, "The figures may be too low: the list of this broadcast's matches has been lost, so only the first is counted.")
-	}
+	air.Over = over
+	sum, err := ch.of(catalogue, func(m programme.Match) (summary.Summary, error) {
+		sum, err := summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, m)
+		if catalogue.At == 0 {
+			sum.Doubts = append(sum.Doubts, "The figures may be too low: the list of this broadcast's matches has been lost, so only the first is counted.")
+		}
+		return sum, err
+	}, func(number uint32) (summary.Summary, error) { return savedShowing(cfg, broadcast, number) })
 	if !catalogue.Shared && len(cfg.Members) < 2 {
 		return sum, err
 	} else if err != nil {
@@ -58,31 +65,30 @@ func Summarise(ctx context.Context, cfg settings.Config, name, address string, i
 	return sum, nil
 }
 
-// CarriedAsIs reports whether a channel has carried a stream as it is since a time on its clock.
-func CarriedAsIs(cfg settings.Config, since mesh.Time) bool {
-	showings, err := summary.ReadShowings(ShowingsIn(cfg))
-	return err != nil && since == 0 || showings.Latest().End.After(time.Unix(0, int64(since)))
+// CarriedAsIs reports whether a channel's current broadcast has ever carried a stream as it is.
+func CarriedAsIs(cfg settings.Config) bool {
+	name, _ := folder.Peek(cfg.Data).Broadcast(cfg) // with none, there is no catalogue
+	id, _, err := readCatalogue(cfg, name)
+	if err == nil {
+		_, err = savedShowing(cfg, id, 0)
+	}
+	return err == nil
 }
 
-func savedShowing(cfg settings.Config, id uint32) (sum summary.Summary, err error) {
-	showings, err := summary.ReadShowings(ShowingsIn(cfg))
-	if err == nil {
-		sum, err = showings.Sum(id, time.Now())
-	}
-	if sum.Live = false; len(cfg.Members) > 1 {
-		sum.Doubts = append(sum.Doubts, fromOneDisk)
-	}
+func savedShowing(cfg settings.Config, id stream.Identity, number uint32) (summary.Summary, error) {
+	sum, err := summary.SavedShowing(summariesIn(cfg), countsOf(cfg, id), earlierShowings(cfg, id), number, mesh.Time(time.Now().UnixNano()))
+	sum.Live = false
 	return sum, err
 }
 
 const fromOneDisk = "This is from one member's disk alone. The others may know of more viewers, and of later events."
 
-func askForSummary(ctx context.Context, cfg settings.Config, name, address string, id uint32) (sum summary.Summary, answered bool, err error) {
+func askForSummary(ctx context.Context, cfg settings.Config, name, address string, ch Choice) (sum summary.Summary, answered bool, err error) {
 	c, err := control.NewClient(cfg, address)
 	if err != nil {
 		return sum, false, err
 	}
-	query := url.Values{"format": {"json"}, "match": {fmt.Sprint(id)}, "broadcast": {name}}
+	query := url.Values{"format": {"json"}, "match": {fmt.Sprint(ch.Match)}, "showing": {fmt.Sprint(ch.Showing)}, "broadcast": {name}}
 	if key, err := folder.ReadKey(folder.Peek(cfg.Data).KeyPath(cfg)); err == nil { // a name may be used again with another key
 		query.Set("broadcast", string(archive.LabelOf(stream.Identity{Key: key.Public().(ed25519.PublicKey), Name: name})))
 	}

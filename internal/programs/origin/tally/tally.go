@@ -4,6 +4,7 @@ package tally
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/seat"
@@ -38,8 +40,10 @@ const (
 
 func summariesIn(cfg settings.Config) string { return filepath.Join(cfg.Data, summariesDir) }
 
-// ShowingsIn returns the file that has a channel's [summary.Showings].
-func ShowingsIn(cfg settings.Config) string { return filepath.Join(cfg.Data, "showings") }
+// earlierShowings returns those of a broadcast that release 0.5 kept, in a file that is no longer written.
+func earlierShowings(cfg settings.Config, id stream.Identity) []summary.Showing {
+	return summary.ReadEarlier(filepath.Join(cfg.Data, "showings"), streamlink.Link{Stream: id}.TagText())
+}
 
 // countsOf returns the name of a broadcast's folder of counts. Until [labelCounts] has run, that lacks the key.
 func countsOf(cfg settings.Config, id stream.Identity) string {
@@ -64,20 +68,28 @@ func labelCounts(cfg settings.Config) (failure error) {
 
 // airOf goes by the catalogue, which has the matches that a lost or restored ledger has forgotten.
 func airOf(now mesh.Time, c archive.Stock) summary.Air {
-	return summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Restores(), Unvouched: !c.Fresh}
+	a := summary.Air{Now: now, Format: c.Format, Last: c.Last, Programme: c.Programme(), Skipped: c.Skipped(), Doubted: c.Restores(), Unvouched: !c.Fresh}
+	if live, _ := c.Whole().Live(); live.First == 0 {
+		a.Awaited = live
+	}
+	return a
 }
 
 // Tally is one member's counts.
 type Tally struct {
 	*summary.Clerk
-	// Showings, if set, returns what has been counted of a stream that is carried as it is, and whether the channel has one now.
-	Showings func() (summary.Showings, bool)
 
+	cfg       settings.Config
 	stream    stream.Identity
 	seat      *seat.Seat
 	catalogue func() archive.Stock
 	compare   func(context.Context) // nil if there can be no other members
 	log       *slog.Logger
+
+	run    string // names this one of the member
+	began  time.Time
+	looked time.Duration // since then, at the last total
+	sent   int64
 }
 
 // Open starts counting. The catalogue is [library.Library.Catalogue].
@@ -85,8 +97,9 @@ func Open(cfg settings.Config, id stream.Identity, at *seat.Seat, catalogue func
 	if err := labelCounts(cfg); err != nil {
 		log.Warn("the summaries' folders cannot be renamed, so other members will not copy them; check the disk, and restart", "error", err)
 	}
-	t := &Tally{stream: id, seat: at, catalogue: catalogue, log: log}
+	t := &Tally{cfg: cfg, stream: id, seat: at, catalogue: catalogue, log: log, run: rand.Text(), began: time.Now()}
 	t.Clerk = summary.NewClerk(summariesIn(cfg), countsOf(cfg, id), t.air)
+	t.TakeEarlier(earlierShowings(cfg, id))
 	if at.CanBeJoined() {
 		at.Handle("POST "+summary.SharePath, t.Shares())
 		at.Handle("POST "+summary.LatePath, t.Late())
@@ -100,6 +113,7 @@ func Open(cfg settings.Config, id stream.Identity, at *seat.Seat, catalogue func
 func (t *Tally) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.Clerk.Run(ctx, t.log) })
+	tasks.Go(func() { t.keepCatalogues(ctx) })
 	if t.seat.CanBeJoined() {
 		tasks.Go(func() { t.HandOver(ctx, t.seat.Client(), t.seat.Others) })
 		tasks.Go(func() { t.compare(ctx) })
@@ -127,6 +141,15 @@ func (t *Tally) Relayed(before, after dashboard.Relay, heard time.Time) {
 	t.HearRelay(sent)
 }
 
+// Sent counts what this member has sent to all but the others, given its total so far. Only one goroutine may call it.
+func (t *Tally) Sent(total int64) {
+	uptime := time.Since(t.began)
+	if total > t.sent {
+		t.HearRelay(summary.Relayed{Run: t.run, Uptime: t.looked, Span: uptime - t.looked, Origin: total - t.sent})
+	}
+	t.looked, t.sent = uptime, total
+}
+
 // Rescue has another member save whatever one has counted, if that is running.
 func (t *Tally) Rescue(ctx context.Context, member string) (err error) {
 	if !t.seat.CanBeJoined() || !seat.IsRunning(t.seat.Status(), member) {
@@ -142,53 +165,52 @@ func (t *Tally) Rescue(ctx context.Context, member string) (err error) {
 	return nil
 }
 
-// summaryOf returns the match to sum up, as [library.Kept.Match] chooses it.
-func summaryOf(c archive.Stock, id uint32) (programme.Match, error) {
-	if m, err := library.ChooseMatch(c.Catalogue, id); err != nil || m.ID != 0 {
-		return m, err
-	} else if all := airOf(0, c).Matches(); len(all) > 0 {
-		return all[0], nil
-	}
-	return programme.Match{}, errors.New("the broadcast has had no video yet")
+// sum returns how a match or a showing went, or else the status with which to refuse.
+func (t *Tally) sum(ctx context.Context, wanted Choice) (summary.Summary, int, error) {
+	status := http.StatusNotFound
+	sum, err := wanted.of(t.catalogue(), func(m programme.Match) (summary.Summary, error) {
+		var silent []string
+		if status = http.StatusServiceUnavailable; t.seat.CanBeJoined() {
+			silent = t.Gather(ctx, t.seat.Client(), t.seat.Others(), m.First)
+		}
+		sum, err := t.Sum(m)
+		return unasked(sum, silent), err
+	}, func(number uint32) (summary.Summary, error) {
+		sum, err := t.SumShowing(number)
+		if !t.seat.CanBeJoined() || errors.Is(err, summary.ErrNoShowing) { // a member copies the others' before it serves
+			return sum, err
+		}
+		silent := t.GatherShowing(ctx, t.seat.Client(), t.seat.Others(), number)
+		sum, err = t.SumShowing(number)
+		return unasked(sum, silent), err
+	})
+	return sum, status, err
 }
 
-// sum returns how a match or a showing went, and the other matches, or else the status with which to refuse.
-func (t *Tally) sum(ctx context.Context, air summary.Air, id uint32) (sum summary.Summary, others []programme.Match, status int, err error) {
-	if t.Showings != nil {
-		if showings, inUse := t.Showings(); inUse {
-			sum, err = showings.Sum(id, time.Unix(0, int64(air.Now)))
-			return sum, nil, http.StatusNotFound, err
-		}
-	}
-	match, err := summaryOf(t.catalogue(), id)
-	if err != nil {
-		return sum, nil, http.StatusNotFound, err
-	}
-	var silent []string
-	if t.seat.CanBeJoined() {
-		silent = t.Gather(ctx, t.seat.Client(), t.seat.Others(), match.First)
-	}
-	sum, err = t.Sum(match)
+// unasked adds a doubt for each member that was silent.
+func unasked(sum summary.Summary, silent []string) summary.Summary {
 	for _, member := range silent {
-		sum.Doubts = append(sum.Doubts, fmt.Sprintf("The member %s could not be asked, and may have counted more.", strings.TrimPrefix(member, "http://")))
+		const text = "The member %s could not be asked, and may have counted more."
+		sum.Doubts = append(sum.Doubts, fmt.Sprintf(text, strings.TrimPrefix(member, "http://")))
 	}
-	others = slices.DeleteFunc(air.Matches(), func(m programme.Match) bool { return m.ID == match.ID })
-	slices.Reverse(others)
-	return sum, others, http.StatusServiceUnavailable, err
+	return sum
 }
 
 // ServeHTTP serves the operator a page, or its figures as JSON.
 func (t *Tally) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	query, air := r.URL.Query(), t.air()
 	id, err := strconv.ParseUint(cmp.Or(query.Get("match"), "0"), 10, 32)
-	if format := query.Get("format"); err != nil || format != "" && format != "json" {
+	showing, unreadable := strconv.ParseUint(cmp.Or(query.Get("showing"), "0"), 10, 32)
+	if format := query.Get("format"); cmp.Or(err, unreadable) != nil || format != "" && format != "json" {
 		http.Error(w, "give a match's number, as in ?match=3, and format=json if you want no page", http.StatusBadRequest)
 		return
 	} else if !slices.Contains([]string{"", t.stream.Name, string(archive.LabelOf(t.stream))}, query.Get("broadcast")) {
 		http.Error(w, "this origin is running another broadcast", http.StatusMisdirectedRequest)
 		return
 	}
-	sum, others, status, err := t.sum(r.Context(), air, uint32(id))
+	sum, status, err := t.sum(r.Context(), Choice{Match: uint32(id), Showing: uint32(showing)})
+	others := slices.DeleteFunc(air.Matches(), func(m programme.Match) bool { return m.ID == 0 || m.ID == sum.Match && sum.AsIs == nil })
+	slices.Reverse(others)
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case err != nil:

@@ -1,0 +1,11 @@
+# summary-feed: A feed's outage counted as time with a picture
+
+**Found** by an independent test of viewers: with the encoder dead for 48 s of 136, they "had a picture for 100% of the time". A test of the core found that a feed 18 s behind gave the end of one match to the next.
+
+**Cause.** A viewer cannot tell an outage from the time between matches, and reports neither. And a match was taken to be on screen a delay after its start, without the feed's lag.
+
+**Fix.** The clerk knows when video was due. It counts the part of a report that the viewer did not account for, and that lay in a match with no video, as dark. With no programme, that counts only once the feed returns.
+
+**Cost.** Time before a match's first picture, or in a broadcast with no programme, is held in memory until video comes, so a crash then loses it. `feed_paused_s` still has it.
+
+**Tests:** `stalls_test.go`.
