@@ -112,7 +112,7 @@ func (a *absence) hear(now mesh.Time) {
 // through a tracker, and in a rush that has a queue. So it is recalled, once. If it meant to leave, it hangs up again.
 func (c *conn) recallIfMissed(now mesh.Time) {
 	ended := c.e.absence.ended
-	if inBrowser || c.e.id.addr != mesh.Origin || c.e.withdrawn || now-ended > linger || c.recalled == ended {
+	if c.e.id.addr != mesh.Origin || c.e.withdrawn || now-ended > linger || c.recalled == ended {
 		return
 	}
 	c.recalled = ended
