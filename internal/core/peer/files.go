@@ -6,7 +6,42 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/cdn"
 	"layermesh/internal/core/peer/files"
+	"layermesh/internal/core/stream"
 )
+
+// Files makes the part of a peer that deals in files. It comes from [FilesFor], so a page that never calls that is spared the code.
+type Files func(files.Config) shelf
+
+// FilesFor returns the one that works through a driver.
+func FilesFor(driver files.Driver) Files {
+	return func(cfg files.Config) shelf {
+		cfg.Driver = driver
+		return files.New(cfg)
+	}
+}
+
+// shelf is a [files.Shelf].
+type shelf interface {
+	Add(now mesh.Time, m *stream.Manifest)
+	Keep(seq uint32)
+	Want(now mesh.Time, name string, deadline mesh.Time)
+	Unwant(name string)
+	Answer(now mesh.Time, to files.Range, outcome files.Outcome, body []byte)
+	Round(now mesh.Time, v files.Viewer)
+	NextWake() mesh.Time
+	Seeds() bool
+	Stats() files.Stats
+	Close()
+}
+
+// noShelf is that of a peer with no [Config.Files]. It is asked for no file.
+type noShelf struct{ shelf }
+
+func (noShelf) Add(mesh.Time, *stream.Manifest) {}
+func (noShelf) Keep(uint32)                     {}
+func (noShelf) NextWake() mesh.Time             { return mesh.Never }
+func (noShelf) Seeds() bool                     { return false }
+func (noShelf) Close()                          {}
 
 // Want begins the wait for a file, or moves its deadline: the local time by which the player needs all of it.
 // The wait ends in one call of [files.Driver.Done], which may come before Want returns.

@@ -38,7 +38,7 @@ type Files struct {
 // JoinForFiles is [Join] for a track's link.
 func JoinForFiles(stack transport.Stack, link streamlink.Link, cfg peer.Config, loader Loader) Files {
 	l := &locks{Loader: loader, keys: map[string]tracks.Key{}}
-	cfg.Files = l
+	cfg.Files = peer.FilesFor(l)
 	v := &Viewer{loop: node.NewLoop(), aloof: true} // the player has a CDN of its own
 	return Files{v.join(stack, link, v.following(cfg), unwatched{}, nil), l}
 }
