@@ -710,6 +710,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [breaks-1](breaks-1.md) | Viewers knew of breaks only by the word of the encoder that was on air. |
 | [ingest-3](ingest-3.md) | Televisions were told of a match's end up to 19 s early. |
 | [ingest-4](ingest-4.md) | A standby that was once held up stayed behind, and repeated that much. |
 | [ingest-1](ingest-1.md) | A request that was held up moved a match's edge, and caused take-overs. |

@@ -6,14 +6,17 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/status"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/extras"
 	"layermesh/internal/programs/explain"
+	"layermesh/internal/video/hls"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/timed"
 )
@@ -107,8 +110,24 @@ type jsonLines struct {
 	*json.Encoder
 	teller explain.Teller
 	late   timed.Latecomer
-	missed mesh.Time     // the last deadline to have had a line with no number
-	length time.Duration // of a segment
+	marks  atomic.Pointer[[]byte] // the body of that bulletin
+	missed mesh.Time              // the last deadline to have had a line with no number
+	length time.Duration          // of a segment
+}
+
+// Posted implements [bulletinOutput].
+func (j *jsonLines) Posted(b stream.Bulletin) {
+	if b.Topic == stream.Marks {
+		j.marks.Store(new(bytes.Clone(b.Body)))
+	}
+}
+
+// earlier returns the origin's word on the timed data from before a segment's run.
+func (j *jsonLines) earlier(h stream.Heading) []timed.Event {
+	if body := j.marks.Load(); body != nil {
+		return hls.Earlier(h, *body)
+	}
+	return nil
 }
 
 func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
@@ -129,7 +148,7 @@ func (j *jsonLines) Play(at mesh.Time, p peer.Play) error {
 			}
 		}
 		base := bytes.Join(p.Segment.Layer(0), nil)
-		for _, e := range j.late.Missed(base, p.Segment.Format.Segment) {
+		for _, e := range j.late.Missed(base, p.Segment.Format.Segment, p.Segment.Run.Count, j.earlier(p.Segment.Heading)) {
 			line.Timed = append(line.Timed, TimedLine{Type: e.Kind, Data: e.Data, ElapsedMs: max(-e.At.Milliseconds(), 1)})
 		}
 		for _, e := range timed.Events(base) {

@@ -3,9 +3,11 @@ package hls
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/core/stream"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
 )
@@ -46,7 +48,7 @@ func TestALatecomerIsToldOnceOfABreakThatIsStillOn(t *testing.T) {
 			var late timed.Latecomer
 			var got, want []string
 			for n := joins; n < len(bases); n++ {
-				for _, e := range late.Missed(bases[n], time.Second) {
+				for _, e := range late.Missed(bases[n], time.Second, uint32(n+1), nil) {
 					got = append(got, fmt.Sprint(n, e.At, e.Data))
 				}
 			}
@@ -67,7 +69,7 @@ func TestAViewerWhoSkipsTheStartOfABreakLikeTheLastIsToldOfIt(t *testing.T) {
 		if n == 15 {
 			base = nil // its own events have left no room for reminders
 		}
-		if n != 10 && len(late.Missed(base, time.Second)) > 0 {
+		if n != 10 && len(late.Missed(base, time.Second, uint32(n+1), nil)) > 0 {
 			told = append(told, n)
 		}
 	}
@@ -92,7 +94,7 @@ func TestAViewerWhoSkipsTheEndOfABreakIsToldOfItOnce(t *testing.T) {
 				if n >= 9 && n < returns {
 					continue
 				}
-				for _, e := range late.Missed(base, time.Second) {
+				for _, e := range late.Missed(base, time.Second, uint32(n+1), nil) {
 					got = append(got, fmt.Sprint(n, e.At, e.Data))
 				}
 			}
@@ -114,5 +116,54 @@ func TestAServerListsNothingUntilABaseHasToldItOfAnyBreak(t *testing.T) {
 	}
 	if list, _, _ := s.play(all[1:], nil).playlist("1.m3u8"); list == nil {
 		t.Error("with a base, it lists nothing")
+	}
+}
+
+// toldAcross returns what viewers are told late, when the second of two encoders' bases follow the first's after a pause of 20 s.
+// One has watched all along, and one joins 3 s after the pause.
+func toldAcross(first, second [][]byte) (watcher, newcomer []string) {
+	all := broadcast(0, strings.Repeat("v", len(first))+"p"+strings.Repeat("v", len(second)-1))
+	var origin Marks
+	var signed []byte
+	var early, late timed.Latecomer
+	tell := func(l *timed.Latecomer, h stream.Heading, base []byte) (told []string) {
+		for _, e := range l.Missed(base, time.Second, h.Run.Count, Earlier(h, signed)) {
+			told = append(told, fmt.Sprint(e.Splice().Way, " ", -e.At))
+		}
+		return told
+	}
+	for n, base := range slices.Concat(first, second) {
+		origin.Read(all[n].Heading, base)
+		if body := origin.Bulletin(signed); body != nil {
+			signed = body
+		}
+		watcher = append(watcher, tell(&early, all[n].Heading, base)...)
+		if n >= len(first)+3 {
+			newcomer = append(newcomer, tell(&late, all[n].Heading, base)...)
+		}
+	}
+	return watcher, newcomer
+}
+
+func TestViewersGoByTheOriginForWhatCameBeforeAChangeOfEncoderOrAPause(t *testing.T) {
+	endless := timed.Event{Kind: timed.DateRange, Data: []byte(`ID="a",SCTE35-OUT=0xFC`)}
+	on, none := basesOf(map[int]timed.Event{2: endless}), basesOf(nil)
+	short := basesOf(map[int]timed.Event{2: spliceOut}) // of 30 s
+	ended := basesOf(map[int]timed.Event{2: endless, 6: {Kind: timed.DateRange, Data: []byte(`ID="a",SCTE35-IN=0xFC`)}})
+	endedByAnother := basesOf(map[int]timed.Event{2: endless, 6: spliceIn})
+	for name, c := range map[string]struct {
+		first, second [][]byte
+		newcomer      []string
+	}{
+		"the encoder is restarted in a break":  {on[:10], none[:40], []string{"out 30.75s"}},
+		"the feed pauses in a break":           {on[:10], on[10:50], []string{"out 30.75s"}},
+		"the break runs out in the pause":      {short[:10], short[10:50], nil},
+		"the standby has missed the end":       {ended[:10], on[10:50], nil},
+		"that end was a minute before":         {endedByAnother[:70], none[:40], nil},
+		"it has missed an end with another ID": {endedByAnother[:10], on[10:50], nil},
+	} {
+		if watcher, newcomer := toldAcross(c.first, c.second); watcher != nil || !slices.Equal(newcomer, c.newcomer) {
+			t.Errorf("if %s, a watcher is told %q, and a newcomer %q, not %q", name, watcher, newcomer, c.newcomer)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 // Tags follow from a set of dated events, whatever order those are learnt in. Within a run, any one segment dates all that it
 // repeats. Dates jump between runs, by an amount that only the origin knows, so it signs the older ones in a bulletin.
+// Viewers go by that too.
 
 // mark is an event, with the number from which it is listed and the date of its segment.
 type mark struct {
@@ -142,8 +143,31 @@ func (all ranges) marks() []mark {
 }
 
 func (all ranges) encode() []byte {
-	body, _ := json.Marshal(all.marks()) // numbers and bytes cannot fail
+	// The page cannot read SCTE-35, so it is told what each says of a break.
+	type explained struct {
+		mark
+		Way      timed.Way     `json:",omitzero"`
+		ID       uint32        `json:",omitzero"`
+		Duration time.Duration `json:",omitzero"`
+	}
+	marks := make([]explained, len(all))
+	for i, r := range all {
+		splice := r.Splice()
+		marks[i] = explained{r.mark, splice.Way, splice.ID, splice.Duration}
+	}
+	body, _ := json.Marshal(marks) // numbers and bytes cannot fail
 	return body
+}
+
+// Earlier returns the events of a bulletin's body that came before a segment's run, timed from that segment's first picture.
+func Earlier(h stream.Heading, body []byte) (events []timed.Event) {
+	for _, m := range decodeMarks(body) {
+		if m.Date < h.Run.Due {
+			m.At += m.Date - entryOf(h, h.Run.Count).date
+			events = append(events, m.Event)
+		}
+	}
+	return events
 }
 
 // decodeMarks returns none for a body that it cannot read.

@@ -17,7 +17,7 @@ const (
 	// mostRanges bounds a playlist's tags, since every television fetches it every second or two.
 	mostRanges = 32
 	// A range that has been given no end is listed for longestOpen.
-	longestOpen = 20 * time.Minute
+	longestOpen = timed.LongestBreak
 )
 
 // dateRange is one tag. Several may have one ID, and then they have one start.
@@ -55,7 +55,7 @@ func (all *ranges) add(m mark) {
 		r.id = all.unused(r.id)
 	}
 	if isEnd {
-		all.endBreaks(r.name, at)
+		r.longest = max(r.longest, all.endBreaks(r.name, at))
 	}
 	length := cmp.Or(a.Seconds("DURATION"), a.Seconds("PLANNED-DURATION"))
 	if length == 0 && a.Get("SCTE35-OUT")+a.Get("END-ON-NEXT") != "" {
@@ -85,14 +85,16 @@ func (all ranges) unused(id string) string {
 }
 
 // endBreaks ends every open break of a name or, if there is none, of any name. That is what its end does for a viewer.
-func (all ranges) endBreaks(name string, at mesh.Time) {
+// It returns the latest end that any had been given: until then, whoever learns of one must learn of this too.
+func (all ranges) endBreaks(name string, at mesh.Time) (longest mesh.Time) {
 	isOpen := func(r dateRange) bool { return r.attributes.Get("SCTE35-OUT") != "" && r.end > at }
 	isKnown := slices.ContainsFunc(all, func(r dateRange) bool { return isOpen(r) && r.name == name })
 	for i, r := range all {
 		if isOpen(r) && (r.name == name || !isKnown) {
-			all[i].end = at
+			all[i].end, longest = at, max(longest, r.longest)
 		}
 	}
+	return longest
 }
 
 // makeRoom forgets the range that ends first, so an open break outlasts any number of short ranges.

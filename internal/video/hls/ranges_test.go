@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -133,7 +134,7 @@ func TestABreakThatHasEndedIsNotRepeatedWithoutItsEnd(t *testing.T) {
 			events[n] = tag(fmt.Sprintf(`ID="%d"`, n))
 		}
 		for n, base := range basesOf(events)[6:] {
-			if told := new(timed.Latecomer).Missed(base, time.Second); len(told) > 0 {
+			if told := new(timed.Latecomer).Missed(base, time.Second, math.MaxUint32, nil); len(told) > 0 {
 				t.Fatalf("%s: one who joins at %d is told %q", name, 6+n, told[0].Data)
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/video/timed"
 )
 
@@ -26,9 +25,7 @@ func (m *Reminder) Append(base []byte, length time.Duration) []byte {
 		m.ranges.add(mark{m.last.seq, m.last.date, event})
 	}
 	since := m.last.date - time.Duration(listedOf(length))*length
-	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool {
-		return r.Seq == m.last.seq || r.longest < since && !m.ranges.endsAnother(r, since)
-	})
+	open := slices.DeleteFunc(slices.Clone(m.ranges), func(r dateRange) bool { return r.Seq == m.last.seq || r.longest < since })
 	for be, room := binary.BigEndian, timed.MostBytes-len(boxes(events...)); ; open.makeRoom() {
 		var b []byte
 		for _, r := range open {
@@ -40,14 +37,6 @@ func (m *Reminder) Append(base []byte, length time.Duration) []byte {
 			return append(base, b...)
 		}
 	}
-}
-
-// endsAnother reports whether a tag ends a break of another ID, which is still repeated. Without it, a newcomer would be told of that break.
-func (all ranges) endsAnother(end dateRange, since mesh.Time) bool {
-	starts := slices.DeleteFunc(slices.Clone(all), func(r dateRange) bool { return r.attributes.Get("SCTE35-OUT") == "" })
-	return end.attributes.Get("SCTE35-IN") != "" &&
-		!slices.ContainsFunc(starts, func(r dateRange) bool { return r.id == end.id }) &&
-		slices.ContainsFunc(starts, func(r dateRange) bool { return r.start <= end.start && r.longest >= since })
 }
 
 // boxes returns those of events that have already fitted in a segment.

@@ -34,6 +34,9 @@ func Reminders(base []byte) iter.Seq2[uint32, Event] {
 	}
 }
 
+// LongestBreak is how long one lasts that has been given no end.
+const LongestBreak = 20 * time.Minute
+
 // mostKnown bounds the breaks that a viewer remembers. An encoder repeats no more.
 const mostKnown = 32
 
@@ -46,11 +49,16 @@ type Latecomer struct {
 // Missed takes the base of each segment that is played. It returns, once each, what was in a segment that was not played: the ends of
 // breaks that the viewer knows of, and then the starts of those that last beyond this one. Their times are negative, being before this
 // segment's first picture.
-func (l *Latecomer) Missed(base []byte, length time.Duration) (missed []Event) {
-	var history []Event
+//
+// An encoder's reminders count only within the segment's run, of which it is the count'th: before that, the encoder may have been
+// stopped, or not on air. The earlier events are the origin's word for that time.
+func (l *Latecomer) Missed(base []byte, length time.Duration, count uint32, earlier []Event) (missed []Event) {
+	history := slices.Clone(earlier)
 	for age, e := range Reminders(base) {
-		e.At -= time.Duration(age) * length
-		history = append(history, e)
+		if age < count {
+			e.At -= time.Duration(age) * length
+			history = append(history, e)
+		}
 	}
 	history = append(history, Events(base)...)
 	slices.SortStableFunc(history, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
@@ -90,7 +98,7 @@ type adBreaks []adBreak
 func breaksOf(history []Event) (open adBreaks, ends map[string]Event) {
 	ends = map[string]Event{}
 	for _, e := range history {
-		splice, tag := e.splice(), Attributes(nil)
+		splice, tag := e.Splice(), Attributes(nil)
 		name := fmt.Sprint(e.Kind, splice.ID)
 		if e.Kind == DateRange {
 			tag = ParseAttributes(string(e.Data))
@@ -119,5 +127,5 @@ func breaksOf(history []Event) (open adBreaks, ends map[string]Event) {
 
 // at returns those whose time has not run out by then.
 func (open adBreaks) at(t time.Duration) adBreaks {
-	return slices.DeleteFunc(open, func(b adBreak) bool { return b.length > 0 && b.At+b.length <= t })
+	return slices.DeleteFunc(open, func(b adBreak) bool { return b.At+cmp.Or(b.length, LongestBreak) <= t })
 }

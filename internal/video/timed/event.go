@@ -62,8 +62,8 @@ func Append(base []byte, events []Event, log *slog.Logger) []byte {
 	return base
 }
 
-// splice returns what an event says of a break, if anything.
-func (e Event) splice() (s Splice) {
+// Splice returns what an event says of a break, if anything.
+func (e Event) Splice() (s Splice) {
 	switch e.Kind {
 	case SCTE35:
 		s, _ = ParseSplice(e.Data)
@@ -77,7 +77,7 @@ func (e Event) splice() (s Splice) {
 func (e Event) box() []byte {
 	const perSecond, unknown = 10_000, math.MaxUint32
 	ticks := func(d time.Duration) uint32 { return uint32(d / (time.Second / perSecond)) }
-	splice := e.splice()
+	splice := e.Splice()
 	duration := uint32(unknown)
 	if splice.Duration > 0 {
 		duration = ticks(splice.Duration)

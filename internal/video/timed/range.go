@@ -42,7 +42,7 @@ func (a Attributes) Seconds(name string) time.Duration {
 	return max(d, 0)
 }
 
-// splice returns what a range's SCTE-35 says (RFC 8216, 4.3.2.7.1). The attribute's name gives the way, since a time_signal has none.
+// Splice returns what a range's SCTE-35 says (RFC 8216, 4.3.2.7.1). The attribute's name gives the way, since a time_signal has none.
 func (a Attributes) splice() Splice {
 	digits := cmp.Or(a.Get("SCTE35-OUT"), a.Get("SCTE35-IN"), a.Get("SCTE35-CMD"))
 	section, _ := hex.DecodeString(strings.TrimPrefix(strings.ToLower(digits), "0x"))

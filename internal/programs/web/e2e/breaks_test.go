@@ -126,3 +126,34 @@ func TestAViewerWhoSkipsTheEndOfABreakIsToldOfItOnce(t *testing.T) {
 	b.watch(3)
 	b.insist("breaks.length == 2 && breaks[1].splice.elapsed > 0")
 }
+
+func TestAViewerWhoJoinsAfterAPauseInABreakIsToldHowLongItHasLasted(t *testing.T) {
+	t.Parallel()
+	o := startOrigin(t, small, 8, "DELAY_MS=3000")
+	// This encoder repeats nothing, like one that has been restarted.
+	first := true
+	held := o.playClipWith(func(layers [][]byte) {
+		if first {
+			event := timed.Event{Kind: timed.DateRange, At: 400 * time.Millisecond, Data: []byte(breakOut)}
+			layers[0] = timed.Append(slices.Clone(layers[0]), []timed.Event{event}, slog.Default())
+		}
+		first = false
+	})
+	o.awaitVideo(0)
+	held.Store(true)
+	time.Sleep(5 * time.Second)
+	before := len(o.dueTimes())
+	held.Store(false)
+	o.awaitVideo(before + 3)
+	elapsed := func(seq int) float64 { return (o.dueTimes()[seq] - o.dueTimes()[1] - 400) / 1000 }
+
+	b := overhear(t, o.link.String(), hearsBreaks)
+	b.until("breaks.length")
+	b.watch(2)
+	b.insist(`breaks.length == 1 && breaks[0].splice.way == "out" && breaks[0].splice.duration == 900 && breaks[0].attributes.ID == "half-time"`,
+		fmt.Sprintf("Math.abs(breaks[0].splice.elapsed - %f) < 0.2", elapsed(eval[int](b, "breaks[0].seq"))))
+	told, _ := toldByWatch(t, o)
+	if len(told) != 1 || float64(told[0].ElapsedMs)/1000 < elapsed(before+1) {
+		t.Errorf("watch was told %+v", told)
+	}
+}

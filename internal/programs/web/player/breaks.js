@@ -3,6 +3,8 @@
 
 // An encoder repeats no more breaks than this.
 const MOST_KNOWN = 32;
+// A break that has been given no end lasts so many seconds.
+const LONGEST_BREAK = 1200;
 
 /** @param {TimedData} detail */
 const nameOf = ({ type, attributes, splice }) => type + (attributes ? attributes.ID : splice?.id);
@@ -33,7 +35,7 @@ function breaksAt(history, time) {
       own.length = Number(attributes?.DURATION) || own.length;
     }
   }
-  const open = [...begun.values()].flatMap(({ start, length }) => (length && start.offset + length <= time ? [] : start));
+  const open = [...begun.values()].flatMap(({ start, length }) => (start.offset + (length || LONGEST_BREAK) <= time ? [] : start));
   return { open, ends };
 }
 

@@ -141,9 +141,9 @@ export class Prelude {
         continue;
       }
       if (playable) {
-        const { ladder, delay } = manifest;
+        const { ladder, delay, count } = manifest, run = { count };
         this.#player.prelude(true);
-        this.#player.play({ seq, layers: 1, ladder, delay: delay / 1000, left: (looked + left - localTime()) / 1000, doubt: (latest - earliest) / 1000, due: (looked + left) / 1000, base, top: base });
+        this.#player.play({ seq, layers: 1, run, ladder, delay: delay / 1000, left: (looked + left - localTime()) / 1000, doubt: (latest - earliest) / 1000, due: (looked + left) / 1000, base, top: base });
       } else if (this.#next) {
         this.#player.play(/** @type {DueSegment} */ ({ seq, layers: 0 }));
       }

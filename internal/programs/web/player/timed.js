@@ -2,6 +2,7 @@
 
 import { Latecomer } from "./breaks.js";
 import { messages } from "./cmaf.js";
+import { fromBase64 } from "./link.js";
 import { clearTimeout, setTimeout } from "./timers.js";
 
 /** @type {Record<string, TimedData["type"] | undefined>} */
@@ -16,25 +17,52 @@ const TYPES = {
 const TICK = 10, PAUSED_TICK = 200;
 // A video that starts from a picture may say that it began up to so many seconds later.
 const SLACK = 0.1;
+// Dates are whole ms.
+const ROUNDING = 0.0005;
 
-/** @param {Bytes} data */
+/** @param {Uint8Array} data */
 const attributes = (data) => Object.fromEntries([...new TextDecoder().decode(data).matchAll(/([A-Z0-9-]+)=(?:"([^"]*)"|([^,]*))/g)].map(([, name, quoted, bare]) => [name, quoted ?? bare]));
 
 /**
+ * describe returns an event as the site gets it.
+ * @param {TimedData} detail
+ * @param {string | undefined} way
+ * @param {number} id
+ * @param {number | null} duration
+ */
+function describe(detail, way, id, duration) {
+  if (detail.type === "daterange") detail.attributes = attributes(detail.data);
+  if (detail.type !== "id3" && (way === "out" || way === "in")) detail.splice = { way, id, duration };
+  return detail;
+}
+
+/**
+ * earlier returns the origin's word on the events from before a segment's run. Its times are in ns.
+ * @param {number} seq
+ * @param {Run} run
+ */
+function earlier(seq, { due = 0, age = 0, marks }) {
+  /** @type {{ Date: number, At: number, Kind: TimedData["type"], Data: string, Way?: string, ID?: number, Duration?: number }[]} */
+  const all = JSON.parse(marks || "[]");
+  return all.filter((mark) => mark.Date / 1e9 < due - ROUNDING).map((mark) => {
+    const detail = { type: mark.Kind, seq, offset: (mark.Date + mark.At) / 1e9 - due - age, data: fromBase64(mark.Data) };
+    return describe(detail, mark.Way, mark.ID ?? 0, mark.Duration ? mark.Duration / 1e9 : null);
+  });
+}
+
+/**
  * historyOf returns a segment's events in order. Those that it repeats come first, and have negative offsets.
- * @param {{ seq: number, base: Bytes }} segment
+ * The encoder's word counts only within the run.
+ * @param {{ seq: number, base: Bytes, run?: Run }} segment
  * @param {number} length
  */
-function historyOf({ seq, base }, length) {
-  return messages(base).flatMap(({ scheme, value, age, offset, duration, id, data }) => {
+function historyOf({ seq, base, run = { count: 1 } }, length) {
+  const own = messages(base).flatMap(({ scheme, value, age, offset, duration, id, data }) => {
     const type = TYPES[scheme];
-    if (!type || (age && offset >= age * length)) return [];
-    /** @type {TimedData} */
-    const detail = { type, seq, offset: offset - age * length, data };
-    if (type === "daterange") detail.attributes = attributes(data);
-    if (type !== "id3" && (value === "out" || value === "in")) detail.splice = { way: value, id, duration };
-    return detail;
-  }).sort((a, b) => a.offset - b.offset);
+    if (!type || (age && (age >= run.count || offset >= age * length))) return [];
+    return describe({ type, seq, offset: offset - age * length, data }, value, id, duration);
+  });
+  return [...earlier(seq, run), ...own].sort((a, b) => a.offset - b.offset);
 }
 
 export class Timed {
@@ -71,7 +99,7 @@ export class Timed {
 
   /**
    * add takes a segment that has come on the screen, and where it starts in the video.
-   * @param {{ seq: number, base: Bytes, start: number }} segment
+   * @param {{ seq: number, base: Bytes, start: number, run?: Run }} segment
    * @param {number} length its seconds if it is live, and otherwise 0: a replay tells only of what it shows
    */
   add(segment, length = 0) {

@@ -60,7 +60,7 @@ export async function openManifest({ key, tag }, raw) {
   const layers = Array.from({ length: ladder }, (_, j) => ({ size: number(table + j * PER_LAYER + 4, 4), block: blockLength(number(table + j * PER_LAYER + 8, 2)) }));
   const blocks = layers.reduce((n, { size, block }) => n + (block > 0 ? Math.ceil(size / block) : Infinity), 0);
   if (!ladder || ladder > MAX_LAYERS || blocks > MAX_BLOCKS || signed.length !== table + ladder * PER_LAYER + blocks * DIGEST) throw new Error("a malformed manifest");
-  return { seq: number(9, 4), due: number(13, 6), segment: number(24, 2), delay: number(26, 3), clock: number(30, 4), ladder, base: layers[0], digests };
+  return { seq: number(9, 4), due: number(13, 6), segment: number(24, 2), delay: number(26, 3), clock: number(30, 4), count: number(38, 4), ladder, base: layers[0], digests };
 }
 
 /**

@@ -67,7 +67,9 @@ interface Peer extends Omit<GoPeer, "explain"> { explain(dark: boolean): Explana
  */
 interface Layers { seq: number; layers: number; base: Bytes; top: Bytes; added?: Bytes; rendition?: number; continues?: boolean; sound?: Bytes; voice?: string }
 /** A segment as the peer hands it over, due in so many seconds, or later by up to its doubt. A skip has no layers, and only its number. So many numbers up to it are vacant, with no video. */
-interface Handed extends Layers { ladder: number; delay: number; left: number; doubt?: number; vacant?: number }
+interface Handed extends Layers { ladder: number; delay: number; left: number; doubt?: number; vacant?: number; run?: Run }
+/** A segment is the count'th of a run, which began to fall due its age before it. The marks are the origin's bulletin of timed data. */
+interface Run { count: number; due?: number; age?: number; marks?: string }
 /** So many of its layers came, or were left only because they could not have been shown. */
 interface Recalled extends Handed { held: number }
 interface DueSegment extends Handed { due: number; qualities?: Quality[]; sounds?: { label: string; language: string }[] }
