@@ -49,7 +49,7 @@ func TestTheLoaderGivesWayToThePlayersLineAndBuffer(t *testing.T) {
 		{"pauses", "the seconds of a wait, with 7 in hand, on a page that has stood still for 1.5", "3"},
 		{"wary", "the same, after the CDN has stood still for 2.5", "3.5"},
 		{"rangeless", "one answer of 200 to a range, and ten seconds later", "undefined no_ranges carrying"},
-		{"retries", "whether a CDN with no ranges is tried only a few times in 400 s", "true"},
+		{"retries", "whether a CDN with no ranges is tried only a few times in 400 s, and the states meanwhile", "true no_ranges"},
 		{"differs", "ten minutes after a difference, under other tokens", "0 differs"},
 		{"advert", "whether an advert with a like name leaves the programme shared", "true"},
 		{"etags", "two ranges with two ETags", "undefined differs"},

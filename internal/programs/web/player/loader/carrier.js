@@ -33,7 +33,8 @@ const REFUSALS = 3;
 
 export class Carrier {
   /** @type {LoaderState} */
-  state = "idle";
+  #state = "idle";
+  #rangeless = false; // until a range has been answered again
   /** @type {Swarm | undefined} */
   swarm;
   stock = new Stock();
@@ -69,6 +70,11 @@ export class Carrier {
     return { ...counts, parents, children, track: this.swarm?.track ?? "" };
   }
 
+  // While it is only trying ranges again, it has no better news.
+  get state() {
+    return this.#rangeless && ["joining", "carrying"].includes(this.#state) ? "no_ranges" : this.#state;
+  }
+
   get lost() {
     return this.#asked.any - this.#asked.known > LOST;
   }
@@ -96,7 +102,7 @@ export class Carrier {
     if (!found) return;
     const folder = folderOf(errand.url, found);
     if (this.#folders.isBarred(folder)) {
-      if (!this.swarm) this.state = "differs";
+      if (!this.swarm) this.#state = "differs";
       return;
     }
     const hopeful = this.#folders.isHopeful(folder);
@@ -118,7 +124,7 @@ export class Carrier {
   #mindBuffer(errand) {
     this.stock.note(errand);
     if (this.swarm && this.stock.losing) this.#stayOut("idle");
-    if (!this.swarm && this.stock.neverReady) this.state = "short_buffer";
+    if (!this.swarm && this.stock.neverReady) this.#state = "short_buffer";
   }
 
   /** @type {Depot["overruns"]} */
@@ -170,7 +176,7 @@ export class Carrier {
   affordsPeer(segment) {
     this.stock.segment = segment;
     const obstacle = this.#obstacle(Math.max(LEAST_LINE, ROOM * this.#rate));
-    if (this.state !== "low_latency") this.state = obstacle ?? "idle";
+    if (this.#state !== "low_latency") this.#state = obstacle ?? "idle";
     return !obstacle;
   }
 
@@ -207,9 +213,9 @@ export class Carrier {
     if (this.swarm) this.leave("joining");
     if (this.#rest.serving || !this.#sizes.length) return;
     const obstacle = this.#obstacle(ROOM * this.#rate);
-    if (obstacle) return void (this.state = obstacle);
+    if (obstacle) return void (this.#state = obstacle);
     this.swarm = new Swarm(core, found, this.#upload(), (head) => this.#list.hear(head));
-    this.state = "joining";
+    this.#state = "joining";
     this.#useful = { at: time(), received: 0 };
     this.#asked.known = time();
     this.#unsampled = 0;
@@ -257,7 +263,10 @@ export class Carrier {
     if (longest.bytes.length >= size) this.#unsampled = 0;
     this.#counts.played += size;
     this.#counts.fromMesh += fromMesh;
-    if (fromMesh) this.#rest.succeed();
+    if (fromMesh) {
+      this.#rest.succeed();
+      this.#rangeless = false;
+    }
     this.stock.received();
     this.#noteSize(size);
     for (const { wait } of answers) this.stock.cdnWasLate(wait - line.wait);
@@ -284,7 +293,7 @@ export class Carrier {
     if (verdict === "differs") return this.#bar(folder);
     if (verdict === "no_ranges") return this.#stayOut(verdict);
     if (verdict !== "whole") return;
-    this.state = "carrying";
+    this.#state = "carrying";
     this.#folders.prove(folder);
     this.#refusals = 0;
     this.#useful = { at: time(), received: swarm.received };
@@ -301,6 +310,7 @@ export class Carrier {
   #stayOut(why) {
     this.leave(why);
     this.#rest.fail();
+    this.#rangeless ||= why === "no_ranges";
   }
 
   // The mesh finds a line full seconds before a request would, and its traffic would starve that request.
@@ -320,8 +330,8 @@ export class Carrier {
     const { swarm } = this, { segment } = this.stock, upload = this.#upload();
     if (!swarm) return;
     const { leastUpload, refused } = swarm.stats(), useless = time() - this.#useful.at;
-    if (refused) this.state = "no_ticket";
-    else if (this.state !== "carrying" || useless > WASTED * segment) this.state = "joining";
+    if (refused) this.#state = "no_ticket";
+    else if (this.#state !== "carrying" || useless > WASTED * segment) this.#state = "joining";
     // A browser acknowledges whatever it receives, so only leaving keeps to such a limit.
     if (upload > 0 && upload < leastUpload) return this.#stayOut("low_limit");
     const asking = time() - this.#asked.any < WASTED * segment;
@@ -340,6 +350,7 @@ export class Carrier {
     this.leave("idle");
     this.moved();
     this.#refusals = 0;
+    this.#rangeless = false;
     this.#run.files = 0;
   }
 
@@ -349,6 +360,6 @@ export class Carrier {
     const { fromPeers, fromOrigin, served, sent } = this.stats();
     Object.assign(this.#counts, { fromPeers, fromOrigin, served, sent });
     this.swarm = undefined;
-    this.state = why;
+    this.#state = why;
   }
 }

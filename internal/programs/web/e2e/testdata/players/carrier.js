@@ -168,10 +168,14 @@ const stories = {
     return `${first} ${carrier.state}`;
   },
   async retries() {
-    const { world, files } = joined();
+    const { carrier, world, file, files } = joined(), states = new Set();
     world.verdict = "no_ranges";
-    await files(400);
-    return world.asked.length >= 4 && world.asked.length <= 8;
+    await file();
+    await files(400, () => {
+      world.verdict = carrier.swarm ? "no_ranges" : "not_carried";
+      states.add(carrier.state);
+    });
+    return `${world.asked.length >= 8 && world.asked.length <= 24} ${[...states]}`;
   },
   async differs() {
     const { carrier, world, file, files } = joined();
