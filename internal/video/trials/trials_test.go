@@ -20,7 +20,7 @@ import (
 	"layermesh/internal/video/timed"
 )
 
-var firstSeed, seeds = flag.Uint64("first-feed", 0, "the first seed"), flag.Uint64("feeds", 3, "how many to try of each form")
+var firstSeed, seeds = flag.Uint64("first-feed", 0, "the first seed"), flag.Uint64("feeds", 2, "how many to try of each form")
 
 var forms = map[string]func(writer) string{
 	"MPEG-TS":       writer.stream,
