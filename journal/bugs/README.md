@@ -731,6 +731,7 @@ The design decisions are in [the journal](../README.md).
 | [feed-314](feed-314.md) | A break that had ended began again. |
 | [feed-315](feed-315.md) | Two signals at one frame had one ID in HLS. |
 | [feed-316](feed-316.md) | An interstitial's address gave televisions the encoder's token. |
+| [feed-317](feed-317.md) | An overloaded encoder sent timed data out of order. |
 
 ## Exports and figures
 
