@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -193,10 +192,7 @@ func (c *encodeCmd) deliver(ctx context.Context, client *ingest.Client, cfg enco
 
 // placeOf returns that of a segment whose first picture is of a moment. The origin begins a match by it, and lets a standby take over.
 func placeOf(m media.Moment) ledger.Source {
-	source := ledger.Source{Name: m.Clock, Ticks: m.Ticks & (timed.Wrap - 1)}
-	if m.Captured { // no other segment is compared with it by its ticks
-		source.Name = ledger.Captured + rand.Text()
-	}
+	source := ledger.Source{Name: m.Clock, Ticks: m.Ticks & (timed.Wrap - 1), Captured: m.Captured}
 	if !m.Made.IsZero() {
 		source.Making = max(time.Since(m.Made), time.Millisecond)
 	}

@@ -57,9 +57,10 @@ func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 
 // Source says which moment of an encoder's input a segment shows. Its zero value says nothing.
 type Source struct {
-	Name   string        // of the input's clock, or several with commas between. Encoders that have one in common share that clock.
-	Ticks  int64         // of its first picture, as in MPEG-TS
-	Making time.Duration `json:",omitzero"` // how long before it was ready that picture had been made, at the least
+	Name     string        // of the input's clock, or several with commas between. Encoders that have one in common share that clock.
+	Ticks    int64         // of its first picture, as in MPEG-TS
+	Making   time.Duration `json:",omitzero"` // how long before it was ready that picture had been made, at the least
+	Captured bool          `json:",omitzero"` // that is exact, since its encoder made or captured the picture
 }
 
 const (

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -62,11 +61,6 @@ func (s *state) filing(f stream.Format, due mesh.Time, next turn, skipped int) s
 	return stream.Filing{Match: open.ID, Omitted: min(omitted, stream.MaxOmitted).Truncate(time.Millisecond)}
 }
 
-// Captured begins the name of the clock of an encoder that makes or captures its own pictures, and so dates them exactly.
-const Captured = "captured-"
-
-func (s Source) isCaptured() bool { return strings.HasPrefix(s.Name, Captured) }
-
 // after returns how much later in the source a segment begins than the last, and whether that is more than a guess.
 // One feed is taken at its word. Dates prove nothing of two unless each captures its own, since one's input may be behind the other's.
 func (t turn) after(last turn, f stream.Format, skipped int) (d time.Duration, proved bool) {
@@ -81,7 +75,7 @@ func (t turn) after(last turn, f stream.Format, skipped int) (d time.Duration, p
 	case shared && d.Abs() <= furthestApart:
 		return d, true
 	case t.Source.Making > 0 && last.Source.Making > 0:
-		return t.made() - last.made(), t.Source.isCaptured() && last.Source.isCaptured()
+		return t.made() - last.made(), t.Source.Captured && last.Source.Captured
 	}
 	return 0, false
 }

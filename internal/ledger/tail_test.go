@@ -156,7 +156,7 @@ func TestWhatATakeOverLeavesOutIsSignedWithTheNextSegment(t *testing.T) {
 		"by a clock":     {ledger.Source{Name: "a"}, ledger.Source{Name: "a", Ticks: 117_000}, 300 * ms},
 		"by dates":       {ledger.Source{Making: 2 * sec}, ledger.Source{Making: 1700 * ms}, 300 * ms},
 		"by dates alone": {ledger.Source{Making: 2 * sec}, ledger.Source{Making: 2 * sec}, stream.MaybeOmitted},
-		"as captured":    {ledger.Source{Name: ledger.Captured + "a", Making: sec}, ledger.Source{Name: ledger.Captured + "b", Making: sec}, 0},
+		"as captured":    {ledger.Source{Captured: true, Making: sec}, ledger.Source{Captured: true, Making: sec}, 0},
 		"unknowingly":    {want: stream.MaybeOmitted},
 	} {
 		w, n := quietOrigin()

@@ -204,6 +204,9 @@ func (c *Client) putting(s Segment, receipt string, more extras) request {
 		if s.Source.Name != "" {
 			header.Set(sourceHeader, fmt.Sprint(s.Source.Ticks, " ", s.Source.Name))
 		}
+		if s.Source.Captured {
+			header.Set(capturedHeader, "yes")
+		}
 		if s.Source.Making > 0 {
 			header.Set(makingHeader, strconv.FormatInt(min(s.Source.Making.Milliseconds(), math.MaxInt32), 10))
 		}

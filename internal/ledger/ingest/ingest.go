@@ -28,6 +28,7 @@ const (
 	formerHeader   = "Layermesh-Former-Receipts"
 	lengthHeader   = "Layermesh-Segment-Ms"
 	clockHeader    = "Layermesh-Clock-Ms"
+	capturedHeader = "Layermesh-Captured"
 	sourceHeader   = "Layermesh-Source"
 	makingHeader   = "Layermesh-Making-Ms"
 	keepsHeader    = "Layermesh-Keeps"
