@@ -33,7 +33,7 @@ Only the last was built. The others were rejected on these cases, by reasoning.
 | Count only edits towards the safe value | An operator could never add a relay in the settings. |
 | **Keep the note on the member's own disk** | A restore brings back the note with the settings, and a blank disk has none. |
 
-The file's time is still used in one direction: a file that is older than the one noted has been put back, and counts for nothing.
+The file's time is still used in one direction: a file that is older than the one noted has been put back, and [may only turn things off, or name a CDN](bugs/settings-rolled-back.md).
 
 ## What cannot be told apart
 

@@ -684,6 +684,12 @@ The design decisions are in [the journal](../README.md).
 | [channel-alone](channel-alone.md) | A channel went on alone beside a member where it was off |
 | [channel-export](channel-export.md) | A channel's export could fill the disk on which the others record |
 | [channel-delay](channel-delay.md) | A channel's delay_ms was ignored under low_delay |
+| [channel-last-tracker](channel-last-tracker.md) | A retirement that one channel refused took its last tracker all the same |
+| [channel-put-back](channel-put-back.md) | A channel that returned lacked a relay that an edit had put back |
+| [channel-new-relay](channel-new-relay.md) | A new channel listed a relay that the others had given up |
+| [channel-bad-disk](channel-bad-disk.md) | One bad archive, of a channel that was off, made every member unwell |
+| [settings-rolled-back](settings-rolled-back.md) | Settings that were rolled back with mv were ignored for good |
+| [broadcast-deleted](broadcast-deleted.md) | Deleting the last broadcast brought back an earlier one's decisions |
 
 ## The loader
 

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"layermesh/internal/core/servers"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/chore"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/roster"
+	"layermesh/internal/programs/origin/settings"
 )
 
 // learnEvery is how soon a member knows of a command that another has taken.
@@ -22,20 +24,62 @@ const learnEvery = 100 * time.Millisecond
 // book has the latest command or edit about each tracker and relay that was for the whole origin. Every channel follows it, so one that
 // was not running takes the servers as they are now. It is only a copy of what the channels' ledgers have confirmed.
 type book struct {
-	home   folder.Folder
-	latest atomic.Pointer[[]roster.Decision]
+	home    folder.Folder
+	origin  settings.Config
+	written int64 // when their file was, in milliseconds
+	latest  atomic.Pointer[[]roster.Decision]
 
 	mu      sync.Mutex
+	entries []entry
 	unsaved bool
 }
 
-func openBook(home folder.Folder) *book {
-	b := &book{home: home}
-	var saved []roster.Decision
+type entry struct {
+	roster.Decision
+	// Lacked says that an edit took the server out, and that this member's settings have since been seen without it.
+	// Written is when their file was.
+	Lacked  bool  `json:",omitzero"`
+	Written int64 `json:",omitzero"`
+}
+
+// openBook takes a server that is back in the settings for another edit, which no channel may be running to see.
+// As in package decision, a file that has been put back is none.
+func openBook(home folder.Folder, origin settings.Config, written time.Time) *book {
+	b := &book{home: home, origin: origin, written: written.UnixMilli()}
 	text, _ := home.Read(folder.ServersFile)
-	_ = json.Unmarshal(text, &saved) // one that is missing or damaged is made again
-	b.latest.Store(&saved)
+	_ = json.Unmarshal(text, &b.entries) // one that is missing or damaged is made again
+	for i, e := range b.entries {
+		if e.Lacked && b.written >= e.Written && b.isSet(e.Decision) {
+			e.Listed, e.At = true, e.At+1
+		}
+		b.put(i, e.Decision)
+	}
+	b.publish()
 	return b
+}
+
+func (b *book) isSet(d roster.Decision) bool {
+	set := map[servers.Role][]string{servers.Tracker: b.origin.Trackers, servers.Relay: b.origin.Relays}[d.Role]
+	return slices.ContainsFunc(set, func(text string) bool {
+		address, _ := streamlink.ParseAddress(text) // the channels report one that is wrong
+		return about(d.Role, address)(d)
+	})
+}
+
+func (b *book) put(i int, d roster.Decision) {
+	e := entry{Decision: d}
+	if d.Edited && !d.Listed && !b.isSet(d) {
+		e.Lacked, e.Written = true, b.written
+	}
+	b.entries[i], b.unsaved = e, b.unsaved || e != b.entries[i]
+}
+
+func (b *book) publish() {
+	var all []roster.Decision
+	for _, e := range b.entries {
+		all = append(all, e.Decision)
+	}
+	b.latest.Store(&all)
 }
 
 // all never waits for the disk.
@@ -45,22 +89,22 @@ func (b *book) all() []roster.Decision { return *b.latest.Load() }
 func (b *book) learn(decisions []roster.Decision) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	all := slices.Clone(b.all())
 	for _, d := range decisions {
-		switch i := slices.IndexFunc(all, about(d.Role, d.Address)); {
+		switch i := slices.IndexFunc(b.entries, func(e entry) bool { return about(d.Role, d.Address)(e.Decision) }); {
 		case !d.Whole:
 		case i < 0:
-			all, b.unsaved = append(all, d), true
-		case d.Edited && !all[i].Edited: // no setting undoes a command
-		case d.At > all[i].At || all[i].Edited && !d.Edited:
-			all[i], b.unsaved = d, true
+			b.entries = append(b.entries, entry{})
+			b.put(len(b.entries)-1, d)
+		case d.Edited && !b.entries[i].Edited: // no setting undoes a command
+		case d.At > b.entries[i].At || b.entries[i].Edited && !d.Edited:
+			b.put(i, d)
 		}
 	}
 	if !b.unsaved {
 		return nil
 	}
-	b.latest.Store(&all)
-	text, err := json.Marshal(all)
+	b.publish()
+	text, err := json.Marshal(b.entries)
 	err = cmp.Or(err, b.home.Note(folder.ServersFile, string(text)))
 	b.unsaved = err != nil
 	return err

@@ -171,3 +171,52 @@ func TestARenamedChannelsRelayHasItsNewAddressAndCanBeRetired(t *testing.T) {
 		east.wantDecided(t, 100)
 	})
 }
+
+func TestAFileThatIsPutBackChangesOnlyWhatIsSafeToChange(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		good := testConfig(t)
+		good.CDN, good.RolloutPercent = "https://good.example", 0
+		bad, noon := good, time.Now()
+		bad.CDN, bad.RolloutPercent, bad.Relays = "https://typo.example", 100, []string{newTenant(t).URL}
+		run := func(cfg settings.Config, written time.Duration, rollout int, relays ...string) {
+			now := cfg.Fixed()
+			now.Written = noon.Add(written)
+			s := startWith(t, cfg, Options{Settings: func(string) settings.Current { return now }})
+			if s.wantDecided(t, rollout, relays...); !strings.HasPrefix(s.Link().CDN, cfg.CDN) {
+				t.Errorf("its CDN is %s, and not %s", s.Link().CDN, cfg.CDN)
+			}
+			s.stop()
+		}
+		run(good, 0, 0)
+		run(bad, time.Minute, 100, bad.Relays...)
+		run(good, 0, 0)
+		run(good, time.Hour, 0)
+		run(bad, time.Minute, 0)
+	})
+}
+
+func TestDeletingTheLastBroadcastBringsBackNoEarlierOnesDecisions(t *testing.T) {
+	for name, command := range map[string]bool{"after edits": false, "after a command too": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			cfg := testConfig(t)
+			run := func(begin bool, cdn string, rollout int) running {
+				cfg.CDN = cdn
+				s := start(t, cfg, begin)
+				if command {
+					must(0, s.desk.Change(t.Context(), control.Change{Role: control.RoleTracker, Add: newTenant(t).URL}))
+				}
+				s.roll(t, rollout)
+				time.Sleep(settling)
+				s.stop()
+				return s
+			}
+			run(false, "https://a.example", 100)
+			run(false, "https://b.example", 100)
+			must(0, os.RemoveAll(run(true, "https://c.example", 0).saved.Path))
+			s := start(t, cfg, true)
+			if s.wantDecided(t, 0); !strings.HasPrefix(s.Link().CDN, cfg.CDN) {
+				t.Errorf("its CDN is %q", s.Link().CDN)
+			}
+		})
+	}
+}

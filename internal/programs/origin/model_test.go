@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -492,4 +493,36 @@ func TestNoChannelGoesOnAloneBesideAMemberWhereItIsOff(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestingChannelsBadDiskMakesNoOtherUnwell(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 6))
+		south := o.channels[1]
+		o.recordOn(south)
+		o.check()
+		o.stopAll()
+		root := must(o.cfgs[2].Channel(south.name)).ArchiveRoot()
+		must(0, errors.Join(os.RemoveAll(root), os.WriteFile(root, nil, 0o600)))
+		south.off = true
+		o.edit()
+		o.startAll()
+		for i := range o.members {
+			o.awaitWell(i, o.channels[0])
+		}
+	})
+}
+
+func TestARemovedChannelIsCopiedThoughTheOthersKeepNoArchive(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 7))
+		o.recordOn(o.channels[1])
+		o.check()
+		for i := range o.cfgs {
+			o.cfgs[i].ArchiveGB = 0
+		}
+		o.channels[1].removed = true
+		o.restartEach(nil)
+		o.do("rebuild a member")
+	})
 }

@@ -138,7 +138,7 @@ func (s *Server) openFolder(o *Options) (err error) {
 	if err := o.aim(s.cfg.ChannelNames()); err != nil {
 		return err
 	}
-	s.resting = newResting(s.cfg)
+	s.resting = newResting(s.cfg, s.log)
 	upload := budget.New(s.cfg.Upload())
 	for _, cfg := range channels {
 		if err := checkSecret(cfg, o.New && o.Channel == cfg.ChannelName()); err != nil {
@@ -150,6 +150,14 @@ func (s *Server) openFolder(o *Options) (err error) {
 		o.newKey, err = s.home.Provide(s.cfg)
 	}
 	return err
+}
+
+// written returns when the settings' file was, if there is one.
+func (o Options) written(channel string) time.Time {
+	if o.Settings == nil {
+		return time.Time{}
+	}
+	return o.Settings(channel).Written
 }
 
 // aim says which channel is to be begun.
@@ -182,7 +190,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, places: s.places, lodgers: &s.lodgers}
 	common.resting, common.replays = s.resting, library.Replays(s.cfg.Upload())
-	common.book, common.known = openBook(s.home), s.knownBeside
+	common.book, common.known = openBook(s.home, s.cfg, o.written(s.slots[0].cfg.ChannelName())), s.knownBeside
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
 	for _, sl := range s.slots {
 		sl.moveIn(common, s.stack.Share())

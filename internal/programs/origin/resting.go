@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ const (
 	restingWithin = 2 * time.Second
 	// mirrorEvery is how often a member asks for those that it has yet to compare with its own.
 	mirrorEvery = time.Second
+	// mirrorAgainAfter is how long a disk that has failed is left.
+	mirrorAgainAfter = time.Minute
 )
 
 // resting is the channels that have data, but are off, or have lost their tables. Their ledgers are closed, so no command reaches
@@ -36,20 +39,21 @@ const (
 type resting struct {
 	origin settings.Config
 	runs   []string
+	log    *slog.Logger
 
 	counts sync.Map // a *summary.Clerk for each, by its name
 
 	mirroring sync.Mutex
-	mirrored  map[[2]string]bool    // by channel and member
-	lack      atomic.Pointer[error] // see [resting.lacks]
+	next      map[[2]string]time.Time // when to compare again, by channel and member
+	lack      atomic.Pointer[error]   // see [resting.lacks]
 }
 
-var errUnasked = errors.New("it has yet to ask them for the recordings of the channels that are not running")
+var errUncopied = errors.New("it has yet to copy the recordings of the channels that are not running")
 
-func newResting(origin settings.Config) *resting {
-	r := &resting{origin: origin, runs: origin.ChannelNames(), mirrored: map[[2]string]bool{}}
+func newResting(origin settings.Config, log *slog.Logger) *resting {
+	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}}
 	if r.lack.Store(new(error)); len(r.kept()) > 0 && len(origin.Members) > 1 {
-		r.lack.Store(&errUnasked)
+		r.lack.Store(&errUncopied)
 	}
 	return r
 }
@@ -142,27 +146,32 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 	r.lack.Store(&lack)
 }
 
-func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) error {
-	wanted := slices.DeleteFunc(r.kept(), func(name string) bool { return r.mirrored[[2]string{name, member}] })
+// mirrorFrom returns only what this member is to be waited for. A failed disk, at either end, must not make the others unwell.
+func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) (lack error) {
+	wanted := slices.DeleteFunc(r.kept(), func(name string) bool { return time.Now().Before(r.next[[2]string{name, member}]) })
 	if len(wanted) == 0 {
 		return nil
 	}
 	theirs, err := askResting(ctx, at, member)
 	if err != nil {
-		return errUnasked
+		return errUncopied
 	}
 	for _, name := range wanted {
 		if !slices.Contains(theirs, name) { // it may be still running there
 			continue
 		}
-		lack := fmt.Errorf("it has yet to copy the recordings of the channel %q, which is not running", name)
-		r.lack.Store(&lack)
-		cfg, _ := r.origin.Channel(name) // only its folder and the upload matter
+		cfg, _ := r.origin.Channel(name) // only its folder and its limits matter
 		from := archive.Remote{Client: at.Client(), Server: member + restingPath + "/" + name}
-		if err := cmp.Or(library.Mirror(ctx, cfg, from), r.clerk(cfg).Inherit(ctx, from.Client, from.Server)); err != nil {
-			return fmt.Errorf("%w: %w", lack, err)
+		lacks, err := library.Mirror(ctx, cfg, from)
+		switch err = cmp.Or(err, r.clerk(cfg).Inherit(ctx, from.Client, from.Server)); {
+		case lacks:
+			lack = fmt.Errorf("%w, such as %q: %w", errUncopied, name, err)
+		case err != nil:
+			r.log.Warn("cannot copy all of a channel that is not running; check both disks", "channel", name, "from", member, "error", err)
+			r.next[[2]string{name, member}] = time.Now().Add(mirrorAgainAfter)
+		default:
+			r.next[[2]string{name, member}] = time.Now().AddDate(1, 0, 0)
 		}
-		r.mirrored[[2]string{name, member}] = true
 	}
-	return nil
+	return lack
 }

@@ -91,6 +91,14 @@ func Open(p Place, file string) *Witness {
 	return w
 }
 
+// Broadcast returns the last that the member has noted anything of, or "".
+func (w *Witness) Broadcast() string {
+	if n := w.note.Load(); n != nil {
+		return n.Broadcast
+	}
+	return ""
+}
+
 // Assume stands in for a note that an earlier release did not keep.
 func (w *Witness) Assume(seen Set, s Settings) {
 	w.note.CompareAndSwap(nil, &note{Seen: seen, Settings: s})
@@ -106,9 +114,13 @@ func (n *note) hasSeen(decided Set, subject string) bool {
 	return !is || n != nil && d.Value == n.Seen[subject].Value && (d.At == 0 || d.At == n.Seen[subject].At)
 }
 
+// Test is about the value that a member's settings give a subject.
+type Test func(subject, value string) bool
+
 // Judge returns the values of the edits that are later than any decision on their subjects, and the subjects of those that it overrules.
-// The function reports whether a value would bring back what a decision took away, against another member's settings.
-func (w *Witness) Judge(decided Set, s Settings, disputed func(subject, value string) bool) (later map[string]string, overruled []string) {
+// The first test is whether a value would bring back what a decision took away, against another member's settings.
+// The second is whether a file that has been put back may give it: every member has it, and it turns nothing on that was turned off.
+func (w *Witness) Judge(decided Set, s Settings, disputed, harmless Test) (later map[string]string, overruled []string) {
 	n := w.note.Load()
 	if n == nil || n.void {
 		return nil, nil
@@ -122,7 +134,7 @@ func (w *Witness) Judge(decided Set, s Settings, disputed func(subject, value st
 		was, is := n.Settings.Values[subject], s.Values[subject]
 		switch {
 		case is.Value == was.Value, is.Depth < was.Depth:
-		case !restored && n.hasSeen(decided, subject) && (w.running.Load() || !disputed(subject, is.Value)):
+		case n.hasSeen(decided, subject) && (!restored || harmless(subject, is.Value)) && (w.running.Load() || !disputed(subject, is.Value)):
 			later[subject] = is.Value
 		case is.Value != decided[subject].Value:
 			overruled = append(overruled, subject)

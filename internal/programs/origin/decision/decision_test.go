@@ -7,7 +7,7 @@ import (
 	"layermesh/internal/ledger/store"
 )
 
-func undisputed(string, string) bool { return false }
+func never(string, string) bool { return false }
 
 func TestAnEditThatOtherMembersDisputeCountsOnlyIfItIsSeenToBeMade(t *testing.T) {
 	w, off := Open(Place{Folder: new(store.Mem)}, "note"), Set{"rollout": {"0", 8}}
@@ -16,8 +16,8 @@ func TestAnEditThatOtherMembersDisputeCountsOnlyIfItIsSeenToBeMade(t *testing.T)
 		t.Fatal(err)
 	}
 	disputed := func(string, string) bool { return true }
-	live, _ := w.Judge(off, is, disputed)
-	found, _ := Open(w.place, "note").Judge(off, is, disputed)
+	live, _ := w.Judge(off, is, disputed, never)
+	found, _ := Open(w.place, "note").Judge(off, is, disputed, never)
 	if len(live) != 1 || len(found) != 0 {
 		t.Errorf("it lets through %v while it runs, and %v at a start", live, found)
 	}
@@ -52,7 +52,7 @@ func TestAnEditCountsOnlyIfItIsShownToBeTheLater(t *testing.T) {
 		if err := Open(Place{Folder: c.place.Folder}, "note").Saw(off, was, func() bool { return false }); err != nil {
 			t.Fatal(err)
 		}
-		if later, _ := Open(c.place, "note").Judge(c.decided, c.is, undisputed); len(later) > 0 != c.counts {
+		if later, _ := Open(c.place, "note").Judge(c.decided, c.is, never, never); len(later) > 0 != c.counts {
 			t.Errorf("%s: it lets through %v", name, later)
 		}
 	}
@@ -65,7 +65,7 @@ func TestAnEditThatIsWaitingToBeReadIsNotLaterThanADecisionMeanwhile(t *testing.
 	if err := w.Saw(off, was, func() bool { return true }); err != nil {
 		t.Fatal(err)
 	}
-	if later, overruled := w.Judge(off, is, undisputed); len(later) > 0 || len(overruled) != 1 {
+	if later, overruled := w.Judge(off, is, never, never); len(later) > 0 || len(overruled) != 1 {
 		t.Errorf("it lets through %v, and overrules %v", later, overruled)
 	}
 }

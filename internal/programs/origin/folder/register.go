@@ -71,6 +71,11 @@ func (f Folder) Register(origin settings.Config, wasLost bool) error {
 	return f.Note(RegisterFile+BirthSuffix, f.Birth(RegisterFile))
 }
 
+// MayNotBeNew reports whether a channel was first listed in a data folder that was lost or copied.
+func MayNotBeNew(own settings.Config) bool {
+	return Peek(own.Home()).register()[own.ChannelName()] == unknown
+}
+
 // WasLost reports whether a channel's settings name a broadcast of which its folder has no trace.
 func WasLost(own settings.Config) bool { return own.Name != "" && !Peek(own.Data).Has(BroadcastsDir) }
 

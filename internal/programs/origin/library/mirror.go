@@ -3,6 +3,7 @@ package library
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"layermesh/internal/ledger/archive"
@@ -10,24 +11,29 @@ import (
 	"layermesh/internal/programs/origin/settings"
 )
 
-// noLimit keeps all that a channel has while it is not running. Its own limit may have gone with its table.
+// noLimit deletes nothing that a channel has while it is not running. Its own limit may have gone with its table.
 const noLimit = 1e18
 
 // Mirror gives the archive of a channel that is not running whatever another member has of it.
-func Mirror(ctx context.Context, cfg settings.Config, from archive.Source) error {
-	if cfg.ArchiveGB == 0 {
-		return nil
+// It reports whether waiting, or making room on a new disk, would mend its error.
+func Mirror(ctx context.Context, cfg settings.Config, from archive.Source) (lacks bool, err error) {
+	isBlank, isListed := !folder.Peek(cfg.Data).Has(folder.BroadcastsDir), slices.Contains(cfg.Origin().Listed(), cfg.ChannelName())
+	limits := archive.Config{Root: cfg.ArchiveRoot(), Limit: noLimit, Spare: spareDisk}
+	if isListed && cfg.ArchiveGB == 0 {
+		return false, nil
+	} else if isListed && isBlank {
+		limits.Limit = int64(cfg.ArchiveGB * 1e9)
 	}
-	offered, err := from.List(ctx)
-	if err != nil {
-		return err
-	}
-	own := archive.New(archive.Config{Root: cfg.ArchiveRoot(), Limit: noLimit, Spare: spareDisk})
+	err = mirror(ctx, archive.New(limits), from, isBlank, catchUpShare*cfg.Upload())
+	return errors.Is(err, archive.ErrAway) || isBlank && errors.Is(err, archive.ErrNoRoom), err
+}
+
+func mirror(ctx context.Context, own *archive.Archive, from archive.Source, isBlank bool, rate float64) error {
+	offered, partial := from.List(ctx)
 	if err := own.Learn(offered); err != nil {
 		return err
 	}
 	held, _ := own.List(ctx) // it has just read its disk
-	isBlank := !folder.Peek(cfg.Data).Has(folder.BroadcastsDir)
 	for label, stock := range offered {
 		wanted := stock.Held.Without(held[label].Held)
 		if !isBlank { // its own limit may have taken the rest
@@ -42,10 +48,10 @@ func Mirror(ctx context.Context, cfg settings.Config, from archive.Source) error
 			} else if err := own.Put(label, seg); err != nil {
 				return err
 			}
-			time.Sleep(time.Duration(float64(sum(seg.Sizes)) / (catchUpShare * cfg.Upload()) * float64(time.Second)))
+			time.Sleep(time.Duration(float64(sum(seg.Sizes)) / rate * float64(time.Second)))
 		}
 	}
-	return nil
+	return partial
 }
 
 // laterThan returns those of a broadcast's segments that came after all which an archive holds.

@@ -95,9 +95,11 @@ func (d *draft) command(s servers.Server, isListed bool, when stamp) {
 // takeEdits makes the changes to this member's settings that are later than any decision, and leaves those that a command has named.
 func (r *Roster) takeEdits(d *draft, st ledger.Status) {
 	var later map[string]string
-	later, d.overruled = r.witness.Judge(d.decided(), r.said(), func(name, value string) bool {
-		return d.bringsBack(name, value) && !d.allSay(name, value, st)
-	})
+	disputed := func(name, value string) bool { return d.bringsBack(name, value) && !d.allSay(name, value, st) }
+	harmless := func(name, value string) bool { // no command names a CDN, so the settings must always be able to
+		return (name == cdnSubject || !d.bringsBack(name, value)) && d.allSay(name, value, st)
+	}
+	later, d.overruled = r.witness.Judge(d.decided(), r.said(), disputed, harmless)
 	if address, edited := later[cdnSubject]; edited {
 		d.list.CDN, d.memo.Dropped.CDN = address, d.list.CDN
 		d.stamp(cdnSubject, d.next(cdnSubject, false))
@@ -233,37 +235,53 @@ func (r *Roster) address(server string) string {
 	return lineup.Address(server, cmp.Or(r.channel, lineup.Main))
 }
 
-// takeOrigins repeats the other channels' commands that are later than this one's decisions, and would change something.
-func (r *Roster) takeOrigins(d *draft) {
-	for _, c := range r.ofOrigin() {
-		if c.Edited {
-			r.takeRemoval(d, c)
+// takeOrigins repeats the other channels' decisions that are later than this one's, and would change something.
+// One that would leave this channel no tracker, or too many servers, waits until another has made room for it.
+func (r *Roster) takeOrigins(d *draft, st ledger.Status) {
+	for _, c := range slices.Concat(r.ofOrigin(), r.ofOrigin()) {
+		next := *d
+		changed := c.Edited && r.takeEdit(&next, c, st) || !c.Edited && r.takeCommand(&next, c)
+		if !changed || canBeJoined(d.list) && !canBeJoined(next.list) {
 			continue
-		}
-		s := r.server(c)
-		own, named := d.memo.Decided[subject(s)].At, has(d.memo.Commanded, s)
-		if named && own == 0 && c.Listed { // a command with no date may have been the last thing to change the list
-			own = d.from.Version
-		}
-		agrees := named && c.Listed == has(d.list, s) && c.Withheld == has(d.memo.Withheld, s)
-		if agrees || c.At <= own && (named || own > 0) {
-			continue
-		}
-		if d.command(s, c.Listed, stamp{c.At, c.Whole}); c.Withheld {
-			d.memo.Withheld = with(d.memo.Withheld, s)
+		} else if _, err := d.list.Revise(next.list); err == nil {
+			*d = next
 		}
 	}
 }
 
-// takeRemoval repeats an edit that took a server out of another channel. This one may never see the edit itself: it may be new,
-// or have been off until that member was rebuilt. An edit that adds one needs no help, since it is safe to miss.
-func (r *Roster) takeRemoval(d *draft, c Decision) {
+func canBeJoined(l servers.List) bool { return len(l.Addresses(servers.Member, servers.Tracker)) > 0 }
+
+// takeCommand reports whether it has changed anything.
+func (r *Roster) takeCommand(d *draft, c Decision) bool {
 	s := r.server(c)
-	if c.Listed || !r.common[c.Role] || has(d.memo.Commanded, s) || c.At <= d.memo.Decided[subject(s)].At {
-		return
+	own, named := d.memo.Decided[subject(s)].At, has(d.memo.Commanded, s)
+	if named && own == 0 && c.Listed { // a command with no date may have been the last thing to change the list, or the one that it came from
+		own = max(d.from.Version, r.carried.Version)
+	}
+	agrees := named && c.Listed == has(d.list, s) && c.Withheld == has(d.memo.Withheld, s)
+	if agrees || c.At <= own && (named || own > 0) {
+		return false
+	}
+	if d.command(s, c.Listed, stamp{c.At, c.Whole}); c.Withheld {
+		d.memo.Withheld = with(d.memo.Withheld, s)
+	}
+	return true
+}
+
+// takeEdit is takeCommand for an edit of the top of the file. This channel may never see that itself: it may be new, or have been off
+// until the member was rebuilt, or until the edit was undone. Only what every member's settings have is brought back.
+func (r *Roster) takeEdit(d *draft, c Decision, st ledger.Status) bool {
+	s := r.server(c)
+	if !r.common[c.Role] || has(d.memo.Commanded, s) || c.At <= d.memo.Decided[subject(s)].At {
+		return false
 	}
 	isSet := slices.ContainsFunc(slices.Collect(maps.Values(d.memo.Settings)), func(own servers.List) bool { return has(own, s) })
-	if has(d.list, s) || isSet && !has(d.memo.Dropped, s) {
-		d.edit(s, false, stamp{c.At, c.Whole})
+	changes := has(d.list, s) || isSet && !has(d.memo.Dropped, s)
+	if c.Listed {
+		changes = !has(d.list, s) && has(d.memo.Dropped, s) && d.allSay(subject(s), listed, st) && r.witness.HasSeen(doubtsOf(st), doubtsSubject)
 	}
+	if changes {
+		d.edit(s, c.Listed, stamp{c.At, c.Whole})
+	}
+	return changes
 }

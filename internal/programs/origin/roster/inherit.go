@@ -40,7 +40,13 @@ type Past struct {
 }
 
 // Last returns the latest ledger in a channel's folder that got as far as a list, apart from one broadcast's, or else the zero value.
+// It is that too if the last broadcast's ledger has gone, since an earlier one's decisions may have been undone.
 func Last(data, but string) ledger.Remains {
+	own := folder.Peek(data)
+	last := decision.Open(decision.Place{Folder: own}, noteFile).Broadcast()
+	if last != "" && !own.Has(filepath.Join(folder.BroadcastsDir, last, ledger.HeadFile)) {
+		return ledger.Remains{}
+	}
 	entries, _ := os.ReadDir(filepath.Join(data, folder.BroadcastsDir)) // the broadcast's own ledger reports that
 	saved := map[string]time.Time{}
 	for _, entry := range entries {
@@ -78,11 +84,12 @@ func (r *Roster) Inherit(p Past) {
 	own.Had, own.Members, own.Others = 1, len(d.memo.Settings), decision.Set{}
 	maps.Copy(own.Others, d.memo.Inherited)
 	maps.Copy(own.Others, p.Others)
-	if p.Original && p.Doubts <= d.memo.Doubts && r.carried.Version <= own.Version {
+	if p.Original && p.Doubts <= d.memo.Doubts {
 		own.Sound = 1
 	}
 	if r.carried.Version > own.Version { // a later broadcast's ledger has gone
-		own.Named, own.Added, own.Version = r.carried.Named, r.carried.Added, r.carried.Version
+		r.carried.Had = 1
+		return
 	}
 	r.carried = own
 }
@@ -106,7 +113,7 @@ func (d *draft) toCarry() commanded {
 func (d *draft) bring(own commanded) {
 	latest := *d.memo.Carried
 	had, sound := latest.Had+own.Had, latest.Sound+own.Sound
-	if own.Version >= latest.Version {
+	if own.Version > latest.Version || own.Version == latest.Version && own.Members >= latest.Members { // only a ledger says that
 		latest = own
 	}
 	latest.Had, latest.Sound = had, sound

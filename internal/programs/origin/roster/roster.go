@@ -142,7 +142,7 @@ func (r *Roster) recall(cfg settings.Config, broadcast string, disk store.FS) {
 		_ = json.Unmarshal(text, &r.carried) // one that is damaged is made again
 		r.readdress(&r.carried.Named, &r.carried.Added, &r.carried.Dropped)
 	}
-	if own.Has(noteFile) {
+	if own.Has(noteFile) || folder.MayNotBeNew(cfg) {
 		r.carried.Had = 1
 	}
 	if text, err := disk.Read(listedFile); err == nil {
@@ -302,7 +302,7 @@ func (r *Roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	}
 	d.recover(r.forgotten.Load(), r.settings)
 	if d.memo.Carried == nil {
-		r.takeOrigins(&d)
+		r.takeOrigins(&d, st)
 		r.takeEdits(&d, st)
 		d.takeUndecided(st)
 		d.doubt(inDoubt, st.Doubts)

@@ -117,7 +117,9 @@ func (k *Keeper) draft() draft {
 	if isFirst {
 		clear(decided)
 	}
-	later, overruled := k.witness.Judge(decided, said(d.settings), func(string, string) bool { return !isFirst && d.isDisputed() })
+	raises, agreed := d.settings.RolloutPercent > d.Rollout, d.isAgreed()
+	disputed := func(string, string) bool { return !isFirst && raises && !agreed }
+	later, overruled := k.witness.Judge(decided, said(d.settings), disputed, func(string, string) bool { return !raises && agreed })
 	if value, edited := later[subject]; edited {
 		d.roll(value, d.status.Time)
 	}
@@ -125,10 +127,9 @@ func (k *Keeper) draft() draft {
 	return d
 }
 
-// isDisputed reports whether this member's settings would raise the rollout, against another's.
-func (d draft) isDisputed() bool {
-	wanted := d.settings.RolloutPercent
-	return wanted > d.Rollout && slices.ContainsFunc(d.status.Members, func(m ledger.Member) bool { return d.Settings[m.Address] != wanted })
+// isAgreed reports whether every member's settings have the same rollout as this one's.
+func (d draft) isAgreed() bool {
+	return !slices.ContainsFunc(d.status.Members, func(m ledger.Member) bool { return d.Settings[m.Address] != d.settings.RolloutPercent })
 }
 
 // witnessed notes a draft that the ledger has confirmed, or that changes nothing.
