@@ -690,6 +690,7 @@ The design decisions are in [the journal](../README.md).
 | [channel-bad-disk](channel-bad-disk.md) | One bad archive, of a channel that was off, made every member unwell |
 | [settings-rolled-back](settings-rolled-back.md) | Settings that were rolled back with mv were ignored for good |
 | [broadcast-deleted](broadcast-deleted.md) | Deleting the last broadcast brought back an earlier one's decisions |
+| [channel-old-member](channel-old-member.md) | In a rolling upgrade, a command at a member of 0.5 was undone |
 
 ## The loader
 

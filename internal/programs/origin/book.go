@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,7 @@ type book struct {
 	home    folder.Folder
 	origin  settings.Config
 	written int64 // when their file was, in milliseconds
-	latest  atomic.Pointer[[]roster.Decision]
+	latest  atomic.Pointer[[]entry]
 
 	mu      sync.Mutex
 	entries []entry
@@ -40,6 +41,9 @@ type entry struct {
 	// Written is when their file was.
 	Lacked  bool  `json:",omitzero"`
 	Written int64 `json:",omitzero"`
+	// Done has the broadcasts that have been seen to agree, though with no date. A member of release 0.5 drops those, and gives
+	// none to its own commands. So if one of these comes to differ, that is by a later command.
+	Done []string `json:",omitzero"`
 }
 
 // openBook takes a server that is back in the settings for another edit, which no channel may be running to see.
@@ -71,26 +75,43 @@ func (b *book) put(i int, d roster.Decision) {
 	if d.Edited && !d.Listed && !b.isSet(d) {
 		e.Lacked, e.Written = true, b.written
 	}
-	b.entries[i], b.unsaved = e, b.unsaved || e != b.entries[i]
-}
-
-func (b *book) publish() {
-	var all []roster.Decision
-	for _, e := range b.entries {
-		all = append(all, e.Decision)
+	if b.entries[i].Decision == d {
+		e.Done = b.entries[i].Done
 	}
-	b.latest.Store(&all)
+	b.entries[i], b.unsaved = e, b.unsaved || !reflect.DeepEqual(e, b.entries[i])
 }
 
-// all never waits for the disk.
-func (b *book) all() []roster.Decision { return *b.latest.Load() }
+func (b *book) publish() { b.latest.Store(new(slices.Clone(b.entries))) }
 
-// learn takes in one channel's decisions.
-func (b *book) learn(decisions []roster.Decision) error {
+// due returns those that a broadcast is to follow. It never waits for the disk.
+func (b *book) due(broadcast string) (all []roster.Decision) {
+	for _, e := range *b.latest.Load() {
+		if !slices.Contains(e.Done, broadcast) {
+			all = append(all, e.Decision)
+		}
+	}
+	return all
+}
+
+// learnUndated takes in a broadcast's command that has no date, given the entry about the same server.
+func (b *book) learnUndated(i int, broadcast string, d roster.Decision) {
+	switch e := &b.entries[i]; {
+	case e.Edited:
+	case e.Listed == d.Listed && !slices.Contains(e.Done, broadcast):
+		e.Done, b.unsaved = append(slices.Clip(e.Done), broadcast), true
+	case e.Listed != d.Listed && slices.Contains(e.Done, broadcast):
+		b.entries, b.unsaved = slices.Delete(b.entries, i, i+1), true
+	}
+}
+
+// learn takes in one broadcast's decisions.
+func (b *book) learn(broadcast string, decisions []roster.Decision) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, d := range decisions {
 		switch i := slices.IndexFunc(b.entries, func(e entry) bool { return about(d.Role, d.Address)(e.Decision) }); {
+		case i >= 0 && d.At == 0:
+			b.learnUndated(i, broadcast, d)
 		case !d.Whole:
 		case i < 0:
 			b.entries = append(b.entries, entry{})
@@ -118,14 +139,15 @@ func about(role servers.Role, address string) func(roster.Decision) bool {
 
 // keepBook has the book learn of the commands that other members take.
 func (c *Channel) keepBook(ctx context.Context) {
-	learn := func() { _ = c.house.book.learn(c.roster.Decisions()) } // the tender reports a disk that fails
+	learn := func() { _ = c.house.book.learn(c.broadcast.Name, c.roster.Decisions()) } // the tender reports a disk that fails
 	chore.Every(ctx, learnEvery, learn)
 	learn()
 }
 
 // spread saves a command that has just been confirmed. A member of release 0.5 may already have taken its date out of the ledger.
 func (c *Channel) spread(named ...servers.Server) error {
-	return c.house.book.learn(withDates(c.roster.Decisions(), named, uint64(c.seat.Status().Time.Milliseconds())))
+	now := uint64(c.seat.Status().Time.Milliseconds())
+	return c.house.book.learn(c.broadcast.Name, withDates(c.roster.Decisions(), named, now))
 }
 
 func withDates(decisions []roster.Decision, named []servers.Server, now uint64) []roster.Decision {

@@ -18,10 +18,26 @@ func TestTheBookKeepsACommandWhoseDateAnEarlierReleaseHasDropped(t *testing.T) {
 	home := folder.Peek(t.TempDir())
 	retired := servers.Server{Role: servers.Relay, Address: "https://a.example/channels/north/"}
 	undated := []roster.Decision{{Role: servers.Relay, Address: "https://a.example"}, {Role: servers.Relay, Address: "https://b.example"}}
-	must(0, openBook(home, settings.Config{}, time.Time{}).learn(withDates(undated, []servers.Server{retired}, 5)))
+	must(0, openBook(home, settings.Config{}, time.Time{}).learn("north", withDates(undated, []servers.Server{retired}, 5)))
 	want := []roster.Decision{{Role: servers.Relay, Address: "https://a.example", At: 5, Whole: true}}
-	if got := openBook(home, settings.Config{}, time.Time{}).all(); !slices.Equal(got, want) {
+	if got := openBook(home, settings.Config{}, time.Time{}).due("south"); !slices.Equal(got, want) {
 		t.Errorf("it has %+v", got)
+	}
+}
+
+func TestTheBookUndoesNoLaterCommandOfAnEarlierRelease(t *testing.T) {
+	b := openBook(folder.Peek(t.TempDir()), settings.Config{}, time.Time{})
+	say := func(broadcast string, listed bool, at uint64) {
+		must(0, b.learn(broadcast, []roster.Decision{{Role: servers.Relay, Address: "https://a.example", Listed: listed, At: at, Whole: at > 0}}))
+	}
+	say("north", false, 5)
+	say("north", false, 0)
+	say("south", true, 0) // which has missed it
+	if north, south := b.due("north"), b.due("south"); len(north) != 0 || len(south) != 1 {
+		t.Errorf("the one that has obeyed is to follow %v, and the other %v", north, south)
+	}
+	if say("north", true, 0); len(b.due("south")) != 0 {
+		t.Error("a retirement that has been undone is still to be followed")
 	}
 }
 

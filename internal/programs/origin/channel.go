@@ -131,7 +131,7 @@ func (c *Channel) openLedger(o Options) (err error) {
 	c.onClose(c.client.CloseIdleConnections)
 	c.roster.Client = c.client
 	if !c.cfg.IsTrack() { // which follows its channel
-		c.roster.Origin = c.house.book.all
+		c.roster.Origin = func() []roster.Decision { return c.house.book.due(c.broadcast.Name) }
 	}
 	c.openDecisions(o)
 	c.roster.Publish(c.house.udp)
