@@ -739,6 +739,7 @@ The design decisions are in [the journal](../README.md).
 | [feed-315](feed-315.md) | Two signals at one frame had one ID in HLS. |
 | [feed-316](feed-316.md) | An interstitial's address gave televisions the encoder's token. |
 | [feed-317](feed-317.md) | An overloaded encoder sent timed data out of order. |
+| [feed-318](feed-318.md) | A preview could outrun a film's subtitles. |
 
 ## Exports and figures
 

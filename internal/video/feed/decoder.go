@@ -57,7 +57,6 @@ type run struct {
 	tracks       [2 + extras.MaxCommentaries]track // by their kinds
 	labels       atomic.Pointer[[]extras.Label]    // of its sound
 	words        atomic.Pointer[subtitles]
-	awaitedWords bool
 	opened       time.Time
 	cues         timed.Queue
 	line         *timeline.Line

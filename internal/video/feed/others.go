@@ -20,8 +20,8 @@ import (
 	"layermesh/internal/video/timed"
 )
 
-// A film's first frame waits up to firstCueWait for its subtitles.
-const firstCueWait = 3 * time.Second
+// While no clock is running, a film's frame waits up to cueWait for its subtitles.
+const cueWait = 3 * time.Second
 
 // textCodecs are those of subtitles from which ffmpeg can take words. The rest are pictures.
 var textCodecs = strings.Fields("subrip srt ass ssa mov_text webvtt text")
@@ -164,18 +164,16 @@ func (r *run) decodeSubtitles(running *sync.WaitGroup) {
 		return
 	}
 	running.Go(func() {
-		// They are all read in the order of their times, so the first cue of any shows that none is behind.
-		begin := sync.OnceFunc(func() {
-			for _, q := range queues {
-				q.Add(r.ctx)
-			}
-		})
-		defer begin()
+		for _, q := range queues {
+			defer q.End()
+		}
 		r.readOutput([]string{"-copyts"}, asText(streams), func(out io.Reader) {
 			demux.ReadMatroska(out, func(t demux.Output, ms int64, data []byte) { // damage ends only the subtitles
 				const perMs = timed.Second / 1000
 				queues[t.Index].Add(r.ctx, subtitle.Cue{From: (ms - zeroMs) * perMs, To: (ms - zeroMs + t.Length) * perMs, Text: media.PlainText(string(data))})
-				begin()
+				for _, q := range queues { // they are all read in the order of their times
+					q.Reach((ms - zeroMs) * perMs)
+				}
 			})
 		})
 	})
@@ -189,22 +187,15 @@ func (r *run) furnish(p *pacer, f *media.Frame, from, to int64) {
 	s := r.words.Load()
 	if s == nil {
 		return
-	} else if r.Finite && !r.awaitedWords {
-		r.awaitedWords = true
-		s.await(r.Clock.WithTimeout(r.ctx, firstCueWait))
 	}
+	at := ticks((from + to) / 2)
 	for i, q := range s.queues {
-		f.Subtitles = append(f.Subtitles, media.Line{Label: s.labels[i], Text: q.At(ticks((from + to) / 2))})
-	}
-}
-
-func (s *subtitles) await(patient context.Context, stop func()) {
-	defer stop()
-	for _, q := range s.queues {
-		select {
-		case <-q.Begun():
-		case <-patient.Done():
+		if r.Finite && p.patience == hurriedPatience && !q.Has(at) {
+			patient, stop := r.Clock.WithTimeout(r.ctx, cueWait)
+			q.Await(patient, at)
+			stop()
 		}
+		f.Subtitles = append(f.Subtitles, media.Line{Label: s.labels[i], Text: q.At(at)})
 	}
 }
 

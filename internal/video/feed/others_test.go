@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/extras"
 	"layermesh/internal/video/feed/demux"
+	"layermesh/internal/video/ffmpeg"
 	"layermesh/internal/video/identity"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -242,5 +243,22 @@ func TestSoundTracksThatStopAreWaitedForOnlyOnce(t *testing.T) {
 				t.Errorf("with tracks of %v frames, it waited %v, and had %d of the last", lengths, time.Since(began), heard)
 			}
 		})
+	}
+}
+
+// The ffmpeg that reads them is held up after its first cue, as it may be on a busy machine.
+func TestAHurriedFilmWaitsForItsSubtitles(t *testing.T) {
+	t.Parallel()
+	c := config(trilingualFile("a.mkv", "-c:s", "srt")(t))
+	slow := filepath.Join(t.TempDir(), "ffmpeg")
+	mediatest.Script(t, slow, fmt.Sprintf(`#!/bin/sh
+case "$*" in *-copyts*"-c:s text"*) ;; *) exec '%s' "$@";; esac
+'%[1]s' "$@" > "$0.all"
+at=$(grep -abo ゴール "$0.all" | head -1 | cut -d: -f1)
+head -c "$at" "$0.all"; sleep 2; tail -c "+$((at+1))" "$0.all"
+`, c.FFmpeg))
+	c.FFmpeg = ffmpeg.Program(slow)
+	if f := allFrames(t, c)[20]; f.Subtitles[1].Text != mediatest.Sayings[1] {
+		t.Errorf("it has %q", f.Subtitles)
 	}
 }

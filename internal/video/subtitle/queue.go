@@ -15,42 +15,72 @@ const mostHeld = 512
 
 // Queue holds the cues of one track, with their times on the timeline. One goroutine adds to it, and another asks what is shown.
 type Queue struct {
-	begun chan struct{}
-	begin func()
-	room  chan struct{}
+	room chan struct{}
+	more chan struct{} // has been read
 
-	mu   sync.Mutex
-	cues []Cue
+	mu           sync.Mutex
+	cues         []Cue
+	begun, ended bool
+	reached      int64 // every cue that begins before this has been added
 }
 
 // NewQueue returns an empty one.
 func NewQueue() *Queue {
-	q := &Queue{begun: make(chan struct{}), room: make(chan struct{}, mostHeld)}
-	q.begin = sync.OnceFunc(func() { close(q.begun) })
-	return q
+	return &Queue{room: make(chan struct{}, mostHeld), more: make(chan struct{}, 1)}
 }
 
-// Begun is closed once there has been a call of Add, even with no cues.
-func (q *Queue) Begun() <-chan struct{} { return q.begun }
-
-// Add takes some cues. It waits while the queue is full.
+// Add takes some cues, in the order of their times. It waits while the queue is full.
 func (q *Queue) Add(ctx context.Context, cues ...Cue) {
-	defer q.begin()
 	for _, c := range cues {
-		if c.Text == "" || c.To <= c.From {
+		if q.Reach(c.From); c.Text == "" || c.To <= c.From {
 			continue
-		}
-		if len(q.room) == mostHeld {
-			q.begin()
 		}
 		select {
 		case q.room <- struct{}{}:
 		case <-ctx.Done():
 			return
 		}
-		q.mu.Lock()
-		q.cues = append(q.cues, c)
-		q.mu.Unlock()
+		q.change(func() { q.cues = append(q.cues, c) })
+	}
+}
+
+// Reach says that every cue which begins before a time has been added.
+func (q *Queue) Reach(at int64) {
+	q.change(func() {
+		if !q.begun || timed.Since(q.reached, at) > 0 {
+			q.begun, q.reached = true, at
+		}
+	})
+}
+
+// End says that no more are worth waiting for.
+func (q *Queue) End() { q.change(func() { q.ended = true }) }
+
+func (q *Queue) change(do func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	do()
+	select {
+	case q.more <- struct{}{}:
+	default:
+	}
+}
+
+// Has reports whether all that is shown at a time has been added.
+func (q *Queue) Has(at int64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.ended || q.begun && timed.Since(at, q.reached) > 0
+}
+
+// Await waits for that. If the context ends first, the queue is never waited for again.
+func (q *Queue) Await(ctx context.Context, at int64) {
+	for !q.Has(at) {
+		select {
+		case <-q.more:
+		case <-ctx.Done():
+			q.End()
+		}
 	}
 }
 

@@ -103,6 +103,20 @@ func (t *Track) Shift(at, lastLength int64, flush func()) int64 {
 	return t.shift
 }
 
+// Reached returns about where its list has come to, with the end of the segment in hand. It waits for the first picture.
+func (t *Track) Reached() int64 {
+	l := t.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.stretches) == 0 && !l.ended && !l.blind {
+		l.more.Wait()
+	}
+	if t.placed || len(l.stretches) == 0 {
+		return t.position + t.seam.Length
+	}
+	return l.stretches[0].from + t.elapsed + t.seam.Length
+}
+
 // Look is for a muxed track, after each picture.
 func (t *Track) Look() {
 	if t.doubt != nil {

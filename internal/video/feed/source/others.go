@@ -73,7 +73,7 @@ func (s *Source) followSubtitles(ctx context.Context, v playlist.Variant, leader
 	for i, q := range to.Subtitle(tracks) {
 		if r := v.Subtitles[i]; q != nil {
 			s.others.Go(func() {
-				defer q.Add(ctx)
+				defer q.End()
 				s.giveUp(ctx, "subtitles", r, demux.Ended(s.readSubtitles(ctx, r, leader, to.Line, q)))
 			})
 		}
@@ -103,7 +103,11 @@ func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader
 		if to.Add(ctx, place.move(segment, cues)...); r.File != nil {
 			return nil
 		}
-		warned = unread != nil
+		if warned = unread != nil; place.track != nil {
+			to.Reach(place.track.Reached())
+		} else { // its segments' times are not known
+			to.End()
+		}
 	}
 	return err
 }
