@@ -770,6 +770,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-5](busy-5.md) | A test of a busy reader waited for slices that had expired. |
 | [busy-4](busy-4.md) | Two more browser tests measured the machine. |
 
 ## Upgrades and orders

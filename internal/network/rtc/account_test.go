@@ -109,6 +109,12 @@ func TestAnHonestConnectionOutlastsABusyReader(t *testing.T) {
 			w := newWorld(t)
 			ann, bob := w.viewer(), w.viewer()
 			ann.meet(bob, w.tracker.addr)
+			for _, p := range []*party{ann, bob} { // or a slow machine would give up the last slices as too old
+				l, _ := p.onlyLink()
+				l.mu.Lock()
+				l.sctp.Lifetime = patience
+				l.mu.Unlock()
+			}
 			for _, size := range []int{short, 4400, 4400} {
 				slice, slices, requests := block(size), 2*wire.MaxFrame/size*9/10, 500
 				bob.loop.Do(func(mesh.Time) {
