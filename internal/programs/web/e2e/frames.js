@@ -16,8 +16,8 @@ const { presented, handed, reported, warned, stalls } = notes;
 console.warn = (...words) => warned.push(words.join(" "));
 
 addEventListener("layermesh:segment", ({ detail }) => {
-  const { seq, layers, top } = /** @type {Handed} */ (detail);
-  handed.push({ Seq: seq, Layers: layers, bytes: top && new WeakRef(top.buffer) });
+  const { seq, layers, top, left } = /** @type {Handed} */ (detail);
+  handed.push({ Seq: seq, Layers: layers, left, bytes: top && new WeakRef(top.buffer) });
   if (top) seqs.set(top.buffer, seq); // the base is in it too
 });
 addEventListener("layermesh:shown", ({ detail }) => reported.push(detail));

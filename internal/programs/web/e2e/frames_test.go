@@ -112,17 +112,23 @@ func (b tab) wantOnTime(o *origin) {
 const keptOff = 250
 
 // wantEachShown checks that a picture was shown of each segment that came, unless the browser was kept off the processor then.
+// Just one is also excused if it came at the last moment, and the next so early that the page may have cued to that instead.
 // wantOnTime checks that such a segment is reported as skipped.
 func (b tab) wantEachShown(o *origin) {
 	b.Helper()
 	stalls, dues := eval[[]struct{ From, To float64 }](b, "stalls"), o.dueTimes()
 	unshown := eval[[]int](b, `handed.slice(1, -2).filter((s) => s.Layers && !presented.some((f) => f.Seq == s.Seq)).map((s) => s.Seq)`)
+	overtaken := eval[[]int](b, `handed.filter((s, i) => s.left < 0.1 && handed[i + 1]?.left > 0.6).map((s) => s.Seq)`)
 	for _, seq := range unshown {
 		var lost float64
 		for _, s := range stalls {
 			lost += max(min(s.To, dues[seq]+1000)-max(s.From, dues[seq]-500), 0)
 		}
-		if lost < keptOff {
+		switch {
+		case lost >= keptOff:
+		case slices.Contains(overtaken, seq):
+			overtaken = nil
+		default:
 			b.Errorf("segment %d was never shown, though the browser lost only %.0f ms then", seq, lost)
 		}
 	}

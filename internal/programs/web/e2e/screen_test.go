@@ -224,9 +224,10 @@ func TestASegmentThatComesAtTheLastMomentIsShownAndCostsNoOther(t *testing.T) {
 		};
 	}`)
 	b.awaitSegments(20)
+	b.until(`handed.some((s) => s.left < 0.1 && s.Seq % 4 == 0 && presented.some((f) => f.Seq == s.Seq))`)
 	b.wantOnTime(o)
 	b.wantEachShown(o)
-	b.insist(`presented.some((f) => f.Seq > handed[5].Seq && f.Seq % 4 == 0)`)
+	t.Log("they came with so long left:", eval[string](b, `handed.map((s) => s.left?.toFixed(2)).join(" ")`))
 }
 
 // After a break the video waits just beyond what it holds, which is where the next segment is put.

@@ -230,3 +230,20 @@ func TestVideoThatTheBrowserDropsIsGivenToItAgain(t *testing.T) {
 	// A busy computer may rightly skip any one, as too late.
 	b.until(`dropped.map((seq) => +!!shown.find((s) => s.seq == seq)?.layers).join("").includes("111")`)
 }
+
+func TestTheDeviceIsBlamedOnlyForSkipsThatWereAllItsOwn(t *testing.T) {
+	t.Parallel()
+	b := newVisitor(t)
+	const told = `{
+		%s;
+		const status = new Status("joining");
+		for (const skip of %q) status.segment({ layers: 0, reason: skip == "d" ? "late" : "" });
+		status.describe({ explain: () => ({ state: "playing", reason: "" }) }, false, false).reason;
+	}`
+	// Each letter is a skip: the mesh's, or the device's.
+	for skips, want := range map[string]string{"ddd": "late", "mmmddd": "late", "mmd": "", "mmmmmdd": "", "dddmmm": ""} {
+		if got := eval[string](b, fmt.Sprintf(told, script("status.js"), skips)); got != want {
+			t.Errorf("after %s, the reason is %q, not %q", skips, got, want)
+		}
+	}
+}

@@ -48,6 +48,7 @@ export class Status {
   /** Whether the page has played without a peer, and did not give up before there was one. */
   prelude = false;
   #skips = 0; // in a row, of the latest segments
+  #own = 0; // the latest of those that came, and that the screen could not show
   /** @type {Fault} Why the screen showed less than came. */
   #fault = "";
   #rested = own("resting"); // what it says while it rests
@@ -66,6 +67,7 @@ export class Status {
   /** @param {Outcome} outcome */
   segment({ layers, reason }) {
     this.#skips = layers || reason === "unwatched" || reason === "no_video" ? 0 : this.#skips + 1;
+    this.#own = this.#skips && reason ? this.#own + 1 : 0;
     if (layers || reason || this.#skips >= SKIPS_EXPLAINED) this.#fault = reason;
   }
 
@@ -91,11 +93,11 @@ export class Status {
    * @returns {Description & { obstacle?: string }}
    */
   #describeBroadcast(peer) {
-    const fault = this.#fault, dark = this.#skips >= SKIPS_EXPLAINED, ours = fault === "late" || fault === "undecodable";
+    const fault = this.#fault, dark = this.#skips >= SKIPS_EXPLAINED, ours = this.#own >= SKIPS_EXPLAINED;
     const said = peer.explain(dark && !ours);
     if (said.obstacle) return { ...said, state: said.obstacle, reason: "" };
     if (said.state !== "playing" && said.state !== "base_only") return said;
-    if (dark) return ours ? own(fault, fault, said.warning) : { ...said, state: "waiting" };
+    if (dark) return ours && (fault === "late" || fault === "undecodable") ? own(fault, fault, said.warning) : { ...said, state: "waiting" };
     if (fault === "no_video") return own(fault, said.reason, said.warning);
     return fault === "undecodable" && said.state === "playing" ? own("base_only", fault, said.warning) : said;
   }
