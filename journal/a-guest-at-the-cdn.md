@@ -15,9 +15,11 @@ A cache keeps a 404, and the encoder asked before any player: one with no loader
 | Never share DASH that is numbered by the clock | Safe, but it takes the saving from every CDN that has no such fault. |
 | **One byte, with a random query, after a margin** | Chosen. In virtual time, with files 0.7, 1.5 and 5 s late, or a stall of 10 s, no viewer's address was asked for early. Before, every late file's was. |
 
-The margin is at least 2 s for files that only the clock lists, and they are always checked. Files that a packager lists ought to exist, and a
-check can cost it a whole copy. So those are checked only until eight in a row were there at once, and again after any was not.
+The margin is at least 2 s for files that only the clock lists. A check can cost the packager a whole copy, so we first stopped checking listed files
+once eight in a row were there. An independent test then spoiled one late file in 30, so every file is now checked, if the CDN allows it.
 A missing file is never asked for twice. It doubles the margin, up to 16 s, and that halves after 30 s, or eight times as long if it was too soon.
+At first it could outgrow the playlist, and then nothing was ever shared again. It now stays within that, and a run of files that are missing
+even then is an outage, which leaves the margin as it was.
 
 A CDN may leave the query out of its key. If it shows that by an `Age`, or refuses the query, DASH that is numbered by the clock is not shared,
 and the cause is named. **If it hides that, only the margin is left.** No encoder can do better: until it asks for a file, a packager that is on
@@ -43,12 +45,14 @@ usually once a minute, and is kept in the plan so that every member has it. A fi
 
 We first meant to refuse a stream whose names need a part of the encoder's address. But many packagers put a channel's ID in both, and nothing
 tells that from a token. So such a pattern and its names are hashed, and a false alarm costs only their legibility. That is done for any text of
-six bytes or more from the addresses, headers and cookies, and for any word that looks random. A token that is short enough to guess at the CDN can
+six bytes or more from the addresses, headers and cookies, and for any folder of six bytes or more, or word that is not plain. We first looked for words
+that seemed random, and missed a quarter of the UUIDs that a master playlist might give out. A token that is short enough to guess at the CDN can
 be guessed faster from its hash. Notes have no file's name, and no text from the network's libraries.
 
 ## Watermarks
 
 [The lock](the-lock.md) proves that a viewer must trust the ETag, and nginx's let 27 files of 85 through. Refusing only its form would miss every
 other that is made from a time or a path. So where a CDN could tell viewers apart, by an address, a header or a cookie, each file's ETag must
-contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`. A CDN that marks viewers by their IP
+contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`. A path counts if it has a UUID or a
+random word, even if that is only a channel's ID. A CDN that marks viewers by their IP
 addresses alone is not seen to have tokens.

@@ -820,4 +820,5 @@ The design decisions are in [the journal](../README.md).
 | [asis-offer](asis-offer.md) | One bad rendition ended the encoder, and one failed reading lost the list. |
 | [asis-breaks](asis-breaks.md) | A break that overran, or spanned periods, stopped all sharing. |
 | [relay-two-secrets](relay-two-secrets.md) | Relays with different ticket flags refused each other's televisions. |
+| [asis-second-look](asis-second-look.md) | Missing files ended sharing for good, and other faults of the first fixes. |
 | [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |

@@ -4,9 +4,10 @@
 
 **Cause.** A planned end was taken for the end, and an event was looked for only in a file's own period.
 
-**Fix and cost:** A difference within three files of an unmarked end holds that rendition back until the mark comes. If none has after ten
-minutes, it is a difference. So a watermark that begins just then stops the other renditions, if they are unmarked, ten minutes late, and
-a crash in that time forgets it. An event covers any period, so a break that is cut short still loses its planned length.
+**Fix and cost:** A difference within three files of an unmarked end holds every rendition back until the mark comes. If none has after
+ten minutes, or the encoder restarts, it is a difference. (At first only its own rendition was held, and a crash forgot it, as an
+independent test of the fix showed.) An event covers any period, so a break that is cut short still loses its planned length.
 
-**Tests:** `TestABreakThatOverrunsItsPlanIsLeftOutAndSharingGoesOn`, `TestADifferenceAfterABreakStopsAllSharing`,
+**Tests:** `TestABreakThatOverrunsItsPlanIsLeftOutAndSharingGoesOn`, `TestADoubtAfterABreakStopsEveryRenditionAndOutlastsACrash`,
+`TestADifferenceAfterABreakStopsAllSharing`,
 `TestAnEventOfDASHCoversLaterPeriods`.

@@ -158,10 +158,7 @@ func (c *carrier) differ(why error) {
 	c.renew()
 }
 
-func (c *carrier) maySign() bool {
-	why, _ := c.differed.current()
-	return c.proved.Load() && why == ""
-}
+func (c *carrier) maySign() bool { return c.proved.Load() && c.differed.isClear() }
 
 // say logs a warning when it changes, or an all-clear when it becomes empty.
 func (c *carrier) say(subject, why, clear string) {

@@ -35,6 +35,7 @@ func TestANameIsHiddenOnlyIfItMayHaveASecret(t *testing.T) {
 	c := reading(t, "https://me:hunter2@cdn.example/exp=9~hmac=a1b2c3/ab-cd-ef/live/stream.m3u8?t=qu%65ried", "Cookie: id=biscuit")
 	for name, want := range map[string]bool{
 		"hunter2/1.ts": true, "a1b2c3_1.ts": true, "ab-cd-ef/1.ts": true, "queried1.ts": true, "biscuit/1.ts": true,
+		"360/9f1c2b7e-5d3a-4c8f-b6e1-427d90c4e713/1.ts": true, "360/804113/1.ts": true, "seg1_k3x9.ts": true,
 		"360/9f86d081884c7d65/1.ts": true, "360/Zq7w-Kx4Pb_N8vLm-2RtY6c/1.ts": true,
 		"live/stream1.ts": false, "chunk-stream0-00012.m4s": false, "720p/seg1799060126919.ts": false, "index_video_1_0_123456.mp4": false,
 	} {
@@ -49,6 +50,11 @@ func TestAnyWayOfTellingViewersApartCountsAsAToken(t *testing.T) {
 	plain := playlist.File{Path: "/live/1.ts"}
 	if reading(t, open).hasTokens(plain, plain) {
 		t.Error("an open stream has tokens")
+	}
+	for _, folder := range []string{"championship", "WorldCupFinal2027", "tidewatersports/720p5000kbps"} {
+		if named := (playlist.File{Path: "/" + folder + "/live1799060126919.ts"}); reading(t, open).hasTokens(named, named) {
+			t.Errorf("%s is taken for a token", folder)
+		}
 	}
 	signed, asked := playlist.File{Path: "/9f86d081884c7d65/1.ts"}, playlist.File{Path: plain.Path, Query: "t=1"}
 	for name, has := range map[string]bool{

@@ -26,8 +26,6 @@ const (
 	leastMargin, mostMargin = 500 * time.Millisecond, 16 * time.Second
 	// The margin halves after firstCalm with none missing. If that proves too soon, the next takes calmGrowth times as long.
 	firstCalm, longestCalm, calmGrowth = 30 * time.Second, time.Hour, 8
-	// With no margin, files are checked until waryFiles in a row were there as soon as they were listed.
-	waryFiles = 8
 )
 
 var errUnchecked = errors.New("only the clock lists its files, and a request for one that is late could leave a 404 in the CDN's cache; " +
@@ -64,7 +62,10 @@ type lag struct {
 	changed  time.Time
 	narrowed bool // that change was a halving
 	calm     time.Duration
-	prompt   int // files in a row that were there with no margin
+	window   time.Duration // for which a file stays listed
+	before   time.Duration // what had been learned when the latest run of missing files began
+	missing  bool          // the last file was
+	outage   bool          // even at the widest margin, so it was not late
 }
 
 func (l *lag) least() time.Duration {
@@ -74,25 +75,36 @@ func (l *lag) least() time.Duration {
 	return 0
 }
 
-func (l *lag) margin() time.Duration { return max(l.learned, l.least()) }
+// most returns the widest margin. A file that has left the list cannot be compared.
+func (l *lag) most() time.Duration { return max(min(mostMargin, l.window), l.least(), leastMargin) }
 
-// isWary reports whether a file is to be checked before it is fetched. That costs its packager a request, so it is done only in doubt.
-func (l *lag) isWary() bool { return l.foreseen || l.checkable && l.prompt < waryFiles }
+func (l *lag) margin() time.Duration { return max(min(l.learned, l.most()), l.least()) }
+
+// read takes a reading of the list.
+func (l *lag) read(files playlist.Files) {
+	l.foreseen = files.Foreseen
+	l.window = lasting(files.All[min(backlog, len(files.All)):])
+}
 
 // missed notes that a file was not there.
 func (l *lag) missed() {
+	if !l.missing {
+		l.before = l.learned
+	}
 	if l.narrowed && time.Since(l.changed) < max(l.calm, firstCalm) {
 		l.calm = min(calmGrowth*max(l.calm, firstCalm), longestCalm)
 	}
-	l.learned = min(max(2*l.margin(), leastMargin), mostMargin)
-	l.changed, l.narrowed, l.prompt = time.Now(), false, 0
+	l.outage = l.outage || l.missing && l.margin() >= l.most()
+	l.learned = min(max(2*l.margin(), leastMargin), l.most())
+	l.changed, l.narrowed, l.missing = time.Now(), false, true
 }
 
-// found notes that one was.
+// found notes that one was. An outage teaches nothing of how late files are.
 func (l *lag) found() {
-	if l.margin() == 0 {
-		l.prompt++
+	if l.outage {
+		l.learned = l.before
 	}
+	l.missing, l.outage = false, false
 	if l.learned <= l.least() || time.Since(l.changed) < max(l.calm, firstCalm) {
 		return
 	}
@@ -103,15 +115,15 @@ func (l *lag) found() {
 	l.changed, l.narrowed = time.Now(), true
 }
 
-// isMissing reports whether a file may not have been stored yet. A store that keeps its names to itself answers 403.
+// isMissing reports whether a file may not have been stored yet. A store that keeps its names to itself answers 403, and one that refuses checks may answer 400.
 func isMissing(err error) bool {
 	status, _ := errors.AsType[playlist.StatusError](err)
-	return status == 404 || status == 403
+	return status == 404 || status == 403 || status == 400
 }
 
 // check says why a file must not be asked for, or returns nil.
 func (t *track) check(ctx context.Context, f playlist.File) error {
-	if !t.lag.isWary() {
+	if !t.lag.foreseen && (!t.lag.checkable || t.lag.outage) { // it may be checks that are refused, and by now players have asked
 		return nil
 	}
 	cached, err := t.first.Check(ctx, f)

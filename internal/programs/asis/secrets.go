@@ -4,6 +4,7 @@ package asis
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"path"
 	"regexp"
@@ -23,8 +24,9 @@ var (
 	words  = regexp.MustCompile(`[[:alnum:]]+`)
 	// plainName matches that of a playlist, which packagers often give to its files too.
 	plainName = regexp.MustCompile(`^[a-z]{1,9}\.\w+$`)
-	// random matches a long word, or a longer text in base64.
-	random = regexp.MustCompile(`[[:alnum:]]{12,}|[\w-]{16,}`)
+	// plainWord matches one that a person may have chosen, with any number and unit after it.
+	plainWord  = regexp.MustCompile(`^([A-Z]?[a-z]{0,11}|[A-Z]{1,3})\d*[a-z]{0,4}$`)
+	longNumber = regexp.MustCompile(fmt.Sprintf(`\d{%d}`, leastSecret))
 )
 
 // secrets are the texts that may be one.
@@ -45,9 +47,15 @@ func secretsOf(cfg Config) (all secrets) {
 	return slices.DeleteFunc(all, func(s string) bool { return len(s) < leastSecret })
 }
 
-// areIn reports whether a file's name has any, or a token that a server may have given out.
+// areIn reports whether a file's name has any. A server may give out others, so it must also have only plain words, and short folders.
 func (all secrets) areIn(name string) bool {
-	return looksRandom(name) || slices.ContainsFunc(all, func(s string) bool { return strings.Contains(name, s) })
+	return slices.ContainsFunc(all, func(s string) bool { return strings.Contains(name, s) }) ||
+		slices.ContainsFunc(strings.Split(path.Dir(name), "/"), func(folder string) bool { return len(folder) >= leastSecret }) ||
+		slices.ContainsFunc(words.FindAllString(name, -1), isOdd)
+}
+
+func isOdd(word string) bool {
+	return !plainWord.MatchString(word) || len(strings.Trim(word, digits)) >= 12
 }
 
 // hide returns a pattern as it may be published, given the paths of some of its files.
@@ -60,16 +68,7 @@ func (all secrets) hide(p tracks.Pattern, paths []string) tracks.Pattern {
 
 // allow reports whether the name that a pattern gives a file may be published.
 func (all secrets) allow(p tracks.Pattern, file string) bool {
-	return p.IsHashed() || !all.areIn(tracks.LastParts(file, p.Parts()))
-}
-
-// looksRandom passes over times, and names that are made of short words in one case.
-func looksRandom(text string) bool {
-	return slices.ContainsFunc(random.FindAllString(text, -1), func(run string) bool {
-		isLong := func(word string) bool { return len(word) >= 12 && len(strings.Trim(word, digits)) >= leastSecret+2 }
-		mixed := run != strings.ToLower(run) && run != strings.ToUpper(run)
-		return mixed && len(run) >= 20 || slices.ContainsFunc(words.FindAllString(run, -1), isLong)
-	})
+	return p.IsHashed() || !all.areIn(tracks.LastParts(file, p.Parts())) && !longNumber.MatchString(p.Begins+" "+p.Ends)
 }
 
 // public returns what anyone may be told of an error.

@@ -91,6 +91,7 @@ func (t *track) run(ctx context.Context) {
 		return
 	}
 	defer t.condemn()
+	looked := time.Now() // when the list was last read
 	for wait, blind := pollEvery, false; sleep(ctx, wait); {
 		files, err := t.list(ctx)
 		read := time.Now()
@@ -103,18 +104,22 @@ func (t *track) run(ctx context.Context) {
 		}
 		t.drain(ctx)
 		t.unsigned.Add(t.budget.Bytes.Swap(0))
-		blind, wait = failed, t.pause(read, failed)
+		blind, wait = failed, t.pause(read, looked, failed)
+		if !failed {
+			looked = read
+		}
 	}
 }
 
-// pause returns how long to wait after a reading of the list.
-func (t *track) pause(read time.Time, failed bool) time.Duration {
+// pause returns how long to wait after a reading of the list. A new file may have been there since the one before, and the
+// next must not be found late as well.
+func (t *track) pause(read, before time.Time, failed bool) time.Duration {
 	overdue := time.Since(t.grew) - t.measure.length(0)
 	wait := min(max(overdue/overdueShare, pollEvery), slowestPoll)
 	if failed {
 		wait = max(wait, failingEvery)
 	} else if t.grew.Equal(read) {
-		wait = max(t.measure.lull()-time.Since(read), pollEvery)
+		wait = max(t.measure.lull()-time.Since(before), pollEvery)
 	}
 	if len(t.queue) > 0 {
 		wait = min(wait, time.Until(t.queue[0].listed.Add(t.lag.margin())))
@@ -194,7 +199,8 @@ func (t *track) news(all []playlist.File) []playlist.File {
 // follow queues a list's new files, given when it was read, and whether the reading before failed. A file that is
 // late moves the timetable, at the cost of the next. So each is dated by when it was probably listed, and not by when it was fetched.
 func (t *track) follow(files playlist.Files, read time.Time, blind bool) error {
-	t.listed, t.lag.foreseen = files.All, files.Foreseen
+	t.listed = files.All
+	t.lag.read(files)
 	t.resolve(files.All)
 	news, listed := t.news(files.All), read
 	if expected := t.grew.Add(lasting(news)); blind && expected.Before(read) {
@@ -243,7 +249,7 @@ func (t *track) drain(ctx context.Context) {
 			err = t.carry(ctx, w)
 		}
 		if errors.Is(err, errDiffers) && w.overruns {
-			t.doubt.since = time.Now()
+			t.suspect()
 		}
 		if t.doubt.isOpen() {
 			t.doubt.files, err = append(t.doubt.files, w.File), errOverrun
@@ -273,6 +279,9 @@ func (t *track) carry(ctx context.Context, w waiting) error {
 	}
 	if err != nil {
 		return err
+	}
+	if t.lag.outage {
+		t.tryCheck(ctx, w.File)
 	}
 	t.lag.found()
 	t.measure.fetched(len(l.sealed), w.Length)

@@ -63,7 +63,8 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 	} else if len(usual) < 2 {
 		return errTooFew
 	}
-	t.listed, t.lag.foreseen = files.All, files.Foreseen
+	t.listed = files.All
+	t.lag.read(files)
 	pattern, shared, err := t.learn(ctx, latest(usual, trialFiles+1))
 	if err != nil {
 		return err
@@ -108,7 +109,7 @@ func (t *track) sample(ctx context.Context, files []playlist.File, pattern track
 		case sample.data != nil:
 		case err == nil:
 			good, sample = f, l
-		case isMissing(err) && !errors.Is(err, errSecond) && t.lag.margin() < mostMargin/4:
+		case isMissing(err) && !errors.Is(err, errSecond) && t.lag.margin() < t.lag.most()/2:
 			t.lag.missed()
 		case t.problem != nil && t.problem != errTooFew:
 			return f, l, err

@@ -106,6 +106,15 @@ func (p *pair) list(ctx context.Context) (playlist.Files, error) {
 		p.use(0)
 	}
 	files, err := p.first.files(ctx)
+	if err == nil && p.faults >= divertAfter && p.first.backup > 0 { // the fault may have been everywhere, and viewers still at the first
+		backup := p.first.backup
+		p.use(0)
+		if own, err := p.first.files(ctx); err == nil {
+			files = own
+		} else {
+			p.use(backup)
+		}
+	}
 	if p.faults++; err == nil {
 		p.faults = 0
 	} else if p.faults%divertAfter == 0 {

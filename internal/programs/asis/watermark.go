@@ -36,6 +36,22 @@ func (c *carrier) hasTokens(own, theirs playlist.File) bool {
 // tokenInPath matches a folder that has a value, or is longer than an ID usually is.
 var tokenInPath = regexp.MustCompile(`=|[^/]{40}`)
 
+var (
+	uuid = regexp.MustCompile(`[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}`)
+	// A long word of a person's has a few long runs of one kind of character, and a random one has many short ones.
+	longWord = regexp.MustCompile(`[[:alnum:]]{12,}`)
+	runs     = regexp.MustCompile(`[A-Z]*[a-z]+|[A-Z]+|\d+`)
+)
+
+// looksRandom reports whether a path has what may be a token, and is not a name.
+func looksRandom(file string) bool {
+	const leastRuns, longestRun = 5, 4 // on average
+	return uuid.MatchString(file) || slices.ContainsFunc(longWord.FindAllString(file, -1), func(word string) bool {
+		n := len(runs.FindAllString(word, -1))
+		return n >= leastRuns && len(word) < longestRun*n
+	})
+}
+
 // MayHaveToken reports whether an address looks like one viewer's own.
 func MayHaveToken(address *url.URL) bool {
 	return address.RawQuery != "" || address.User != nil || tokenInPath.MatchString(address.Path)

@@ -164,3 +164,22 @@ func TestTheEndOfABreakIsNotTakenForALostFeed(t *testing.T) {
 		}
 	})
 }
+
+func TestADoubtAfterABreakStopsEveryRenditionAndOutlastsACrash(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		isOdd := func(r *http.Request) bool {
+			return r.FormValue("t") == "1" && strings.HasSuffix(r.URL.Path, "v720/seg17.m4s")
+		}
+		r := start(t, ordinary(t), false)
+		p := newPackager(t, packaging{tags: at(map[int]string{14: "#EXT-X-CUE-OUT:4"}), edge: forSome(isOdd, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			w.Write([]byte("another's"))
+		})})
+		p.follow(t, lineup.Main, []string{r.cfg.Admin}, r.cfg)
+		low, _, _ := awaitList(t, r.Link(), hasTracks(2)).Find("/"+p.name(360, 0, 0), tracks.Whole)
+		if missed := joinSwarm(t, low).missed(t, p, 360, 18, 26); len(missed) != 8 {
+			t.Errorf("of the other rendition, only %v did not come", missed)
+		}
+		p.follow(t, lineup.Main, []string{r.cfg.Admin}, r.cfg) // it finds the folder as a crash would leave it
+		awaitList(t, r.Link(), func(l tracks.List) bool { return strings.HasPrefix(l.Note, tracks.Withheld) })
+	})
+}

@@ -103,6 +103,7 @@ func TestTheEncoderLeavesNo404InACache(t *testing.T) {
 		"numbered by the clock, and a little late": {"template", &cache{late: always(1500 * time.Millisecond), ignoresQuery: true}},
 		"numbered by the clock, and very late":     {"template", &cache{late: always(5 * time.Second)}},
 		"numbered by the clock, and stalling":      {"template", &cache{late: stalls}},
+		"one is late, after many that were not":    {"", &cache{late: func(n int) time.Duration { return map[int]time.Duration{40: time.Second}[n] }}},
 		"listed long before":                       {"", &cache{late: always(3 * time.Second)}},
 		"listed before they are stored":            {"", &cache{late: always(700 * time.Millisecond)}},
 	} {
@@ -212,6 +213,39 @@ func TestABackupIsFoundWhileTheMasterPlaylistCannotBeRead(t *testing.T) {
 		lost.Store(true)
 		time.Sleep(15 * time.Second)
 		p.change(func(p *packaging) { p.down = true })
+		s.wantAll(t, p, 360)
+	})
+}
+
+func TestSharingResumesAtOnceAfterFilesWereRefused(t *testing.T) {
+	for _, dash := range []string{"", "template"} {
+		memnet.Run(t, dash, func(t *testing.T) {
+			var refusing atomic.Bool
+			isRefused := func(r *http.Request) bool { return refusing.Load() && strings.HasSuffix(r.URL.Path, ".m4s") }
+			refuse := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusNotFound) }
+			r, p := carrying(t, packaging{heights: []int{360}, dash: dash, edge: forSome(isRefused, refuse)})
+			s := joinSwarm(t, awaitList(t, r.Link(), hasTracks(1)).Tracks[0])
+			refusing.Store(true)
+			time.Sleep(time.Minute)
+			refusing.Store(false)
+			time.Sleep(10 * time.Second)
+			s.wantAll(t, p, 360)
+		})
+	}
+}
+
+func TestAFaultOfEveryAddressSendsNoEncoderToTheBackup(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		var lost atomic.Bool
+		isLost := func(r *http.Request) bool { return lost.Load() && strings.HasSuffix(r.URL.Path, ".m3u8") }
+		refuse := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusBadGateway) }
+		r, p := carrying(t, packaging{heights: []int{360}, backup: true, edge: forSome(isLost, refuse)})
+		s := joinSwarm(t, awaitList(t, r.Link(), hasTracks(1)).Tracks[0])
+		p.awaitFile(14)
+		time.Sleep(time.Second)
+		lost.Store(true)
+		time.Sleep(2300 * time.Millisecond)
+		lost.Store(false)
 		s.wantAll(t, p, 360)
 	})
 }
