@@ -706,6 +706,7 @@ The design decisions are in [the journal](../README.md).
 | [loader-folders](loader-folders.md) | A changing token lost most of the saving. |
 | [loader-behind](loader-behind.md) | Files that the mesh no longer had were each waited for. |
 | [loader-small](loader-small.md) | Consent, the rollout's lot, the example and a message. |
+| [loader-second-look](loader-second-look.md) | A slow file was asked for twice, and a backup packager barred viewers for good. |
 | [loader-tests](loader-tests.md) | A race in a test looked like a wrong answer. |
 
 ## The encoder of a stream as it is

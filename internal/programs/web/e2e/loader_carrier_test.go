@@ -51,6 +51,7 @@ func TestTheLoaderGivesWayToThePlayersLineAndBuffer(t *testing.T) {
 		{"rangeless", "one answer of 200 to a range, and ten seconds later", "undefined no_ranges carrying"},
 		{"retries", "whether a CDN with no ranges is tried only a few times in 400 s, and the states meanwhile", "true no_ranges"},
 		{"differs", "ten minutes after a difference, under other tokens", "0 differs"},
+		{"backup", "a file of another length, and ten seconds later", "differs carrying"},
 		{"advert", "whether an advert with a like name leaves the programme shared", "true"},
 		{"etags", "two ranges with two ETags", "undefined differs"},
 		{"tokens", "files from the mesh, of 20 with a token each in a leading folder", "18"},
@@ -68,6 +69,8 @@ func TestTheLoaderGivesWayToThePlayersLineAndBuffer(t *testing.T) {
 		{"short", "a file of another length than the player asked for", "its own request"},
 		{"hung", "a peer that never answers", "its own request"},
 		{"silent", "a range that is never answered", "its own request"},
+		{"patient", "a whole file that is slow to begin", "the file"},
+		{"prompt", "whether a silent range is given up before the buffer is spent", "true"},
 		{"slow", "an answer that is late, but coming", "the file"},
 		{"versions", "hls.js 1.3 and 1.10, Shaka 4, video.js 8.9 and one too old to say", "no yes no no no"},
 	} {

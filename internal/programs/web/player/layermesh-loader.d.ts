@@ -17,7 +17,7 @@ export type State =
   | "short_buffer"
   /** The player asks for low-latency parts, which are not shared. */
   | "low_latency"
-  /** The CDN gives this viewer other bytes than the origin signed. It stays out from then on. */
+  /** The CDN gives this viewer other bytes than the origin signed. If they have the same length, it stays out from then on. */
   | "differs"
   /** The CDN ignores or refuses range requests. It tries again. */
   | "no_ranges"

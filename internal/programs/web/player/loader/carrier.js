@@ -28,13 +28,14 @@ const LOST = 15_000;
 const AMPLE = 1.5, UNSAMPLED = 6000;
 // A player's own average follows a fallen line within so many files. It is hurried only if it cannot afford those.
 const AVERAGED = 3;
-// The CDN is taken to refuse ranges once so many in a row have failed, though the whole file then came.
+// The CDN is taken to refuse ranges once so many in a row have failed, though the whole file then came. As many silent ones mean a slow line.
 const REFUSALS = 3;
 
 export class Carrier {
   /** @type {LoaderState} */
   #state = "idle";
-  #rangeless = false; // until a range has been answered again
+  /** @type {LoaderState | undefined} A fault of the CDN's, until the mesh has been of use again. */
+  #fault;
   /** @type {Swarm | undefined} */
   swarm;
   stock = new Stock();
@@ -49,7 +50,7 @@ export class Carrier {
   #useful = { at: 0, received: 0 };
   #asked = { any: 0, known: 0 }; // when the player last asked for a file, and for one that gave no cause to doubt the list
   #unsampled = 0; // files
-  #refusals = 0;
+  #refusals = 0; #silences = 0;
   #formerRate = 0; // the line's, if a swarm has been left as too much for it, until a file has had it to itself
   #tagged = true; // the latest file had an ETag, without which none can be unlocked
   /** @type {WeakMap<Errand, number>} Where in its file a range began that failed. */
@@ -70,9 +71,9 @@ export class Carrier {
     return { ...counts, parents, children, track: this.swarm?.track ?? "" };
   }
 
-  // While it is only trying ranges again, it has no better news.
+  // While it is only trying again, it has no better news.
   get state() {
-    return this.#rangeless && ["joining", "carrying"].includes(this.#state) ? "no_ranges" : this.#state;
+    return this.#fault && ["joining", "carrying"].includes(this.#state) ? this.#fault : this.#state;
   }
 
   get lost() {
@@ -127,11 +128,11 @@ export class Carrier {
     if (!this.swarm && this.stock.neverReady) this.#state = "short_buffer";
   }
 
-  /** @type {Depot["overruns"]} */
-  overruns(errand) {
-    const late = this.stock.left(errand) < 0;
-    if (late && this.swarm) this.#stayOut("idle");
-    return late;
+  /** @type {Depot["givesUp"]} */
+  givesUp(errand, onRange) {
+    if (!onRange && this.stock.left(errand) >= 0) return false;
+    if (this.swarm && (!onRange || ++this.#silences >= REFUSALS)) this.#stayOut(onRange ? "narrow" : "idle");
+    return true;
   }
 
   /** @type {Depot["loaded"]} */
@@ -143,6 +144,7 @@ export class Carrier {
     this.#tagged = Boolean(receipt.etag);
     this.#noteSize(size);
     this.#mindFall(errand, receipt);
+    if (this.swarm) this.stock.cdnWasLate(receipt.wait - this.#line.wait);
     this.#line.measure(size, size, receipt);
     if (!found) return;
     this.#counts.played += size;
@@ -150,7 +152,7 @@ export class Carrier {
     const failedAt = this.#failedAt.get(errand);
     if (failedAt === undefined) return;
     // CORS often hides a CDN's answer that a range begins beyond the end of its file.
-    if (size <= failedAt) this.#bar(folderOf(errand.url, found));
+    if (size <= failedAt) this.#bar(folderOf(errand.url, found), true);
     else if (++this.#refusals >= REFUSALS) this.#stayOut("no_ranges");
   }
 
@@ -237,7 +239,7 @@ export class Carrier {
     const answers = /** @type {(Got<R> & { beside: number })[]} */ (wait.ranges);
     for (const { bytes } of answers) this.#countRequest(bytes.length);
     if (errand.signal.aborted) return;
-    if (swarm === this.swarm) this.#judge(swarm, wait.verdict, folderOf(errand.url, found));
+    if (swarm === this.swarm) this.#judge(swarm, wait, folderOf(errand.url, found));
     if (wait.failedAt !== undefined) this.#failedAt.set(errand, wait.failedAt);
     if (wait.file) return { ...this.#handOver(swarm, wait.file, wait.fromMesh, answers), signed: true };
     if (swarm !== this.swarm || wait.verdict !== "not_carried") return;
@@ -265,7 +267,7 @@ export class Carrier {
     this.#counts.fromMesh += fromMesh;
     if (fromMesh) {
       this.#rest.succeed();
-      this.#rangeless = false;
+      this.#fault = undefined;
     }
     this.stock.received();
     this.#noteSize(size);
@@ -288,21 +290,21 @@ export class Carrier {
     }));
   }
 
-  /** @type {(swarm: Swarm, verdict: Verdict, folder: string[]) => void} */
-  #judge(swarm, verdict, folder) {
-    if (verdict === "differs") return this.#bar(folder);
+  /** @type {(swarm: Swarm, wait: import("./swarm.js").Wait, folder: string[]) => void} */
+  #judge(swarm, { verdict, resized = false }, folder) {
+    if (verdict === "differs") return this.#bar(folder, resized);
     if (verdict === "no_ranges") return this.#stayOut(verdict);
     if (verdict !== "whole") return;
     this.#state = "carrying";
     this.#folders.prove(folder);
-    this.#refusals = 0;
+    this.#refusals = this.#silences = 0;
     this.#useful = { at: time(), received: swarm.received };
     this.#asked.known = time();
   }
 
-  /** @param {string[]} folder */
-  #bar(folder) {
-    this.#folders.bar(folder);
+  /** @type {Folders["bar"]} */
+  #bar(folder, resized) {
+    this.#folders.bar(folder, resized);
     this.#stayOut("differs");
   }
 
@@ -310,7 +312,7 @@ export class Carrier {
   #stayOut(why) {
     this.leave(why);
     this.#rest.fail();
-    this.#rangeless ||= why === "no_ranges";
+    if (why === "no_ranges" || why === "differs") this.#fault = why;
   }
 
   // The mesh finds a line full seconds before a request would, and its traffic would starve that request.
@@ -350,7 +352,7 @@ export class Carrier {
     this.leave("idle");
     this.moved();
     this.#refusals = 0;
-    this.#rangeless = false;
+    this.#fault = undefined;
     this.#run.files = 0;
   }
 

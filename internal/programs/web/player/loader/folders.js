@@ -17,7 +17,7 @@ export class Folders {
   /** @type {(string | null)[] | undefined} That of the signed files. A part is null once it has been seen to change, as a token does. */
   #proven;
   #strays = 0;
-  // A difference guards a right answer, and so is the one verdict that stands for as long as the page.
+  // A difference at the same length could pass unseen another time, and so is the one verdict that stands for as long as the page.
   #allDiffer = false;
   /** @type {Set<string>} */
   #differing = new Set();
@@ -43,9 +43,13 @@ export class Folders {
     this.#proven = proven.map((part, i) => (part === folder[i] ? part : null));
   }
 
-  /** @param {string[]} folder that had other bytes */
-  bar(folder) {
-    if (this.#isProven(folder)) this.#allDiffer = true;
+  /**
+   * A file of another length bars nothing of the stream's, since the end of each would show the same. The encoder may be on a backup.
+   * @param {string[]} folder that had other bytes
+   * @param {boolean} resized
+   */
+  bar(folder, resized) {
+    if (this.#isProven(folder)) this.#allDiffer ||= !resized;
     else this.#differing.add(folder.join("/"));
   }
 

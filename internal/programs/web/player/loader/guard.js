@@ -7,8 +7,11 @@ import { OK, PARTIAL } from "./ranges.js";
 
 // It looks every TICK ms. Ticks are counted, and not time, since a page that stands still hears nothing of its requests either.
 const TICK = 200;
-// Once the player can wait no longer, the CDN has SILENT_CDN ticks to send a byte, and the peer has SILENT_PEER to ask for one.
-const SILENT_CDN = 5, SILENT_PEER = 2;
+// A range is given up after SILENT_RANGE ticks with no byte, so that the player's own request is under a second later than it would have been.
+// The two cannot be raced, since a browser holds a second request for an address until the first is answered.
+const SILENT_RANGE = 4;
+// Once the player can wait no longer, the peer has so many to ask for something.
+const SILENT_PEER = 3;
 // The player waits at most so many ms for the browser's cache to be put right.
 const LONGEST_PURGE = 1000;
 
@@ -18,7 +21,7 @@ export class Guard {
   /** @type {Errand<R> | undefined} */
   #errand;
   #ended = new AbortController();
-  #open = 0; // requests to the CDN
+  #open = { ranges: 0, wholes: 0 }; // requests to the CDN
   #silent = 0; // ticks
   /** @type {Promise<void> | undefined} */
   #purged;
@@ -89,7 +92,8 @@ export class Guard {
    */
   async #get(request, span, signal) {
     const heard = () => (this.#silent = 0);
-    this.#open++;
+    const kind = span ? "ranges" : "wholes";
+    this.#open[kind]++;
     heard();
     try {
       if (this.#purged) await this.#purged;
@@ -99,19 +103,20 @@ export class Guard {
       if (onlyTheRange && got.status === OK) this.#purged = Promise.race([purge(request.url), sleep(LONGEST_PURGE)]);
       return got;
     } finally {
-      this.#open--;
+      this.#open[kind]--;
       heard();
     }
   }
 
-  // A request whose bytes are coming is left to end, since another could only be slower. The player hears of its progress.
+  // A request whose bytes are coming is left to end, since another could only be slower. So is one for the whole file, which is as the player's own.
   /** @param {Errand} errand */
   #watch(errand) {
     let timer = 0;
     const look = () => {
       timer = setTimeout(look, TICK);
-      const silent = ++this.#silent > (this.#open ? SILENT_CDN : SILENT_PEER);
-      if (silent && this.#try(() => this.#depot.overruns(errand)) !== false) this.abort();
+      const { ranges, wholes } = this.#open;
+      if (wholes || ++this.#silent < (ranges ? SILENT_RANGE : SILENT_PEER)) return;
+      if (this.#try(() => this.#depot.givesUp(errand, ranges > 0)) !== false) this.abort();
     };
     timer = setTimeout(look, TICK);
     errand.signal.addEventListener("abort", () => clearTimeout(timer));

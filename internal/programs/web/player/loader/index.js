@@ -57,7 +57,7 @@ export class Mesh extends EventTarget {
       this.#watch(errand);
       return this.#carrier.take(errand);
     },
-    overruns: (errand) => this.#carrier.overruns(errand),
+    givesUp: (errand, onRange) => this.#carrier.givesUp(errand, onRange),
     loaded: (errand, receipt) => {
       if (this.#final) return;
       this.#carrier.loaded(errand, receipt);
@@ -181,7 +181,7 @@ export class Mesh extends EventTarget {
     const { state } = this, note = this.#notes[state];
     // It stays between swarms, so that the page does not jump.
     if (this.#carrier.swarm) this.#bar.show(this.#screen?.frame);
-    else if (["left_out", "differs", "no_etag", "low_latency"].includes(state)) this.#bar.hide();
+    else if (["left_out", "no_etag", "low_latency"].includes(state)) this.#bar.hide();
     if (state === this.#said) return;
     if (note) console.warn(`layermesh: ${note}`);
     [this.#said, this.#notes[state]] = [state, ""];

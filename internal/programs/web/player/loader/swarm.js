@@ -14,7 +14,8 @@ const TICK = 200;
  * @property {number} fromMesh
  * @property {(Got & { beside: number })[]} ranges
  * @property {number} [failedAt] where in the file a range that failed began
- * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "failedAt">, end(wait: Partial<Wait>): void }} Wanted
+ * @property {boolean} [resized] whether the CDN's file has another length than was signed
+ * @typedef {{ errand: Errand, open: Map<number, AbortController>, so: Pick<Wait, "ranges" | "failedAt" | "resized">, end(wait: Partial<Wait>): void }} Wanted
  */
 
 export class Swarm {
@@ -130,6 +131,7 @@ export class Swarm {
       if (!request.signal.aborted) so.failedAt = from;
     }
     open.delete(id);
+    so.resized ||= Boolean(status) && bytes.length !== span.to - span.from;
     if (!request.signal.aborted) this.#peer.answer(id, status, bytes, etag ?? "");
   }
 

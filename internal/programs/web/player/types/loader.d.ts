@@ -49,8 +49,8 @@ interface Errand<R = unknown> extends PlayerRequest<R> {
 interface Depot {
   /** Gives nothing, at once or later, if the player is to load the file as it would with no mesh. `loaded` then follows. */
   take<R>(errand: Errand<R>): Promise<Got<R> | undefined> | undefined;
-  /** Takes word that nothing is coming, and reports whether the player can wait no longer. */
-  overruns(errand: Errand): boolean;
+  /** Takes word that nothing is coming, of a range or from the peer, and reports whether to wait no longer. */
+  givesUp(errand: Errand, onRange: boolean): boolean;
   loaded(errand: Errand, receipt: Receipt & { size: number }): void;
   fail(error: unknown): void;
   destroy(): void;

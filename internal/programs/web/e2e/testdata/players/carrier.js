@@ -39,12 +39,12 @@ function joined({ size = 100e3, ms = 40, best = 0 } = {}) {
   loaded(errand());
 
   // file has the player ask for one, a second later. The mesh brings all of it that is asked, but for some ranges.
-  async function file(ranges = [[world.size - 5000, world.size]]) {
+  async function file(ranges = [[world.size - 5000, world.size]], signed = world.size) {
     clock += 1000;
     peer.wanted = "";
     const request = errand(), taken = carrier.take(request), { wanted } = peer;
     if (wanted) {
-      ranges.forEach(([from, to], id) => peer.events.get(id, wanted, from, to, to === world.size));
+      ranges.forEach(([from, to], id) => peer.events.get(id, wanted, from, to, to === signed));
       await turn();
       peer.events.done(wanted, world.verdict, new Uint8Array(world.size), world.size - 5000);
     }
@@ -104,7 +104,7 @@ const WHOLE = { bytes: new Uint8Array(9), status: 200 }, never = () => new Promi
  */
 async function guarded(take, { prepare = () => "the file", span = undefined, get = never } = {}) {
   let failed = "";
-  const guard = new Guard({ take, overruns: () => true, fail: () => (failed = ", and failed") }, () => ({ span, get }));
+  const guard = new Guard({ take, givesUp: () => true, fail: () => (failed = ", and failed") }, () => ({ span, get }));
   return `${(await guard.take(prepare)) ?? "its own request"}${failed}`;
 }
 
@@ -185,6 +185,15 @@ const stories = {
     carrier.reset();
     return `${await files(600, (i) => (world.folder = `/token${i}`))} ${carrier.state}`;
   },
+  async backup() {
+    const { carrier, world, file, files } = joined();
+    Object.assign(world, { verdict: "differs", size: 99e3 });
+    await file([[0, 100e3]], 100e3);
+    const { state } = carrier;
+    world.verdict = "whole";
+    await files(10);
+    return `${state} ${carrier.state}`;
+  },
   async advert() {
     const { world, files } = joined();
     await files(2);
@@ -250,8 +259,15 @@ const stories = {
   part: () => guarded(async () => ({ ...WHOLE, status: 206 })),
   short: () => guarded(async () => ({ ...WHOLE, signed: true }), { span: { from: 0, to: 10 } }),
   hung: () => guarded(never),
-  silent: () => guarded((errand) => errand.get(undefined, errand.signal)),
-  slow: () => guarded((errand) => errand.get(undefined, errand.signal), {
+  patient: () => guarded((errand) => errand.get(undefined, errand.signal), {
+    get: () => new Promise((resolve) => setTimeout(resolve, 2500, WHOLE)),
+  }),
+  async prompt() {
+    const { carrier } = joined();
+    return carrier.givesUp({}, true);
+  },
+  silent: () => guarded((errand) => errand.get({ from: 5, to: 9 }, errand.signal)),
+  slow: () => guarded((errand) => errand.get({ from: 5, to: 6 }, errand.signal), {
     async get(/** @type {any[]} */ ...[, , heard]) {
       for (let i = 0; i < 30; i++) await new Promise((resolve) => setTimeout(resolve, 100)).then(heard);
       return WHOLE;
