@@ -48,6 +48,10 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(stdout, "%s: %s of video, %.1f MB, segments %d to %d\n", c.Out, export.Clock(result.Length), float64(result.Bytes)/1e6, result.Span.First, result.Span.Last)
+	if live, is := kept.Whole().Live(); is && live.First == 0 && c.Match == 0 && !c.All {
+		m, _ := kept.Match(0) // it has just been exported
+		fmt.Fprintf(stdout, "this is match %d, %q, since the live one has had no video yet\n", m.ID, m.Title)
+	}
 	for _, l := range result.Commentaries {
 		fmt.Fprintf(stdout, "commentary: %s (%s)\n", l.Name, l.Language)
 	}

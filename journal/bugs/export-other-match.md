@@ -8,6 +8,6 @@
 
 A first attempt passed its test and failed the real case, since the catalogue had already dropped the match.
 
-**Cost.** Between `match start` and the first segment, the last match needs `--match`.
+Refusing for a live match that had no video yet broke an export straight after the next `match start`, in a run of random faults. That gives the last match, and names it.
 
 **Test:** `TestNoMatchIsGivenInThePlaceOfALaterOneThatHadNoVideo`.

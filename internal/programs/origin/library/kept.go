@@ -47,7 +47,7 @@ func (k Kept) Read(ctx context.Context, seq uint32) (stream.Segment, error) {
 	return k.source.Read(ctx, k.Label, seq)
 }
 
-// Match returns the one with a number, or if that is 0, the live one or else the last. It refuses one that has had no video.
+// Match returns the one with a number, or if that is 0, the live one if it has video, or else the last. It refuses one that has had no video.
 // A broadcast with no programme has only the zero Match.
 func (k Kept) Match(id uint32) (programme.Match, error) { return ChooseMatch(k.Catalogue, id) }
 
@@ -55,8 +55,11 @@ func (k Kept) Match(id uint32) (programme.Match, error) { return ChooseMatch(k.C
 func ChooseMatch(c archive.Catalogue, id uint32) (programme.Match, error) {
 	all := c.Whole()
 	live, _ := all.Live()
-	last, _ := all.Latest()
-	m, listed := all.Find(cmp.Or(id, live.ID, last.ID))
+	last, ended := all.Latest()
+	if live.First == 0 && ended { // it has only just been started
+		live = last
+	}
+	m, listed := all.Find(cmp.Or(id, live.ID))
 	if !listed || m.First > 0 || id == 0 && c.Unplanned { // a ledger that has lost the programme broadcasts whatever it is fed
 		return airedMatch(c.Programme(), id)
 	}

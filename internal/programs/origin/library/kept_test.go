@@ -13,7 +13,7 @@ func TestNoMatchIsGivenInThePlaceOfALaterOneThatHadNoVideo(t *testing.T) {
 	for _, state := range []programme.State{programme.Scheduled, programme.Live, programme.Ended} {
 		p := programme.Programme{Count: 2, Matches: []programme.Match{semi, {ID: 2, Title: "Final", State: state}}}
 		m, err := Kept{Stock: archive.Stock{Catalogue: archive.Catalogue{Matches: p.Matches, Count: p.Count}}}.Match(0)
-		if state == programme.Scheduled && m != semi || state != programme.Scheduled && (err == nil || !strings.Contains(err.Error(), "Final")) {
+		if state != programme.Ended && m != semi || state == programme.Ended && (err == nil || !strings.Contains(err.Error(), "Final")) {
 			t.Errorf("with the final %v, got %q and %v", state, m.Title, err)
 		}
 		if m, err := airedMatch(p, 0); m != semi || err != nil {
