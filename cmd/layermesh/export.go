@@ -48,10 +48,7 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(stdout, "%s: %s of video, %.1f MB, segments %d to %d\n", c.Out, export.Clock(result.Length), float64(result.Bytes)/1e6, result.Span.First, result.Span.Last)
-	if live, is := kept.Whole().Live(); is && live.First == 0 && c.Match == 0 && !c.All {
-		m, _ := kept.Match(0) // it has just been exported
-		fmt.Fprintf(stdout, "this is match %d, %q, since the live one has had no video yet\n", m.ID, m.Title)
-	}
+	c.nameMatch(stdout, kept)
 	for _, l := range result.Commentaries {
 		fmt.Fprintf(stdout, "commentary: %s (%s)\n", l.Name, l.Language)
 	}
@@ -68,6 +65,14 @@ func (c *exportCmd) Run(ctx context.Context, stdout io.Writer) error {
 		fmt.Fprintln(stdout, "the list of this broadcast's matches has been lost, so this is all of its video")
 	}
 	return nil
+}
+
+// nameMatch says which was written, if the operator may take it for the live one.
+func (c *exportCmd) nameMatch(stdout io.Writer, kept library.Kept) {
+	if live, is := kept.Whole().Live(); is && live.First == 0 && c.Match == 0 && !c.All {
+		m, _ := kept.Match(0) // it has just been exported
+		fmt.Fprintf(stdout, "this is match %d, %q, since the live one has had no video yet\n", m.ID, m.Title)
+	}
 }
 
 func (c *exportCmd) open(ctx context.Context, cfg settings.Config) (library.Kept, error) {

@@ -123,6 +123,9 @@ func (t *Tally) Run(ctx context.Context) {
 
 func (t *Tally) air() summary.Air {
 	st, c := t.seat.Status(), t.catalogue()
+	if c.Last.Seq == 0 { // the catalogue has no format yet
+		c.Format = st.Format
+	}
 	a := airOf(st.Time, c)
 	a.Stale = !t.seat.IsAlone(st) && st.Time > c.At+st.Format.Delay
 	return a
