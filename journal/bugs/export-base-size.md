@@ -8,10 +8,10 @@
 
 A first attempt passed its test and failed the real case: the ledger begins a new run with each match, so a playhead will not go on across it. The export now goes by the places in the group, and the due times.
 
-That left 2 of 8, whose key frame had fallen between two matches, and was never broadcast. Such a file now opens with a black picture of the full size, for 1/90,000 s.
+That left 2 of 8, whose key frame had fallen between two matches, and was never broadcast. Such a file, or one that begins after a hole, now opens with a black picture of the full size, for 1/90,000 s.
 
 **Not built.** Having the ledger wait for the next key frame would lose up to a second of the match. Declaring a larger size does nothing, since ffmpeg goes by the first picture that it decodes. Leaving out the first segment would lose video.
 
-**Cost.** The file holds under two seconds of pictures that were broadcast before the match, which a tool that ignores edit lists shows. In the second case the file has one more picture than was broadcast. A file that begins after a hole still begins with the base.
+**Cost.** The file holds under two seconds of pictures that were broadcast before the match, which a tool that ignores edit lists shows. In the second case the file has one more picture than was broadcast.
 
 **Tests:** `TestAMatchThatBeginsBetweenKeyFramesHasItsOwnPicturesAtFullSizeFromTheFirst`, `TestAMatchWhoseKeyFrameWasNotKeptIsStillConvertedAtFullSize`.

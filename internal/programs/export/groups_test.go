@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,7 +41,11 @@ func TestAnExportOfGroupsPlaysWholeFromAnyStart(t *testing.T) {
 				want = append(want, feed[n].Shows[layers-'1']...)
 			}
 		}
-		if pictures := mediatest.DigestsAt(t, path); !slices.Equal(pictures, want) {
+		pictures := mediatest.DigestsAt(t, path)
+		if strings.TrimLeft(c.shown, "-")[0] == '1' { // it opens with an instant of black, at the full size
+			pictures = pictures[1:]
+		}
+		if !slices.Equal(pictures, want) {
 			t.Errorf("%+v: got %d pictures, which are not the %d that were encoded", c, len(pictures), len(want))
 		}
 		if t.Failed() || c.layer != 4 {

@@ -17,7 +17,7 @@ import (
 func (s *Selection) begin(ctx context.Context, w *writer, first stream.Segment, layer int) (err error) {
 	if before, whole := s.leadUpTo(ctx, first.Manifest, layer); whole {
 		err = w.leadIn(before, layer)
-	} else if first.Seq == s.want.First && s.from == 0 { // it is the start of the match
+	} else {
 		err = w.movie.SizeAs(media.Layers(first, best(first.Manifest, layer)))
 	}
 	if errors.Is(err, media.ErrNotVideo) { // the base can be shown without that

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -62,4 +63,20 @@ func TestAMatchWhoseFeedIsFarBehindIsGivenNoneOfTheOneBefore(t *testing.T) {
 	c := clerkOf(t.TempDir(), one, two)
 	c.Hear(watched(10*s, 30*s, 40*s))
 	near(t, "seconds", 60*must(c.Sum(one)).Minutes, 10, 1e-9)
+}
+
+// Known issue summary-feed (origin): If the origin restarts before a late feed begins, or in an outage with no programme, the summary
+// loses viewers' wait until then.
+func TestTheWaitForAMatchsFirstPictureOutlivesARestart(t *testing.T) {
+	if known.Bug(t, "summary-feed", `seconds is 0`) {
+		return
+	}
+	folder, m := t.TempDir(), programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
+	waiting := NewClerk(folder, final, func() Air {
+		return Air{Now: kickOff + 20*s, Format: format, Programme: programme.Programme{Count: 1}, Awaited: m}
+	})
+	waiting.Hear(watched(0, 10*s, 20*s))
+	must(0, waiting.save(time.Minute))
+	m.First = 1
+	near(t, "seconds", 60*must(clerkOf(folder, m).Sum(m)).MinutesDark, 10, 1e-9)
 }
