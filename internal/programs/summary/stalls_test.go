@@ -68,7 +68,7 @@ func TestAMatchWhoseFeedIsFarBehindIsGivenNoneOfTheOneBefore(t *testing.T) {
 // Known issue summary-feed (origin): If the origin restarts before a late feed begins, or in an outage with no programme, the summary
 // loses viewers' wait until then.
 func TestTheWaitForAMatchsFirstPictureOutlivesARestart(t *testing.T) {
-	if known.Bug(t, "summary-feed", `seconds is 0`) {
+	if known.Bug(t, "summary-feed", `seconds(:| is) 0`) {
 		return
 	}
 	folder, m := t.TempDir(), programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
