@@ -25,4 +25,4 @@ Only playlists had named clocks, so two encoders of one UDP stream could never h
 
 ## What is left
 
-One or two lost pictures in a row are not listed, since a feed whose rate falls looks the same. A take-over exactly at an advert's edge is unproved. A packager that restarts within 1.5 s, in one undated playlist and with a new clock, loses video that nothing shows.
+One or two lost pictures in a row are not listed, since a feed whose rate falls looks the same. A take-over exactly at an advert's edge is unproved. A packager that restarts within 1.5 s, in one undated playlist and with a new clock, loses video that nothing shows. A longer restart is told by its next two segments coming late, and is listed one segment after its place. To go by the first alone gave a false hole when an advert was slow to be stitched.

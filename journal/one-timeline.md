@@ -44,4 +44,4 @@ The seeded test in `video/trials` found five faults in the first version, three 
 
 ## What it cannot know
 
-A discontinuity to a new clock that happens to be up to 10 s ahead looks like a loss, and is listed as one. A stream with no tags that jumps by under half a second is not seen to jump.
+An undated discontinuity to a new clock that happens to be up to 10 s ahead looks like a loss, and is listed as one. An independent test met that between two adverts, of which the second began at Apple's 10 s. So a clock that is under 11 s is taken for a new one. A stream with no tags that jumps by under half a second is not seen to jump.

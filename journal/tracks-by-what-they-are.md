@@ -10,9 +10,13 @@ Five places chose a track by its position, and one chose again at every table. T
 | --- | --- |
 | PID or ID alone | A restarted ffmpeg gives PIDs out in order, so talkback takes the main track's. |
 | Language alone | Talkback has the same one, or an advert has none. |
-| **All of them, from the surest match down, each only if it has no rival** | Two tracks that nothing describes both get new IDs. Both are then new, and the broadcast is silent. |
+| **All of them, from the surest match down, each only if it has no rival** | Two tracks that nothing describes get new IDs in another order. |
 
-Silence is the answer in any doubt, since a wrong track may be private. There are two exceptions, because the manual promises to stay on air through a change of track. A lone track with no language stands for the main one, unless a track that was left out also had none. And a feed that has only ever had one track follows it into another language if its ID is the same or the sender has called again, unless the operator named it.
+Silence is the answer in any doubt, since a wrong track may be private. The first version took that too far, and an independent test of it found four plain feeds that were silent or wrong. So there are these exceptions:
+
+- A feed that has only ever had one track has had no choice, and that track may have been a slate's or an advert's. If it goes, the choice is made afresh, unless the operator named it.
+- The same list with other IDs throughout, as from a spare sender, is taken in order.
+- A lone track with no language stands for the main one. If a track that was left out also had none, the tables of an advert and of that track alone can be the same to the byte. In a playlist, which is usually public and has adverts, it is taken for an advert. In a stream it is not.
 
 ## HLS
 

@@ -741,6 +741,7 @@ The design decisions are in [the journal](../README.md).
 | [feed-316](feed-316.md) | An interstitial's address gave televisions the encoder's token. |
 | [feed-317](feed-317.md) | An overloaded encoder sent timed data out of order. |
 | [feed-318](feed-318.md) | A preview could outrun a film's subtitles. |
+| [feed-319](feed-319.md) | The first mends of tracks, holes and stalls broke plain feeds. |
 
 ## Exports and figures
 

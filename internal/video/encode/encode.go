@@ -181,7 +181,7 @@ func (d *dealt) note(f media.Frame, into, length time.Duration) {
 
 func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
 	var n int64
-	news := reporter{log: e.log, segment: e.cadence.Length}
+	began, news := time.Now(), reporter{log: e.log, segment: e.cadence.Length}
 	for d := range e.dealt {
 		s, err := e.segment(ctx, n, d)
 		if err != nil {
@@ -189,7 +189,7 @@ func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
 		}
 		news.add(s, d.plan)
 		if d.moment.Made.IsZero() || e.runUp.admits(d.group, e.cadence.Length, time.Since(d.moment.Made)) {
-			s.Stale = !d.moment.Made.IsZero() && e.catchUp.drops(time.Since(d.moment.Made))
+			s.Stale = !d.moment.Made.IsZero() && e.catchUp.drops(lateness{time.Since(d.moment.Made), time.Since(began) - d.from})
 			waited := e.dog.excuse()
 			err = emit(s)
 			waited()

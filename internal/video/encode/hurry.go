@@ -1,6 +1,7 @@
 package encode
 
 import (
+	"cmp"
 	"time"
 
 	"layermesh/internal/core/stream"
@@ -64,21 +65,28 @@ func (r *runUp) admits(g stream.Group, length, took time.Duration) bool {
 
 // catchUp drops the backlog of a stall. The origin would take a late segment for the end of a pause, and viewers would stay that much further behind.
 type catchUp struct {
-	patience    time.Duration // the origin's; 0 if the delay is long enough for nothing to be dropped
-	usual, last time.Duration // that a segment has taken
-	dropping    bool
-	stuck       int // segments in a row that have made up no time
+	patience time.Duration // the origin's; 0 if the delay is long enough for nothing to be dropped
+	usual    *lateness     // of the last that was sent
+	last     time.Duration // by which the last was later than that
+	dropping bool
+	stuck    int // segments in a row that have made up no time
 }
 
-// drops reports whether the next segment is stale, given how long it took. One that is as late as the last few is no backlog, but the new pace.
-func (c *catchUp) drops(took time.Duration) bool {
-	if c.stuck++; took < c.last-evenWithin/2 || !c.dropping {
+// lateness is how long a segment has taken since its first picture was made, and since the time that its place in the source gives it.
+// A backlog is late by both. The first alone wavers with a playlist's dates, and the second grows if the source has only paused.
+type lateness struct{ byDate, byPlace time.Duration }
+
+// drops reports whether the next segment is stale. One that is as late as the last few is no backlog, but the new pace.
+func (c *catchUp) drops(took lateness) bool {
+	usual := cmp.Or(c.usual, &took)
+	late := min(took.byDate-usual.byDate, took.byPlace-usual.byPlace)
+	if c.stuck++; late < c.last-evenWithin/2 || !c.dropping {
 		c.stuck = 0
 	}
 	spare := map[bool]time.Duration{false: c.patience, true: evenWithin}[c.dropping]
-	c.dropping, c.last = c.patience > 0 && c.usual > 0 && took > c.usual+spare && c.stuck < mostStuck, took
+	c.dropping, c.last = c.patience > 0 && late > spare && c.stuck < mostStuck, late
 	if !c.dropping {
-		c.usual = took
+		c.usual = &took
 	}
 	return c.dropping
 }

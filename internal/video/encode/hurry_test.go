@@ -49,10 +49,19 @@ func TestTheBacklogOfAStallIsDroppedAtALowDelay(t *testing.T) {
 	} {
 		up, got := catchUp{patience: hurriedConfig(c.delay * time.Millisecond).patience()}, ""
 		for _, took := range c.took {
-			got += map[bool]string{false: ".", true: "x"}[up.drops(took*time.Millisecond)]
+			got += map[bool]string{false: ".", true: "x"}[up.drops(lateness{took * time.Millisecond, took * time.Millisecond})]
 		}
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestNothingIsDroppedIfOnlyTheDatesWaverOrTheSourceHasPaused(t *testing.T) {
+	up := catchUp{patience: hurriedConfig(2200 * time.Millisecond).patience()}
+	for _, took := range []lateness{{3 * time.Second, 0}, {4 * time.Second, 0}, {3 * time.Second, 0}, {3 * time.Second, time.Second}} {
+		if up.drops(took) {
+			t.Errorf("it drops one that took %v", took)
 		}
 	}
 }

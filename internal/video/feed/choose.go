@@ -74,12 +74,12 @@ type picker struct {
 	numbers []int // of those
 }
 
-// list takes the feed's latest listing.
-func (p *picker) list(tracks []demux.Track) {
+// list takes the feed's latest listing, and the index of the track that would now be the main sound, or -1.
+func (p *picker) list(tracks []demux.Track, usual int) {
 	if p.refused == nil {
 		p.refused, p.granted = map[int]string{-1: tooMany}, map[int]bool{}
 	}
-	p.tracks, p.numbers = tracks, p.roster.Number(demux.Identities(tracks))
+	p.tracks, p.numbers = tracks, demux.Number(&p.roster, tracks, usual)
 	for _, k := range p.chosen {
 		if i := p.index(k); i >= 0 && !p.has(i) && len(p.picked) < p.most {
 			p.picked = append(p.picked, k)
@@ -173,9 +173,13 @@ func (p *picker) leftOut() string {
 }
 
 // takeMain chooses the main sound, if there is one to be had: that which the operator has named or, with no wish, the default.
+// Once it has one, it only labels that afresh if it has come to have another language.
 func (p *picker) takeMain(wish string) {
 	which, name, _ := strings.Cut(wish, "=")
-	if i := demux.Usual(p.tracks, which); i >= 0 && p.numbers[i] >= 0 {
+	if i := p.main(); i >= 0 && p.tracks[i].Tag() != "" && p.tracks[i].Tag() != p.picked[0].Language {
+		p.picked[0].Label, p.picked[0].ownName = label(p.tracks[i], name, "Main", p.chosen[1:]), p.tracks[i].OwnName()
+		p.chosen[0] = p.picked[0]
+	} else if i := demux.Usual(p.tracks, which); len(p.picked) == 0 && i >= 0 && p.numbers[i] >= 0 {
 		p.roster.Main, p.roster.Insists = p.numbers[i], p.tracks[i].IsMeantBy(which, -1)
 		p.add(i, name, "Main")
 	}
@@ -193,7 +197,6 @@ func (p *picker) main() int {
 func (f *feed) reopen() {
 	f.choosing.Lock()
 	defer f.choosing.Unlock()
-	f.sounds.roster.Reopened = true
 	f.sounds.most, f.texts.most = 1+extras.MaxCommentaries, extras.MaxSubtitles
 	f.sounds.picked, f.sounds.tracks, f.texts.picked = slices.Clone(f.sounds.picked[:min(len(f.sounds.picked), 1)]), nil, nil
 }
@@ -208,12 +211,11 @@ func (r *run) choose(tracks []demux.Track) int {
 	} else if len(tracks) > 0 && slices.Equal(tracks, p.tracks) { // a transport stream lists them ten times a second
 		return p.main()
 	}
-	if p.list(tracks); len(tracks) == 0 {
+	which, _, _ := strings.Cut(r.SoundTrack, "=")
+	if p.list(tracks, demux.Usual(tracks, which)); len(tracks) == 0 {
 		return -1
 	}
-	if len(p.picked) == 0 {
-		p.takeMain(r.SoundTrack)
-	}
+	p.takeMain(r.SoundTrack)
 	var missing []string
 	if len(p.picked) > 0 {
 		missing = p.take(r.Commentaries, p.unlikely)
@@ -269,7 +271,7 @@ func (r *run) pickSubtitles(tracks []demux.Track) (labels []extras.Label, indexe
 	defer r.choosing.Unlock()
 	p := &r.texts
 	p.picked = nil
-	p.list(tracks)
+	p.list(tracks, -1)
 	missing := p.take(r.Subtitles, func(demux.Track) string { return "" })
 	if said := p.names(0) + p.leftOut() + strings.Join(missing, ","); *cmp.Or(r.subtitled.Swap(&said), new("")) != said {
 		if len(tracks) > 0 {

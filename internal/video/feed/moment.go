@@ -28,16 +28,16 @@ func (r *run) place(b *block) bool {
 	case found && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
 		m.Made = r.opened
 	}
-	b.lost = r.newOutage()
+	b.lost = r.newOutage(ticks(b.at))
 	m.Ticks, _ = r.line.Source(ticks(b.at))
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond
 	return r.reached
 }
 
-// newOutage returns for how long a live stream was away before the picture that has just been taken.
-func (r *run) newOutage() (d time.Duration) {
-	if outage := r.came.Outage(); !r.isRecording {
+// newOutage returns for how long a live feed was away before the picture that has just been taken.
+func (r *run) newOutage(at int64) (d time.Duration) {
+	if outage := r.came.Outage() + r.line.Outage(at); !r.isRecording && outage > r.outage {
 		d, r.outage = outage-r.outage, outage
 	}
 	return d

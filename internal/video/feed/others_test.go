@@ -170,7 +170,7 @@ func TestOnlyTracksThatSeemMeantForViewersAreTakenUnasked(t *testing.T) {
 	p.list(listed([]identity.Track{
 		{Language: "eng"}, {Language: "en"}, {Language: "und"}, {Language: "deu", Special: true}, {Language: "ger"}, {Language: "\xff\x00"},
 		{Language: "pt-BR", Name: strings.Repeat("ã", 99)}, {Language: "fra", Name: "Deutsch"}, {Language: "qaa"}, {Language: "nld"},
-	}...))
+	}...), -1)
 	p.takeMain("")
 	p.take(nil, p.unlikely)
 	if got, want := p.names(0), "1 en English, 5 de Deutsch, 7 pt-BR "+strings.Repeat("ã", 28)+", 8 fr Deutsch 2, 9 qaa qaa"; got != want || strings.Count(p.leftOut(), "(") != 5 {
@@ -183,7 +183,7 @@ func FuzzLabelsAreOnesThatTheOriginTakes(f *testing.F) {
 	f.Add("x-private", " ")
 	f.Fuzz(func(t *testing.T, language, name string) {
 		var p picker
-		p.list(slices.Repeat(listed(identity.Track{Language: language, Name: name}), 2))
+		p.list(slices.Repeat(listed(identity.Track{Language: language, Name: name}), 2), -1)
 		for i := range p.tracks {
 			if p.add(i, "", "Main"); media.CheckLabel(p.picked[i].Label, labelsOf(p.picked[:i])) != nil {
 				t.Errorf("it made %q", labelsOf(p.picked))

@@ -73,10 +73,11 @@ type Roster struct {
 	Main int
 	// Insists says that Main was asked for, so a feed's only track does not become one in another language.
 	Insists bool
-	// Reopened says that the next listing may be another sender's, whose only track follows that of the last whatever it is.
-	Reopened bool
+	// Spliced says that the listings are a playlist's, in which adverts are usual and private tracks are not.
+	Spliced bool
 
 	known []Track
+	last  listing
 }
 
 // listing is one that is being matched with the tracks that are known.
@@ -86,7 +87,8 @@ type listing struct {
 }
 
 // Number returns that of each track in a listing, or -1 for one that there is no room to remember.
-func (r *Roster) Number(tracks []Track) []int {
+// Usual is the index of the one that would be chosen if there had been no listing before, or -1.
+func (r *Roster) Number(tracks []Track, usual int) []int {
 	l := listing{numbers: slices.Repeat([]int{-1}, len(tracks))}
 	for _, t := range tracks {
 		t.Language, t.Name = t.Tag(), t.OwnName()
@@ -97,18 +99,27 @@ func (r *Roster) Number(tracks []Track) []int {
 			l.numbers[i] = same[0]
 		}
 	}
-	r.match(l, Track.isLike)
-	r.match(l, Track.mayBe)
-	r.match(l, func(t, known Track) bool { return t.isRetagged(known) && len(r.missing(l, t.isLike)) == 0 })
-	if len(tracks) == 1 && l.numbers[0] < 0 {
-		r.matchLone(l)
+	r.matchMoved(l)
+	if r.Spliced {
+		r.matchAdvert(l)
 	}
+	if len(r.known) != 1 || r.known[0].Language != "" { // a lone track with none may have been a slate
+		r.match(l, Track.isLike)
+	}
+	r.match(l, Track.mayBe)
+	r.match(l, func(t, known Track) bool {
+		return t.isRetagged(known) && (len(r.known) == 1 || len(r.missing(l, t.isLike)) == 0)
+	})
+	r.matchFirst(l, usual)
+	r.matchAdvert(l)
 	for i, t := range l.tracks {
 		if l.numbers[i] < 0 && len(r.known) < mostKnown {
 			l.numbers[i], r.known = len(r.known), append(r.known, t)
 		}
 	}
-	r.Reopened = r.Reopened && len(tracks) == 0
+	if len(tracks) > 0 {
+		r.last = l
+	}
 	return l.numbers
 }
 
@@ -146,24 +157,45 @@ func (r *Roster) pair(l listing, index, number int) {
 	l.numbers[index], r.known[number] = number, t
 }
 
-// matchLone is for a listing of one track, which is not plainly any that is known.
-func (r *Roster) matchLone(l listing) {
-	t := l.tracks[0]
-	isOnly := len(r.known) == 1 && !r.Insists // so there has never been a choice
-	if isOnly && (r.Reopened || t.sharesID(r.known[0]) || agree(t.Language, r.known[0].Language)) {
-		r.pair(l, 0, 0)
+// matchMoved is for a listing that is the last one again, but with other IDs throughout, as a spare sender's is. Only their order is left to go by.
+func (r *Roster) matchMoved(l listing) {
+	isOld := func(t Track) bool { return t.ID == "" || slices.ContainsFunc(r.known, t.sharesID) }
+	if slices.EqualFunc(l.tracks, r.last.tracks, Track.isLike) && !slices.ContainsFunc(l.tracks, isOld) && len(l.tracks) > 1 {
+		for i, number := range r.last.numbers {
+			if number >= 0 {
+				r.pair(l, i, number)
+			}
+		}
+	}
+}
+
+// matchFirst is for a feed whose only track so far has gone. That was no choice, and may have been an advert's, so the usual one takes its place.
+// Among several, one with no language does not replace one that had a language.
+func (r *Roster) matchFirst(l listing, usual int) {
+	if len(r.known) != 1 || r.Insists || usual < 0 || slices.Contains(l.numbers, 0) {
 		return
 	}
-	suspects := r.missing(l, func(known Track) bool { return known.Language == "" || known.sharesID(t) })
+	if len(l.tracks) == 1 || l.tracks[usual].Language != "" || r.known[0].Language == "" {
+		r.pair(l, usual, 0)
+	}
+}
+
+// matchAdvert has a lone track with no language stand for the main one, unless it could be another.
+func (r *Roster) matchAdvert(l listing) {
+	if len(l.tracks) != 1 || l.numbers[0] >= 0 || r.Main < 0 || r.Main >= len(r.known) {
+		return
+	}
+	t := l.tracks[0]
+	suspects := r.missing(l, func(known Track) bool { return known.Language == "" && !r.Spliced || known.sharesID(t) })
 	isAnother := slices.ContainsFunc(suspects, func(n int) bool { return n != r.Main })
-	if t.Language == "" && !t.Special && !isAnother && r.Main >= 0 && r.Main < len(r.known) {
+	if t.Language == "" && !t.Special && !isAnother {
 		l.numbers[0] = r.Main
 	}
 }
 
-// Again returns the index in one listing of the track that had an index in an earlier one, or -1.
-func Again(earlier []Track, index int, now []Track) int {
-	r := Roster{Main: index}
-	r.Number(earlier)
-	return slices.Index(r.Number(now), index)
+// Again returns the index in one period's listing of the track that had an index in an earlier one, or -1. See [Roster.Number].
+func Again(earlier []Track, index int, now []Track, usual int) int {
+	r := Roster{Main: index, Spliced: true}
+	r.Number(earlier, -1)
+	return slices.Index(r.Number(now, usual), index)
 }

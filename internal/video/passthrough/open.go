@@ -197,7 +197,7 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
-		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n), l.soundWith(offered[n-1]))
+		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n), l.wish != "" && len(offered[n-1].Sound) == 0, l.soundWith(offered[n-1]))
 		r.number, r.variant = n, offered[n-1]
 		l.renditions = append(l.renditions, r)
 		base := l.renditions[0]
@@ -328,7 +328,7 @@ func (l *Ladder) audibleIn(ctx context.Context, r playlist.Rendition) (*source, 
 	if err := l.check(ctx, r.Track()); err != nil {
 		return nil, fmt.Errorf("its sound: %w", err)
 	}
-	s := l.follow(ctx, r.Track(), "the sound", func(tracks []demux.Track) int { return demux.Within(tracks, nil, r) })
+	s := l.follow(ctx, r.Track(), "the sound", false, func(tracks []demux.Track) int { return demux.Within(tracks, nil, r) })
 	if err := l.sample(ctx, s); err != nil {
 		s.stop()
 		return nil, fmt.Errorf("its sound: %w", err)

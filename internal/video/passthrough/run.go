@@ -69,7 +69,8 @@ func (l *Ladder) enter(at slot) {
 	if at.number == 0 {
 		l.zero = at.from
 	}
-	l.moment, l.from, l.to = l.renditions[0].pictures[0].moment, at.from, at.to
+	outage := ticks(l.line.Outage(at.from))
+	l.moment, l.from, l.to = l.renditions[0].pictures[0].moment, at.from+outage, at.to+outage
 }
 
 // slot is a segment's place on the broadcast's timeline, in ticks of [media.VideoScale], and the part of the source's that fills it.

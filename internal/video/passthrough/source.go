@@ -56,7 +56,7 @@ type source struct {
 }
 
 // follow begins to fetch a playlist's segments. Any but the base's must wait until that has given one.
-func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, choose func([]demux.Track) int) *source {
+func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, insists bool, choose func([]demux.Track) int) *source {
 	ctx, stop := context.WithCancel(ctx)
 	segments := demux.Beside(l.line)
 	if len(l.renditions) == 0 {
@@ -64,7 +64,7 @@ func (l *Ladder) follow(ctx context.Context, t playlist.Track, name string, choo
 		segments = demux.Leading(l.line)
 		context.AfterFunc(ctx, l.line.End)
 	}
-	out, d := make(chan fetched, readAhead), newDemuxer(segments, l.wish != "", choose)
+	out, d := make(chan fetched, readAhead), newDemuxer(segments, insists, choose)
 	send := func(f fetched) {
 		select {
 		case out <- f:

@@ -120,7 +120,7 @@ func parseDASHOffer(text []byte, asked, base *url.URL) (offer, error) {
 	if err != nil {
 		return offer{}, err
 	}
-	period := manifest.Period[manifest.fullest()]
+	period := manifest.programme()
 	v := Variant{routes: []route{{address: asked, part: dashPictures}}}
 	if set, found := period.track(v.routes[0]); found {
 		v.HDR = set.isHDR()
@@ -148,7 +148,7 @@ func (e element) textSets() []element { return append(e.sets("text"), e.sets("ap
 
 // subtitles returns those of a manifest.
 func (e element) subtitles(asked, base *url.URL) (all []Rendition) {
-	period := e.Period[e.fullest()]
+	period := e.programme()
 	texts := identities(period.textSets())
 	for i, set := range period.textSets() {
 		r := Rendition{Identity: texts[i], isText: true, format: set.Codecs + set.Mime + set.best().Codecs + set.best().Mime}
@@ -263,15 +263,33 @@ func (l *list) addPeriod(entries []entry, start time.Duration, began time.Time) 
 	}
 }
 
-// fullest returns the index of the period whose tracks are offered. A live manifest may begin with an advert, which has fewer.
-func (e element) fullest() (index int) {
-	count := func(period element) int { return len(period.sets("audio")) + len(period.textSets()) }
+// programme returns the period whose tracks are offered. A manifest may list adverts too, and those may have more tracks or fewer.
+// So it goes by the languages that it has for longest, and takes the fullest period that has any of those.
+func (e element) programme() element {
+	starts, ends := e.periods()
+	lasted, main := map[string]span{}, ""
 	for i, period := range e.Period {
-		if count(period) > count(e.Period[index]) {
-			index = i
+		for _, tag := range period.languages() {
+			lasted[tag] += e.window(starts[i], ends[i], time.Now()).to
+			if main == "" || lasted[tag] > lasted[main] {
+				main = tag
+			}
 		}
 	}
-	return index
+	count := func(period element) int { return len(period.sets("audio")) + len(period.textSets()) }
+	return slices.MaxFunc(e.Period, func(a, b element) int {
+		return cmp.Or(compareBools(slices.Contains(a.languages(), main), slices.Contains(b.languages(), main)), cmp.Compare(count(a), count(b)))
+	})
+}
+
+// languages returns those that a period's sound is said to have, each once.
+func (e element) languages() (tags []string) {
+	for _, t := range identities(e.sets("audio")) {
+		if t.Tag() != "" && !slices.Contains(tags, t.Tag()) {
+			tags = append(tags, t.Tag())
+		}
+	}
+	return tags
 }
 
 func (e element) hasRole(role string) bool {
@@ -297,7 +315,11 @@ func identities(sets []element) (all []Identity) {
 func (e element) track(r route) (set element, found bool) {
 	if r.part != dashPictures {
 		sets := map[string][]element{dashSound: e.sets("audio"), dashText: e.textSets()}[r.part]
-		if i := identity.Again(r.among, r.place, identities(sets)); i >= 0 {
+		usual := max(slices.IndexFunc(sets, func(set element) bool { return set.hasRole("main") }), 0)
+		if r.part == dashText || len(sets) == 0 {
+			usual = -1
+		}
+		if i := identity.Again(r.among, r.place, identities(sets), usual); i >= 0 {
 			return sets[i], true
 		}
 		return set, false

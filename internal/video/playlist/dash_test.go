@@ -93,3 +93,20 @@ func TestLiveDASHWithAShortFirstSegmentIsJoined(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTracksThatAreOfferedAreTheProgrammesAndNotAnAdverts(t *testing.T) {
+	for _, advert := range []string{"und", "en", "en en de"} {
+		period := func(start int, languages string) string {
+			text := periodOf(start, `<SegmentTemplate media="$Number$" duration="1"/>`)
+			for _, language := range strings.Fields(languages) {
+				text = strings.Replace(text, "</Period>", `<AdaptationSet contentType="audio" lang="`+language+`"><Representation/></AdaptationSet></Period>`, 1)
+			}
+			return text
+		}
+		address, _ := Address("http://packager/a.mpd")
+		o, _ := parseDASHOffer([]byte(manifestOf("static", period(0, advert), period(1, "es ca"))), address, address)
+		if sound := o.variants[0].Sound; len(sound) != 2 || sound[0].Language != "es" {
+			t.Errorf("after an advert in %s, it offers %v", advert, sound)
+		}
+	}
+}

@@ -273,7 +273,7 @@ func (f *Follower) give(e entry, header, data []byte, isBreak bool) Segment {
 	f.ladder.began(f.vigil.start)
 	f.pass(e)
 	f.date(&s, sum)
-	f.seam.close(&s, e.date)
+	f.seam.close(&s, e.date, e.hasDate)
 	return s
 }
 

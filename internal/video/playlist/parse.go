@@ -81,6 +81,7 @@ type entry struct {
 	date         time.Time     // if the list has any
 	at           time.Duration // in DASH
 	placement    Placement     // likewise
+	hasDate      bool          // of its own
 	gap          bool
 	protected    bool   // by DRM
 	cue          string // the names of any tags before it that are not carried
@@ -162,7 +163,7 @@ func (p *listParser) segmentTag(t tag) {
 	case "EXT-X-DISCONTINUITY":
 		p.next.period++
 	case "EXT-X-PROGRAM-DATE-TIME":
-		p.next.date = parseDate(t.value)
+		p.next.date, p.next.hasDate = parseDate(t.value), true
 	case "EXT-X-GAP":
 		p.next.gap = true
 	case "EXT-X-BYTERANGE":

@@ -21,38 +21,35 @@ type seam struct {
 	moved bool
 
 	// These are of the last that was given.
-	period      int64
 	at          time.Duration // its end, in DASH
 	until, made time.Time     // the date of its end, and when that came
 }
 
-// close tells the next segment, which has a date if its list does.
-func (m *seam) close(s *Segment, date time.Time) {
+// close tells the next segment, which has a date if its list does, and may have one of its own.
+func (m *seam) close(s *Segment, date time.Time, isOwn bool) {
 	isDated := !date.IsZero() && !m.until.IsZero() && date.Sub(m.until).Abs() <= mostDatedLoss
-	s.Moved, s.Dated = m.moved, m.moved && isDated
 	var slip time.Duration
 	if isDated && date.Sub(m.until).Abs() > dateSlack {
 		slip = date.Sub(m.until)
 	}
-	if s.Lost = max(m.lost, m.loss(*s, slip)); s.Dated {
+	s.Moved, s.Dated = m.moved, isDated && (m.moved || isOwn && s.Break && !m.made.IsZero() && slip >= 0)
+	if s.Lost = max(m.lost, m.loss(*s, slip)); s.Dated && s.Moved {
 		s.Lost = slip
 	}
-	if *m = (seam{period: s.Period, made: s.Made, at: map[bool]time.Duration{true: s.At + s.Length}[s.Placed]}); !date.IsZero() {
+	if *m = (seam{made: s.Made, at: map[bool]time.Duration{true: s.At + s.Length}[s.Placed]}); !date.IsZero() {
 		m.until = date.Add(s.Length)
 	}
 }
 
 // loss returns what a segment itself shows to be missing, given by how much its date is late.
-// In a live list, time goes by during a discontinuity, and either the dates show that or the segment comes late.
+// In a live list, time goes by during a discontinuity.
 func (m *seam) loss(s Segment, slip time.Duration) time.Duration {
-	switch late := s.Made.Sub(m.made) - s.Length; {
+	switch {
 	case s.Placed && m.at > 0 && s.At-m.at <= longestPeriod:
 		return s.At - m.at
 	case !s.Break || s.Placed || m.made.IsZero():
 	case slip > 0:
 		return slip
-	case s.Period != m.period && late > lateBy && s.Burst <= 2*s.Longest:
-		return late
 	}
 	return 0
 }

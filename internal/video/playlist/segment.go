@@ -43,8 +43,8 @@ type Segment struct {
 	Data    []byte
 	Break   bool          // it does not follow on from the last: there is a discontinuity, some were lost, or the list was replaced
 	Lost    time.Duration // how much of the programme lies between it and the last, as far as is known. After a move, that may be negative.
-	Moved   bool          // it is the first from another list, which may be another packager's,
-	Dated   bool          // and both lists' dates say where it belongs
+	Moved   bool          // it is the first from another list, which may be another packager's
+	Dated   bool          // dates say how much was lost
 	Live    bool          // the list had not ended
 	Events  []timed.Event // its date ranges
 

@@ -25,7 +25,7 @@ func (t *Track) near(l *Line) int64 {
 
 // isStrict reports whether the track may be of another packager than the pictures, whose clock is near to theirs only by chance.
 func (t *Track) isStrict(l *Line) bool {
-	return t.apart && t.placed && !t.sparse && (t.estranged || l.estranged || t.seam.Dated)
+	return t.apart && t.placed && !t.sparse && (t.estranged || l.estranged || t.seam.isDatedMove())
 }
 
 // agreement is how far from where it is expected the pictures' shift may put it, if they share a clock.
@@ -47,7 +47,7 @@ func (t *Track) tolerance(l *Line) int64 {
 // isGap reports whether the track may have kept its clock.
 func (t *Track) isGap(own place) bool {
 	step := t.doubt.first - t.doubt.expected
-	if t.seam.Dated && t.apart && !t.sparse {
+	if t.seam.isDatedMove() && t.apart && !t.sparse {
 		return t.placed && min(abs(step), abs(step+t.seam.Lost)) <= mostOverlap
 	}
 	if t.sparse {
@@ -148,7 +148,7 @@ func (t *Track) alone(l *Line) place {
 	switch {
 	case !t.placed && t.apart && t.seam.Period != p.stretch.period: // it is of an advert that the pictures were joined after
 		p.change = near - longAgo - d.first
-	case !t.placed || p.error <= t.agreement(l) || t.sparse && !t.seam.Dated:
+	case !t.placed || p.error <= t.agreement(l) || t.sparse && !t.seam.isDatedMove():
 	case t.mayBeGap(l):
 		p.change = 0
 	case abs(d.expected-near) > mostApart: // there was a gap too

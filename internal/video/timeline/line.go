@@ -19,6 +19,8 @@ const (
 	leastLeap = second / 2
 	// One that goes on by up to mostGap has lost that much. In a playlist with no discontinuity, that holds up to mostListedGap.
 	mostGap, mostListedGap = 10 * second, 300 * second
+	// Packagers begin a clock at up to freshClock: ffmpeg at 1.4 s, and Apple's at 10 s. So after a discontinuity, that is no sign of a gap.
+	freshClock = 11 * second
 	// A leap forward that is undone within strayFor was a mistake.
 	strayFor = second / 3
 	// usualStep stands in for the length of a picture until that has been seen.
@@ -49,9 +51,12 @@ type Seam struct {
 	Tagged bool  // its timestamps need not follow on (RFC 8216, 4.3.2.3)
 	Period int64 // its discontinuity sequence number
 	Live   bool
-	Moved  bool // it is the first from another server, which may have another clock,
-	Dated  bool // and Lost is exact, even if negative
+	Moved  bool      // it is the first from another server, which may have another clock
+	Dated  bool      // Lost is exact, and after a move may be negative
+	Made   time.Time // when it was listed, if its list grows evenly
 }
+
+func (s Seam) isDatedMove() bool { return s.Moved && s.Dated }
 
 // passed returns what still holds once its segment has had a time.
 func (s Seam) passed() Seam { return Seam{Length: s.Length, Period: s.Period, Live: s.Live} }
@@ -77,8 +82,10 @@ type Line struct {
 	stray     stray
 	returned  int // the number of the last stretch that ended a break; no earlier clock is waited for
 	seam      Seam
-	listed    bool // the pictures come from a playlist
-	blind     bool // their last segment had no times
+	outages   outages
+	period    int64 // of the latest picture
+	listed    bool  // the pictures come from a playlist
+	blind     bool  // their last segment had no times
 	ended     bool
 	estranged bool // they have moved to another packager, which the other tracks may not have
 }
@@ -106,13 +113,27 @@ func (l *Line) End() { l.change(func() { l.ended = true }) }
 // Begin comes before each segment of the pictures, and the function that it returns after.
 func (l *Line) Begin(s Seam) (end func()) {
 	var before int64
+	var stretches int
 	l.change(func() {
 		if l.blind { // so the last was as good as lost
 			s.Lost, s.Tagged = s.Lost+l.seam.Lost+l.seam.Length, s.Tagged || l.seam.Tagged
 		}
-		l.seam, l.listed, before = s, true, l.now
+		l.seam, l.listed, before, stretches = s, true, l.now, l.count()
 	})
-	return func() { l.change(func() { l.blind = l.now == before }) }
+	return func() {
+		l.change(func() {
+			l.blind = l.now == before
+			l.outages.note(s.Made, before, l.now, l.count() != stretches && !s.Dated)
+		})
+	}
+}
+
+// count returns how many stretches there have been.
+func (l *Line) count() int {
+	if len(l.stretches) == 0 {
+		return 0
+	}
+	return l.last().number + 1
 }
 
 // Picture takes the times of the next, and returns its shift.
@@ -122,7 +143,7 @@ func (l *Line) Picture(decoded, shown int64, isKey bool) (shift int64) {
 		at := l.place(decoded, delay, isKey)
 		s := l.last()
 		s.to, l.now, shift = max(s.to, at+delay+l.step), at, at-decoded
-		l.seam, l.blind = l.seam.passed(), false
+		l.seam, l.period, l.blind = l.seam.passed(), l.seam.Period, false
 	})
 	return shift
 }
@@ -171,6 +192,9 @@ func (l *Line) hasJumped(decoded, gap int64) bool {
 	} else if l.listed {
 		most += mostListedGap
 	}
+	if l.seam.Period != l.period && timed.Since(0, decoded) >= 0 && timed.Since(0, decoded) <= freshClock {
+		most = l.seam.Lost + leastLeap
+	}
 	return gap < least || gap > most || gap > l.seam.Lost+leastLeap && l.isReturn(decoded)
 }
 
@@ -200,7 +224,7 @@ func (l *Line) resume(expected, delay int64, isKey bool) int64 {
 func (l *Line) open(decoded, at, delay int64) int64 {
 	s := stretch{shift: at - decoded, from: at + delay, to: at + delay, period: l.seam.Period, guessed: l.seam.Moved && !l.seam.Dated}
 	if len(l.stretches) > 0 {
-		l.estranged = l.estranged || l.seam.Dated
+		l.estranged = l.estranged || l.seam.isDatedMove()
 		s.number = l.last().number + 1
 	}
 	l.stretches = append(l.stretches[max(len(l.stretches)+1-mostStretches, 0):], s)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 )
 
 func TestAGapMovesNoSoundHoweverTheTracksAreInterleaved(t *testing.T) {
@@ -147,6 +148,32 @@ func TestATrackIsNotTakenPastAnAdvertByALaterRunOfItsOwnClock(t *testing.T) {
 	for n, at := range starts {
 		if sound.Begin(seamOf(n)); at*second+sound.Shift(at*second, second, func() {}) != int64(100+n)*second {
 			t.Errorf("segment %d is out of place", n)
+		}
+	}
+}
+
+func TestOnlyWhatALivePlaylistShowsToBeLostAtADiscontinuityIs(t *testing.T) {
+	for name, c := range map[string]struct {
+		from, then int64           // the clock of the first four segments, and of the rest
+		late       []time.Duration // those come, in seconds
+		dated      bool
+		want       int64
+	}{
+		"an advert that begins at 10 s": {from: 1, then: 10},
+		"a clock that has run on":       {from: 100, then: 107, want: 3},
+		"the same, late":                {from: 100, then: 107, late: []time.Duration{3, 3, 3}, want: 3},
+		"dates that follow on":          {from: 100, then: 107, dated: true},
+		"a slow advert":                 {from: 100, then: 1, late: []time.Duration{2}},
+		"a restart":                     {from: 100, then: 1, late: []time.Duration{2, 2, 2}, want: 2},
+	} {
+		line, began, last := New(), time.Now(), int64(0)
+		late := slices.Concat(make([]time.Duration, 4), c.late, make([]time.Duration, 3))
+		for n := range int64(7) {
+			s := Seam{Made: began.Add((time.Duration(n) + late[n]) * time.Second), Period: n / 4, Tagged: n == 4, Dated: n == 4 && c.dated}
+			last = segment(line, s, []int64{c.from + n, c.then + n - 4}[n/4]*second)
+		}
+		if lost := last - (c.from+6)*second + Ticks(line.Outage(last)); lost != c.want*second {
+			t.Errorf("%s: %v is lost", name, Duration(lost))
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (t *Track) Begin(s Seam) {
 	t.elapsed += t.seam.Length + s.Lost
 	t.allowed += s.Length + s.Lost
 	if t.starts { // the last had no time
-		s.Tagged, s.Dated = s.Tagged || t.seam.Tagged, s.Dated || t.seam.Dated
+		s.Tagged, s.Moved, s.Dated = s.Tagged || t.seam.Tagged, s.Moved || t.seam.Moved, s.Dated || t.seam.Dated
 	}
 	t.seam, t.starts = s, true
 }
@@ -243,7 +243,7 @@ func (t *Track) decide(isOverdue func(*Line) bool) {
 		return
 	}
 	t.anchor(t.doubt.first + p.change)
-	t.estranged = t.estranged || t.seam.Dated && !p.isBeside
+	t.estranged = t.estranged || t.seam.isDatedMove() && !p.isBeside
 	t.shift, t.last, t.stretch, t.doubt = t.shift+p.change, t.last+p.change, p.stretch.number, nil
 	if p.isBeside && !t.placed {
 		t.placed, t.periods = true, p.stretch.period-t.seam.Period

@@ -43,6 +43,9 @@ func SeamOf(s playlist.Segment) timeline.Seam {
 		seam.Tagged, seam.Period = s.Break, s.Period
 		seam.Moved, seam.Dated = s.Moved, s.Dated
 	}
+	if !s.Made.IsZero() && s.Burst <= 2*s.Longest {
+		seam.Made = s.Made
+	}
 	return seam
 }
 
@@ -109,7 +112,7 @@ func (s *Segments) readFragment(segment playlist.Segment, to Sink) {
 
 func listed(sounds []mp4time.Track) (tracks []Track) {
 	for _, t := range sounds {
-		track := Track{Track: identity.Track{ID: fmt.Sprint(t.ID), Language: t.Language}, Default: t.Enabled}
+		track := Track{Track: identity.Track{ID: fmt.Sprint(t.ID), Language: t.Language}, Default: t.Enabled, Spliced: true}
 		if track.Fault = "only one is read from segments of MP4; give each a list of its own"; strings.HasPrefix(t.Codec, "mp4a") {
 			track.Type = aacType
 		}

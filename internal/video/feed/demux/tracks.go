@@ -12,17 +12,19 @@ import (
 type Track struct {
 	identity.Track
 	Default  bool
+	Spliced  bool   // it is in a playlist's segment
 	Doubtful bool   // it may not be sound at all
 	Type     byte   // in a transport stream
 	Fault    string // why it cannot be carried, unless as the main sound
 }
 
-// Identities returns what each is known by.
-func Identities(tracks []Track) (all []identity.Track) {
+// Number is [identity.Roster.Number] for these.
+func Number(roster *identity.Roster, tracks []Track, usual int) []int {
+	var all []identity.Track
 	for _, t := range tracks {
-		all = append(all, t.Track)
+		all, roster.Spliced = append(all, t.Track), t.Spliced
 	}
-	return all
+	return roster.Number(all, usual)
 }
 
 // Untagged returns so many sound tracks, of a source that can put only one, and knows them only by their numbers.
@@ -49,11 +51,11 @@ func Usual(tracks []Track, wish string) int {
 func Hold(insists bool, choose func([]Track) int) func([]Track) int {
 	roster := identity.Roster{Main: -1, Insists: insists}
 	return func(tracks []Track) int {
-		numbers := roster.Number(Identities(tracks))
+		i := choose(tracks)
+		numbers := Number(&roster, tracks, i)
 		if roster.Main >= 0 {
 			return slices.Index(numbers, roster.Main)
 		}
-		i := choose(tracks)
 		if i >= 0 {
 			roster.Main = numbers[i]
 		}

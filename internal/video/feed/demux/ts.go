@@ -272,7 +272,7 @@ func (t *transport) list(programme *astits.PMTData, header []byte) {
 	})
 	for _, es := range programme.ElementaryStreams {
 		s := &tsTrack{Track: Track{Default: true, Type: byte(es.StreamType)}, id: es.ElementaryPID, codec: fmt.Sprint(uint8(es.StreamType))}
-		s.ID = fmt.Sprint(s.id)
+		s.ID, s.Spliced = fmt.Sprint(s.id), t.clocks.seam.Length > 0
 		isSound := slices.Contains(soundTypes, es.StreamType) || isDisc && (slices.Contains(discTypes, es.StreamType) || s.id&^0x1f == discSound)
 		if !isSound && slices.Contains(discTypes[1:], es.StreamType) { // ffmpeg writes these without saying that it is a disc
 			isSound, s.Doubtful = true, true

@@ -203,7 +203,7 @@ func (s *Source) within(v playlist.Variant, r playlist.Rendition) func([]demux.T
 		s.held = map[playlist.Identity]func([]demux.Track) int{}
 	}
 	if s.held[r.Identity] == nil {
-		s.held[r.Identity] = demux.Hold(len(v.Sound) > 1, func(tracks []demux.Track) int { return demux.Within(tracks, v.Sound, r) })
+		s.held[r.Identity] = demux.Hold(false, func(tracks []demux.Track) int { return demux.Within(tracks, v.Sound, r) })
 	}
 	return s.held[r.Identity]
 }
