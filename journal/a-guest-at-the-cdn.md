@@ -22,7 +22,7 @@ At first it could outgrow the playlist, and then nothing was ever shared again. 
 even then is an outage, which leaves the margin as it was.
 
 A CDN may leave the query out of its key. If it shows that by an `Age`, or refuses the query, DASH that is numbered by the clock is not shared,
-and the cause is named. **If it hides that, only the margin is left.** No encoder can do better: until it asks for a file, a packager that is on
+and the cause is named. **If it hides that, or the files are listed, only the margin is left.** No encoder can do better: until it asks for a file, a packager that is on
 time and one that is late have given it the same answers, and if every way of asking has one cache entry, the question itself spoils that.
 So such a CDN loses a file whenever its packager is later than the margin, as it does for any player that asks by then.
 

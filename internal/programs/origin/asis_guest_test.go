@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/tracks"
 )
@@ -247,5 +248,22 @@ func TestAFaultOfEveryAddressSendsNoEncoderToTheBackup(t *testing.T) {
 		time.Sleep(2300 * time.Millisecond)
 		lost.Store(false)
 		s.wantAll(t, p, 360)
+	})
+}
+
+// Known issue asis-early (loader): If a CDN caches 404s and leaves the query parameter `layermesh` out of its key, `--as-is` can
+// spoil a file that is stored later than the last ones were.
+
+func TestTheEncoderLeavesNo404InACacheThatIgnoresQueries(t *testing.T) {
+	if known.Bug(t, "asis-early", `would have been refused`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		c := &cache{late: func(n int) time.Duration { return map[int]time.Duration{15: time.Second}[n] }, ignoresQuery: true}
+		_, p := carrying(t, packaging{heights: []int{360}, edge: c.before})
+		p.awaitFile(17)
+		if _, _, spoiled := c.counts(); spoiled != nil {
+			t.Errorf("viewers would have been refused %v", spoiled)
+		}
 	})
 }
