@@ -191,6 +191,9 @@ func (p *Pacer) Next() mesh.Time {
 // Rest holds slices back until the link has, by the model, been empty for a while.
 func (p *Pacer) Rest(now mesh.Time, d time.Duration) { p.rested = min(p.free, now+longQueue) + d }
 
+// Hold holds slices back until a time.
+func (p *Pacer) Hold(until mesh.Time) { p.rested = max(p.rested, until) }
+
 // Thin reports whether the link's buffer is likely to hold only a few packets.
 func (p *Pacer) Thin() bool { return p.rate < thinRate }
 

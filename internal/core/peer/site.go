@@ -22,8 +22,6 @@ const (
 	leadSettles = 20 * time.Second
 	// A follower hears the tide from only two parents, so it counts on sureTide of that.
 	sureTide = 0.9
-	// The network charges up to mateCost for each byte that a pacer counts, with the acknowledgements of mates' requests.
-	mateCost = 1.08
 )
 
 func (p *Peer) newSite(net mesh.Network, cfg site.Config) *site.Site {
@@ -46,7 +44,7 @@ func (p *Peer) outsideMeter() mesh.Meter {
 		if p.site == nil {
 			return p.cfg.Meter()
 		}
-		shown = max(shown, p.cfg.Meter()-int64(mateCost*float64(p.site.Sent())))
+		shown = max(shown, p.cfg.Meter()-p.site.Sent())
 		return shown
 	}
 }
@@ -62,7 +60,7 @@ func (p *Peer) locate(now mesh.Time, tracker mesh.Addr, m *wire.Introduction) {
 // tendSite is called at each tick.
 func (p *Peer) tendSite(now mesh.Time) {
 	f := p.window.Format()
-	v := site.Viewer{Format: f, Limit: p.budget.Limit(), Capped: f.Within(p.cfg.MostKbps) < len(f.Ladder)}
+	v := site.Viewer{Format: f, Limit: p.budget.Limit(), Capped: f.Within(p.cfg.MostKbps) < len(f.Ladder), Idle: p.uplink.Idle()}
 	if p.window.IsOpen() && p.clock.Known() && p.aim() > 0 {
 		v.Layers, v.Since = max(p.aim(), p.playout.Layers()), p.clock.Earliest(now)-(now-p.joined)
 		v.Narrow = p.downlink.Layers(f) <= min(p.aim(), len(f.Ladder)-1)
@@ -75,6 +73,13 @@ func (p *Peer) tendSite(now mesh.Time) {
 		p.downlink.Reroute(now)
 	}
 	p.budget.Confine(p.site.OutsideLimit())
+}
+
+// serve sends what there is room for, to children and to mates. Gained says that the viewer has a new piece.
+func (p *Peer) serve(now mesh.Time, gained bool) {
+	p.server.Serve(now)
+	p.site.Serve(now, gained)
+	p.budget.Beside(now, p.site.Sent())
 }
 
 // follow takes the place of the rest of [Peer.adapt] in a viewer that follows. It still hears the tide, in case it should have to lead.

@@ -7,6 +7,7 @@ package sharing
 
 import (
 	"cmp"
+	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
@@ -28,6 +29,8 @@ const (
 	blockShare = 0.08
 	// unforeseen is kept back from that, for acknowledging adverts and for a visit to a tracker.
 	unforeseen = 3000
+	// Two ways out that share a limit may make up for besideBurst of idle time.
+	besideBurst = 30 * time.Millisecond
 )
 
 // Uplink is the viewer's. Rates are in bytes a second.
@@ -36,6 +39,7 @@ type Uplink interface {
 	Rate() float64
 	Goodput() float64 // the part of that which can be video
 	Sent() int64      // bytes of every kind, as the network charges them
+	Hold(until mesh.Time)
 }
 
 // Budget is the choice, and the accounts of one who shares nothing.
@@ -44,6 +48,9 @@ type Budget struct {
 	nothing  bool
 	limit    float64
 	confined float64 // see [Budget.Confine]
+
+	total int64     // see [Budget.Beside]
+	paid  mesh.Time // when that will have left, at the limit
 
 	since      mesh.Time // when it chose so
 	sentBefore int64
@@ -76,6 +83,17 @@ func (b *Budget) Confine(limit float64) {
 		b.confined = limit
 		b.up.SetLimit(cmp.Or(limit, max(b.limit, 0)))
 	}
+}
+
+// Beside takes all the bytes that have left by another way, as to mates. The limit covers those too, so the uplink waits for them.
+func (b *Budget) Beside(now mesh.Time, sent int64) {
+	total := b.up.Sent() + sent
+	if sent > 0 && b.limit > 0 {
+		takes := time.Duration(float64(total-b.total) / b.limit * float64(time.Second))
+		b.paid = max(b.paid, now-besideBurst) + takes
+		b.up.Hold(b.paid)
+	}
+	b.total = total
 }
 
 // Upload returns what the viewer offers the mesh.

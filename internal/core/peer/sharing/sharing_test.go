@@ -8,12 +8,14 @@ import (
 type uplink struct {
 	limit float64
 	sent  int64
+	held  time.Duration
 }
 
 func (u *uplink) SetLimit(limit float64) { u.limit = limit }
 func (u *uplink) Rate() float64          { return 1000 }
 func (u *uplink) Goodput() float64       { return 900 }
 func (u *uplink) Sent() int64            { return u.sent }
+func (u *uplink) Hold(to time.Duration)  { u.held = to }
 
 // spendAll shakes hands until the budget says no.
 func (u *uplink) spendAll(now time.Duration, b *Budget) {
@@ -32,6 +34,24 @@ func TestSpendingAllThatIsLeftKeepsThePromise(t *testing.T) {
 		}
 		if promised := 60*playing*15/100 + 60*50_000/8; up.sent > promised || up.sent < promised*3/4 {
 			t.Errorf("playing %d bytes a second, it may send %d in a minute, where the promise is %d", playing, up.sent, promised)
+		}
+	}
+}
+
+func TestALimitCoversWhatLeavesByAnotherWay(t *testing.T) {
+	const limit, step = 100_000, time.Millisecond
+	for _, share := range []float64{0.1, 0.6} {
+		var up uplink
+		b, beside := New(time.Second, &up, limit), 0.0
+		for now := time.Second; now < 2*time.Second; now += step {
+			if now >= up.held {
+				up.sent += 1000
+			}
+			beside += share * limit * step.Seconds()
+			b.Beside(now, int64(beside))
+		}
+		if total := float64(up.sent) + beside; total < 0.95*limit || total > 1.05*limit {
+			t.Errorf("with %v of its limit going to mates, it sent %v of it in all", share, total/limit)
 		}
 	}
 }

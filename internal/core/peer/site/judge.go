@@ -27,8 +27,10 @@ const (
 	// It looks for room again after respite, and up to respiteSpread more.
 	respite, respiteSpread = 15 * time.Second, 45 * time.Second
 	// Strikes and absences last for grudge, and twice as long each time, up to mostDoublings.
+	// One doubling is forgotten for each forgetAfter in which there has been no other.
 	grudge        = 2 * time.Minute
 	mostDoublings = 4
+	forgetAfter   = 5 * time.Minute
 	// The site's line is full once what comes from outside has queued for queuedFor. No other lead could then do better.
 	// That is taken to hold for fullFor, and twice as long each time that trying another has shown it, which takes trialFor.
 	queuedFor = time.Second
@@ -72,21 +74,32 @@ type judge struct {
 	goes      mesh.Time // when its patience ends, or 0
 	apart     bool      // it fetches from outside, whoever leads
 	back      mesh.Time // from when it may follow again
-	absences  int
+	absences  backoff
 	full      mesh.Time // until when the line is
-	fullTimes int
+	fullTimes backoff
 }
 
-func doubled(d time.Duration, times int) time.Duration { return d << min(times, mostDoublings) }
+// backoff doubles a wait each time that it is needed again, and halves it as time passes without.
+type backoff struct {
+	doublings int
+	ends      mesh.Time // the last wait
+}
 
-// away returns how long the viewer's next absence lasts, given how long a first would.
-func (j *judge) away(first time.Duration) time.Duration {
-	j.absences++
-	return doubled(first, j.absences-1)
+// left returns the doublings that have not been forgotten.
+func (b *backoff) left(now mesh.Time) int {
+	return max(b.doublings-int(max(now-b.ends, 0)/forgetAfter), 0)
+}
+
+// next returns the length of a wait that begins now, given how long a first would be.
+func (b *backoff) next(now mesh.Time, first time.Duration) time.Duration {
+	doublings := b.left(now)
+	wait := first << doublings
+	b.doublings, b.ends = min(doublings+1, mostDoublings), now+wait
+	return wait
 }
 
 func (j *judge) goOutside(now mesh.Time, first time.Duration) {
-	j.apart, j.back, j.goes, j.kept, j.held = true, now+j.away(first), 0, 0, 0
+	j.apart, j.back, j.goes, j.kept, j.held = true, now+j.absences.next(now, first), 0, 0, 0
 }
 
 func lack(had, owed int) float64 { return max(1-float64(had)/float64(max(owed, 1)), 0) }
@@ -131,8 +144,9 @@ func (j *judge) repents(now mesh.Time, had int) bool {
 	if j.tried == 0 || now-j.tried < trialFor || now-j.tried > grudge || now >= j.full || had > j.before {
 		return false
 	}
-	j.fullTimes++
-	j.full, j.tried, j.strikes, j.apart, j.held = now+doubled(fullFor, j.fullTimes), 0, 0, false, 0
+	j.fullTimes.next(now, fullFor)
+	j.full = now + fullFor<<j.fullTimes.left(now)
+	j.tried, j.strikes, j.apart, j.held = 0, 0, false, 0
 	return true
 }
 
@@ -160,7 +174,7 @@ type offer struct {
 // weigh sends the viewer outside if its mates are swamped, and brings it back when the site has what it needs.
 func (j *judge) weigh(now mesh.Time, o offer, follows bool) {
 	if j.queued.note(now, o.lineFull, 2*queuedFor) >= queuedFor {
-		j.full = max(j.full, now+doubled(fullFor, j.fullTimes))
+		j.full = max(j.full, now+fullFor<<j.fullTimes.left(now))
 	}
 	patience := swampedFor + time.Duration(j.lot*float64(swampedSpread))
 	swamped := j.swamped.note(now, follows && o.busy && !o.enough && now >= j.full, patience) >= patience

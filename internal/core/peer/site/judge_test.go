@@ -133,3 +133,25 @@ func TestThoseWhomTheSharersCannotFeedGoOutsideInTimeAndReturnWhenThereIsRoom(t 
 	offer(3*half, 0, time.Second)
 	f.wantImporters("once it has", ann)
 }
+
+func TestAbsencesLongAgoAreNotHeldAgainstASite(t *testing.T) {
+	f := newOffice(t, site.Viewer{Limit: -1})
+	d := f.desks[bob]
+	offer := func(share float64, wait time.Duration) {
+		d.wait = wait
+		d.parents.Find(ann).Advertised(f.now, &wire.Advert{HasReport: true, Report: wire.Report{Share: share}})
+	}
+	absence := func() (lasted time.Duration) {
+		offer(1, 200*time.Millisecond)
+		f.run(3 * time.Second)
+		for offer(1e7, 0); !d.Follows(); lasted += time.Second {
+			f.run(time.Second)
+		}
+		return lasted
+	}
+	first, second := absence(), absence()
+	f.run(11 * time.Minute)
+	if later := absence(); first == 0 || second < 2*first || later > first+time.Second {
+		t.Errorf("he stayed outside for %v, then for %v, and long afterwards for %v", first, second, later)
+	}
+}

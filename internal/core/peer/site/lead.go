@@ -125,10 +125,16 @@ func (e *election) forgive() { e.struck = nil }
 func (s *Site) elect(now mesh.Time) bool {
 	v := s.viewer
 	own := wire.Lead{Addr: s.cfg.Self, Since: uint32(v.Since / time.Second)}
-	if hampered := s.lead.hampered(now, v.Narrow); s.shares() && s.proven {
-		own.Layers, own.Fit = v.Layers, !v.Capped && !hampered && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
+	if hampered := s.lead.hampered(now, v.Narrow); s.shares() && (s.proven || now < s.trialEnds) {
+		own.Layers, own.Fit = v.Layers, s.fit(hampered)
 	}
 	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)
+}
+
+// fit reports whether the viewer would make a good lead.
+func (s *Site) fit(hampered bool) bool {
+	v := s.viewer
+	return !v.Capped && !hampered && (v.Limit == 0 || insideShare*v.Limit >= fitCopies*v.Format.Rate(stream.MaxLayers))
 }
 
 // Follows reports whether another viewer fetches from outside for this one.

@@ -24,8 +24,16 @@ const (
 	// A viewer leaves its mates if that way carries less, and has been under slowIdle idle for slowFor. A faster one would have shown itself.
 	slowIdle = 0.5
 	slowFor  = 2 * time.Second
-	// A viewer with mates that has set a limit gives them insideShare of it, and others outsideShare. The rest is for headers.
-	insideShare, outsideShare = 0.6, 0.3
+	// Only video can prove the way. A viewer that has had no lead for untriedFor, with both of its uplinks over untriedIdle idle, is asked for too little.
+	// It leads on trial for trialLead, and waits twice as long for each further trial.
+	untriedFor, trialLead = 4 * time.Second, 12 * time.Second
+	untriedIdle           = 0.7
+	// A viewer that has set a limit gives its mates up to insideShare of it. Others are offered what the mates have lately left,
+	// less a margin of asideMargin of the limit, which keeps the offer steady.
+	insideShare = 0.6
+	asideMargin = 0.05
+	// The network charges up to mateCost for each byte that a pacer counts, with the acknowledgements of mates' requests.
+	mateCost = 1.08
 	// With crowd mates or more, a lead sends outsiders no more than exportCopies of the stream. That pays for what the site takes, with a margin.
 	crowd        = 3
 	exportCopies = 1.8
@@ -61,6 +69,7 @@ type Viewer struct {
 	Limit  float64       // that it has set on its upload: 0 for none, and negative if it shares nothing
 	Capped bool          // it has chosen not to take the best picture
 	Narrow bool          // its download keeps it from that
+	Idle   float64       // the part of its upload to outsiders that goes unused
 }
 
 // Site is one viewer's part in its site. It does nothing until it has a label.
@@ -78,7 +87,12 @@ type Site struct {
 	limit  float64   // of that uplink
 	quick  mesh.Time // when that last seemed to be a local network
 	proven bool      // it has ever been
+	aside  float64   // the part of the viewer's limit that is kept for mates
 	buffer []byte
+
+	unasked   mesh.Time // since when there has been no lead, and little has been asked of the viewer
+	trialEnds mesh.Time
+	trials    backoff
 }
 
 // New returns that of a viewer which has just arrived.
@@ -134,10 +148,32 @@ func (s *Site) tend(now mesh.Time) {
 	if s.slow(now) {
 		s.depart(now)
 	}
+	s.setAside()
+	s.planTrial(now)
 	rate := s.uplink.Goodput()
 	share := max(rate/float64(max(s.server.Taking(), 1)), rate-s.uplink.Given()) // or what it has to spare
 	s.server.SetReport(wire.Report{Upload: rate, Share: share, Aim: max(s.viewer.Layers, 1)})
 	s.server.Advertise(now)
+}
+
+// setAside follows what the mates take of the viewer's limit.
+func (s *Site) setAside() {
+	used := mateCost * s.uplink.Rate() * (1 - s.uplink.Idle())
+	margin := asideMargin * max(s.viewer.Limit, 0)
+	if used > s.aside || used < s.aside-3*margin {
+		s.aside = used + margin
+	}
+}
+
+// planTrial lets the viewer lead for a while, if nothing else would ever show whether the way is fast.
+func (s *Site) planTrial(now mesh.Time) {
+	idle := min(s.uplink.Idle(), s.viewer.Idle) > untriedIdle
+	if !idle || s.proven || s.lead.current.Addr != 0 || len(s.mates.all) == 0 || s.viewer.Layers == 0 || !s.fit(false) {
+		s.unasked = now
+	} else if now-s.unasked > untriedFor<<s.trials.left(now) {
+		s.trials.next(now, untriedFor)
+		s.trialEnds = now + trialLead
+	}
 }
 
 // slow reports whether the way to the mates has proved to be no local network.
@@ -158,9 +194,9 @@ func (s *Site) slow(now mesh.Time) bool {
 
 // depart leaves mates to whom the way is too slow.
 func (s *Site) depart(now mesh.Time) {
-	s.Leave(now, s.judge.away(grudge))
+	s.Leave(now, s.judge.absences.next(now, grudge))
 	s.uplink.Guess(firstRate)
-	s.proven = false
+	s.proven, s.trialEnds = false, 0
 }
 
 // open readies the server, for a first mate.
@@ -240,7 +276,8 @@ func (s *Site) OutsideLimit() float64 {
 	if len(s.mates.all) == 0 || !s.shares() {
 		return 0
 	}
-	limit, export := outsideShare*s.viewer.Limit, exportCopies*s.viewer.Format.Rate(stream.MaxLayers)
+	limit := max(s.viewer.Limit-s.aside, (1-mateCost*insideShare)*s.viewer.Limit)
+	export := exportCopies * s.viewer.Format.Rate(stream.MaxLayers)
 	if len(s.mates.all) >= crowd && export > 0 && (limit == 0 || export < limit) {
 		return export
 	}
@@ -262,10 +299,10 @@ func (s *Site) Stats() Stats {
 	return Stats{len(s.mates.all), s.Follows(), s.server.Served(), s.uplink.Sent()}
 }
 
-// Sent returns the bytes that its own uplink has spent.
+// Sent returns the most that the network has charged for what went to mates.
 func (s *Site) Sent() int64 {
 	if s.uplink == nil {
 		return 0
 	}
-	return s.uplink.Sent()
+	return int64(mateCost * float64(s.uplink.Sent()))
 }

@@ -196,6 +196,38 @@ func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
 	f.wantImporters("on a local network", ann)
 }
 
+func TestOneThatIsAskedForNothingLeadsOnTrialUntilTheWayHasProvedFast(t *testing.T) {
+	f := newFloor(t, time.Millisecond)
+	f.carries = mesh.Mbps
+	f.arrive(ann, ann, label, site.Viewer{Idle: 1})
+	f.arrive(bob, ann, label, site.Viewer{})
+	f.run(6 * time.Second)
+	f.wantImporters("on trial", ann)
+	f.run(15 * time.Second)
+	f.wantImporters("when that has proved nothing", ann, bob)
+	f.run(8 * time.Second)
+	f.wantImporters("on trial again", ann)
+	f.carries = 20 * mesh.Mbps
+	f.run(17 * time.Second)
+	f.wantImporters("once it has", ann)
+}
+
+func TestAMateTakesFromALimitOnlyWhatItIsSent(t *testing.T) {
+	const limit = 10 * mesh.Mbps
+	f := newFloor(t, time.Millisecond)
+	sharer := f.arrive(ann, ann, label, site.Viewer{Limit: limit})
+	f.arrive(bob, ann, label, site.Viewer{Limit: -1})
+	for _, mbps := range []float64{0, 1, 5, 1} {
+		for range 15 * time.Second / tick {
+			sharer.Spend(f.now, mbps*mesh.Mbps*tick.Seconds())
+			f.run(tick)
+		}
+		if left := (limit - sharer.OutsideLimit()) / mesh.Mbps; left < mbps || left > 1.1*mbps+1.5 {
+			t.Errorf("its mate takes %v Mbps, and %.1f are kept from others", mbps, left)
+		}
+	}
+}
+
 func TestOneBehindAFullLineLeadsOnLessProof(t *testing.T) {
 	f := newFloor(t, time.Millisecond)
 	f.carries = 2 * mesh.Mbps
