@@ -39,7 +39,7 @@ const (
 // Viewer is where the viewer stands.
 type Viewer struct {
 	Room               admission.Room
-	Ample              bool // the votes leave no doubt of room, whatever its own links show
+	Ample              bool // the votes say that there is room, whatever its own links show
 	Queued, EverQueued bool
 	New                bool // it has only just arrived
 	Rushed             bool // it came in a rush, to a mesh with little room, and has nothing else to feed it
