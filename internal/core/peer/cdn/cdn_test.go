@@ -15,6 +15,7 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 func TestAFirstPictureComesAtOnceWheneverTheViewerArrives(t *testing.T) {
@@ -415,6 +416,21 @@ func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
 				t.Errorf("it counts %v bytes of the base", base)
 			}
 		})
+	}
+}
+
+// Known issue split-purchase (quality): Under a narrow cap on a CDN, a viewer with no parents buys some segments in two parts
+// for its first 100 s. That is up to 2.5 requests a segment, where two are promised.
+
+func TestACDNIsAskedTwiceASegmentSoonAfterAViewerComes(t *testing.T) {
+	if known.Bug(t, "split-purchase", `it asked for video \d+ times`) {
+		return
+	}
+	o := newOffice(t).join(paid)
+	o.allow(servers.Allowance{Upper: 550 * mesh.Kbps})
+	o.run(20 * s)
+	if video := slices.DeleteFunc(slices.Clone(o.asked(60*s)), func(r cdn.Request) bool { return !r.IsVideo() }); len(video) > 60 {
+		t.Errorf("in a minute it asked for video %d times", len(video))
 	}
 }
 

@@ -50,6 +50,7 @@ type office struct {
 	now    mesh.Time
 	events []event
 
+	format   stream.Format
 	segments map[uint32]stream.Segment
 	newest   stream.Segment
 	news     cdn.Edition
@@ -78,9 +79,11 @@ type event struct {
 }
 
 // newOffice returns one whose broadcast has run for a while. The viewer has yet to join.
-func newOffice(t *testing.T) *office {
+func newOffice(t *testing.T) *office { return officeOf(t, format) }
+
+func officeOf(t *testing.T, f stream.Format) *office {
 	t.Parallel()
-	o := &office{T: t, now: epoch, segments: map[uint32]stream.Segment{}, open: map[cdn.Request]int{}, download: 20 * mesh.Mbps}
+	o := &office{T: t, format: f, now: epoch, segments: map[uint32]stream.Segment{}, open: map[cdn.Request]int{}, download: 20 * mesh.Mbps}
 	o.broadcast()
 	o.run(20*s + 300*ms)
 	return o
@@ -128,15 +131,15 @@ func (o *office) steady(segments int, layers string) {
 
 func (o *office) broadcast() {
 	if o.after(s, o.broadcast); o.paused {
-		o.news.Notice = stream.Notice{At: o.now, Until: o.now + format.NoticeHolds(), Newest: o.newest.Mark()}.Sign(key, id.Name)
+		o.news.Notice = stream.Notice{At: o.now, Until: o.now + o.format.NoticeHolds(), Newest: o.newest.Mark()}.Sign(key, id.Name)
 		return
 	}
 	var layers [][]byte
-	for j, kbps := range format.Ladder {
+	for j, kbps := range o.format.Ladder {
 		layers = append(layers, bytes.Repeat([]byte{byte(o.news.Next), byte(j)}, kbps*mesh.Kbps/2))
 	}
 	var err error
-	if o.newest, err = stream.Sign(key, id.Name, format, o.news.Next, (o.now + format.Delay).Truncate(ms), layers); err != nil {
+	if o.newest, err = stream.Sign(key, id.Name, o.format, o.news.Next, (o.now + o.format.Delay).Truncate(ms), layers); err != nil {
 		o.Fatal(err)
 	}
 	o.segments[o.news.Next] = o.newest
@@ -234,7 +237,7 @@ func (o *office) Play(_ mesh.Time, p peer.Play) {
 		return
 	}
 	seg := o.segments[p.Seq]
-	if early := seg.Due - o.now; early < 0 || early > format.Segment {
+	if early := seg.Due - o.now; early < 0 || early > o.format.Segment {
 		o.Errorf("segment %d was played %v before it was due", p.Seq, early)
 	}
 	if n := seg.Upto(p.Layers).Len(); !slices.EqualFunc(seg.Pieces[:n], p.Segment.Pieces[:n], bytes.Equal) {
