@@ -767,6 +767,15 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [mesh-newcomers](mesh-newcomers.md) | Newcomers who came during an outage gave up video that they could have had. |
+| [mesh-housemate](mesh-housemate.md) | A second viewer in a home cut a sharer's upload to 30%. |
+| [mesh-kick-off-office](mesh-kick-off-office.md) | An office that waited for kick-off never got a lead. |
+| [mesh-grudges](mesh-grudges.md) | A viewer never forgave its site. |
+| [mesh-silent-relay](mesh-silent-relay.md) | At a short delay, viewers skipped as they left a relay that was cut off. |
+| [mesh-cdn-dies](mesh-cdn-dies.md) | When a CDN failed, viewers who had no parents were put out. |
+| [mesh-two-children](mesh-two-children.md) | An origin with two children could not slow down for its line. |
+| [mesh-sole-source](mesh-sole-source.md) | Viewers stayed at the base long after the origin's line had returned. |
+| [mesh-crowded-member](mesh-crowded-member.md) | Viewers stayed on a crowded member for ever. |
 
 ## Tests on a busy computer
 

@@ -169,6 +169,7 @@ func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 	}
 
 	v := l.hear(now)
+	l.up.SetFloor(l.floor(v))
 	l.doubted = v.complaining > doubtShare*float64(len(l.server.Children())) &&
 		slices.ContainsFunc(l.server.Children(), func(c *serving.Child) bool { return c.Testimony.Late() })
 	if v.late == 0 { // silence alone will not do: the children may have vanished
@@ -189,6 +190,15 @@ func (l *line) review(now, due mesh.Time, idle bool) (cut, flooded bool) {
 	}
 	l.setUpload(now, upload)
 	return true, flooded
+}
+
+// floor returns the least that receipts may leave of the pace. Under leastHeld children can never have the line cut,
+// so while all of them are held up they may slow the origin as much as a mild cut would. That starves only themselves.
+func (l *line) floor(v verdict) float64 {
+	if n := len(l.server.Children()); n < leastHeld && v.complaining == float64(n) {
+		return mildCut * trustedUpload * l.upload
+	}
+	return trustedUpload * l.upload
 }
 
 // verdict counts the children by what has become of the slices that they were sent since the line was last settled.

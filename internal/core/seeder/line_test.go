@@ -96,6 +96,19 @@ func TestAnOriginYieldsToAJamKeepsTheBaseGoingAndRecovers(t *testing.T) {
 	}
 }
 
+func TestTwoChildrenThatAreBothHeldUpCanSlowTheOriginAndOneCannot(t *testing.T) {
+	slowest := func(delay func(mesh.Addr) time.Duration) float64 {
+		s := newFixture(t, 1.5)
+		s.crowd(2)
+		s.testify(10*time.Second, delay)
+		return s.Slowest() / s.upload
+	}
+	one := slowest(func(child mesh.Addr) time.Duration { return stuck * time.Duration(child%2) })
+	if both := slowest(all(stuck)); both > 0.65 || both < 0.5 || one < 0.8 {
+		t.Errorf("it may fall to %.2f of its upload while both are held up, and to %.2f while one is", both, one)
+	}
+}
+
 // It needs all of its upload just then, to catch up.
 func TestAnOutageIsNotTakenForAJam(t *testing.T) {
 	s := newFixture(t, 15)
