@@ -241,6 +241,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-suite-side-by-side](a-suite-side-by-side.md) | Each test runs in its own process, in lanes of cores, and the servers' tests run in memory on a clock of their own. |
 | [rates-not-seeds](rates-not-seeds.md) | A rare fault is held to its rate over many seeds, and no test pins one seed's luck. |
 | [judging-by-causes](judging-by-causes.md) | Two versions are compared on many seeds for each cause, and the tests keep a baseline. |
+| [promises-beside-the-baseline](promises-beside-the-baseline.md) | Each scenario holds the promise or names its bug, and no loss is saved unnamed. |
+| [losses-in-the-baseline](losses-in-the-baseline.md) | Each loss that the baseline was saved over, and why. |
 | [one-harness](one-harness.md) | The audit, the tests of real processes and the demo of a group share one rig, which imports none of the product. |
 | [independent-check](independent-check.md) | An audit of real processes, and reviews by models that did not write the code. |
 | [soak](soak.md) | What may grow in the length of a match. |

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestSimulatedMeshIsSafeAndNoWorseThanItsBaseline(t *testing.T) {
+func saved(t *testing.T) (Set, Results) {
 	set, err := Saved()
 	if err != nil {
 		t.Fatal(err)
@@ -16,6 +16,11 @@ func TestSimulatedMeshIsSafeAndNoWorseThanItsBaseline(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return set, baseline
+}
+
+func TestSimulatedMeshIsSafeAndNoWorseThanItsBaseline(t *testing.T) {
+	set, baseline := saved(t)
 	program, err := Build(t.Context(), repository, t.TempDir())
 	if err != nil {
 		t.Fatal(err)
@@ -32,12 +37,22 @@ func TestSimulatedMeshIsSafeAndNoWorseThanItsBaseline(t *testing.T) {
 		t.Errorf("worse: %v", d)
 	}
 	if len(v.Worse) > 0 {
-		t.Log("scripts/compare --only CAUSE shows more. If the loss buys something better, keep it with scripts/compare --save baseline.")
+		t.Log("scripts/compare --only CAUSE shows more. If the loss buys something better, scripts/compare --save baseline says how to keep it.")
+	}
+	for _, broken := range v.Broken {
+		t.Errorf("the promise of the base is broken: %s", broken)
 	}
 	for _, d := range v.Better {
 		t.Logf("better: %v; scripts/compare --save baseline holds the mesh to that", d)
 	}
 	for _, name := range v.Gone {
-		t.Logf("BUG GONE? %s no longer fails; if it is mended, save the baseline, and remove its known issue", name)
+		t.Errorf("%s no longer fails; remove its mark, and save the baseline", name)
+	}
+}
+
+func TestEachScenarioOfTheBaselineHoldsThePromiseOrNamesItsBug(t *testing.T) {
+	set, baseline := saved(t)
+	for _, wrong := range baseline.Mislabelled(set) {
+		t.Error(wrong)
 	}
 }

@@ -33,7 +33,11 @@ func madeUp(t *testing.T) Set {
 	files := fstest.MapFS{}
 	for _, cause := range []string{"calm", "restart", "rush"} {
 		for i := range 4 {
-			files[fmt.Sprint(cause, "/", i, ".toml")] = &fstest.MapFile{Data: []byte(tiny)}
+			name, text := fmt.Sprint(cause, "/", i), tiny
+			if buggy[name] > 0 {
+				text += "# Fails by known issue example.\n"
+			}
+			files[name+".toml"] = &fstest.MapFile{Data: []byte(text)}
 		}
 	}
 	set, err := Load(files, ".")
@@ -94,7 +98,7 @@ func TestTheGuardPassesAMeshThatOnlyDealsOtherLuck(t *testing.T) {
 	runs := 0
 	for version := range uint64(versions) {
 		v := guard(t, mesh{version: version + 1, failing: buggy}, mesh{version: version + 2, failing: buggy})
-		if len(v.Worse)+len(v.Better)+len(v.Faults)+len(v.Gone) > 0 {
+		if len(v.Worse)+len(v.Better)+len(v.Faults)+len(v.Gone)+len(v.Broken) > 0 {
 			t.Errorf("version %d: %+v", version, v)
 		}
 		runs += v.Runs

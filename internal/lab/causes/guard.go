@@ -22,11 +22,12 @@ type Verdict struct {
 	Runs          int
 	Faults        []string
 	Worse, Better []Difference // beyond chance, and beyond the measure's margin
-	Gone          []string     // scenarios that often failed, and now never do
+	Broken        []string     // scenarios that must hold the promise of the base, and do not
+	Gone          []string     // scenarios that often failed, and now never do, beyond chance
 }
 
-// Guard holds a program to a baseline at a fraction of the cost of a comparison. It makes a few runs of each scenario,
-// and the rest only where those look worse, or look as if a bug has gone.
+// Guard holds a program to a baseline and to the promise of the base, at a fraction of the cost of a comparison.
+// It makes a few runs of each scenario, and the rest only where those look worse, or look as if a bug has gone.
 func Guard(ctx context.Context, set Set, baseline Results, run Runner) (Verdict, error) {
 	if lacks := baseline.Lacks(set); len(lacks) > 0 {
 		return Verdict{}, fmt.Errorf("the baseline is out of date; run scripts/compare --save baseline --only %s", strings.Join(lacks, ","))
@@ -56,7 +57,13 @@ func Guard(ctx context.Context, set Set, baseline Results, run Runner) (Verdict,
 		}
 		v = set.verdict(differences, results)
 	}
-	return v, nil
+	if len(v.Faults)+len(v.Worse) > 0 {
+		return v, nil
+	}
+	broken, err := results.broken(ctx, set, run)
+	v = set.verdict(differences, results)
+	v.Broken = broken
+	return v, err
 }
 
 // cheapestFirst divides groups into scenarios, causes and the whole set, so that a clear loss is found without running everything.
@@ -103,7 +110,7 @@ func (set Set) verdict(differences []Difference, results Results) Verdict {
 		v.Runs += len(sample.Runs)
 	}
 	for _, d := range differences {
-		if d.cured() && d.Runs >= fewestSeeds {
+		if d.cured() && d.Chance < promiseAlarm/float64(len(set)) {
 			v.Gone = append(v.Gone, d.Group.Name)
 		}
 		switch {

@@ -89,7 +89,7 @@ func (r Results) Lacks(set Set) (names []string) {
 // Faults lists every violation of safety in a set's runs, and every run that did not finish.
 func (r Results) Faults(set Set) (faults []string) {
 	for _, s := range set {
-		for i, run := range r.runs(s) {
+		for i, run := range r[s.Name].Runs {
 			for _, fault := range run.Faults {
 				faults = append(faults, fmt.Sprintf("%s: %s", s.replay(s.FirstSeed+int64(i)), fault))
 			}

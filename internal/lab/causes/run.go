@@ -49,7 +49,7 @@ func Program(path string) Runner {
 		if err != nil {
 			return Run{}, err
 		}
-		return measure(finished{r, score.Of(r), s.Name == explored}, printed), nil
+		return measure(finished{r, score.Of(r), s.drawn()}, printed), nil
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"layermesh/internal/lab/explore"
+	"layermesh/internal/lab/known/issues"
 	"layermesh/internal/lab/scenario"
 	"layermesh/scenarios"
 )
@@ -25,10 +25,6 @@ const (
 	mostSeeds   = 24
 	// The runs of the erratic cause differ so much that fewestSeeds would let a threefold loss by. Its scenarios get the most.
 	erratic = "crowd"
-
-	// explored names the scenario whose every seed is another of the explorer's draws.
-	explored      = "mixed/explorer"
-	exploredSeeds = 100
 )
 
 // Scenario is a saved scenario, and the seeds on which it is run.
@@ -36,6 +32,7 @@ type Scenario struct {
 	Name      string // its cause, a slash, and the name of its file
 	FirstSeed int64
 	Seeds     int
+	Bug       string // the known issue by which some of its runs break the promise of the base, or "" if it must hold that
 	draw      func(seed int64) *scenario.Scenario
 }
 
@@ -45,8 +42,7 @@ type Set []Scenario
 // Saved returns the scenarios in scenarios/causes, and the explorer's.
 func Saved() (Set, error) {
 	set, err := Load(scenarios.Causes, "causes")
-	draw := func(seed int64) *scenario.Scenario { return explore.Draw(explore.FirstLopsided - 1 + seed) }
-	set = append(set, Scenario{Name: explored, FirstSeed: 1, Seeds: exploredSeeds, draw: draw})
+	set = append(set, draws()...)
 	slices.SortFunc(set, func(a, b Scenario) int { return strings.Compare(a.Name, b.Name) })
 	return set, err
 }
@@ -69,7 +65,9 @@ func Load(files fs.FS, dir string) (Set, error) {
 		}
 		s.Name = strings.TrimSuffix(path.Base(name), ".toml")
 		cause := path.Base(path.Dir(name))
-		set = append(set, Scenario{Name: path.Join(cause, s.Name), FirstSeed: 1, Seeds: seedsFor(cause, s), draw: reseed(*s)})
+		set = append(set, Scenario{
+			Name: path.Join(cause, s.Name), FirstSeed: 1, Seeds: seedsFor(cause, s), Bug: issues.FailsBy(text), draw: reseed(*s),
+		})
 	}
 	return set, nil
 }
@@ -149,8 +147,8 @@ func (set Set) Runs() (runs int) {
 
 // replay returns the command that makes one run again.
 func (s Scenario) replay(seed int64) string {
-	if s.Name == explored {
-		return fmt.Sprint("layermesh explore --seed ", s.draw(seed).Seed)
+	if s.drawn() {
+		return s.replayDraw(seed)
 	}
 	return fmt.Sprintf("layermesh sim scenarios/causes/%s.toml --seed %d", s.Name, seed)
 }

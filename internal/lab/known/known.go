@@ -1,7 +1,7 @@
 // Package known marks a test as one that shows a bug which is still open.
 //
 // Such a test is written as any other: it asks for what is promised, and fails. Marked, it
-// still runs, and may fail only in the way that is expected. Once the bug is gone, it says so, and passes.
+// still runs, and may fail only in the way that is expected. Once the bug is gone, it fails until its mark is removed.
 // A test that fails on only some seeds is held to its [Rate] of failure instead.
 package known
 
@@ -19,6 +19,10 @@ import (
 // unmasked names the variable that makes marked tests run as ordinary ones. Set it to see a bug.
 const unmasked = "LAYERMESH_SHOW_BUGS"
 
+// goneAfter is how often in a row a marked test must pass, each time on another seed, before its bug is taken to have gone.
+// Any change to the core may hide a bug from one seed. One that shows in under half of all runs needs a [Rate].
+const goneAfter = 12
+
 // Bug runs the calling test again in a process of its own, and lets it fail there only if
 // each of its messages matches symptom. A log looks like a failure, so it must write any to [testing.T.Output].
 // The id is the bug's in the known issues. It reports whether it has done so, in which case the
@@ -34,7 +38,12 @@ func Bug(t *testing.T, id, symptom string) bool {
 		return false
 	}
 	out, err := rerun(t.Name())
-	if err == nil {
+	for try := 2; err == nil && try <= goneAfter; try++ {
+		out, err = rerun(t.Name(), fmt.Sprint(seedVariable, "=", try))
+	}
+	if err == nil && strings.Contains(out, "--- SKIP: "+t.Name()+" ") {
+		t.Skipf("%s cannot be shown here:\n%s", id, indent(out))
+	} else if err == nil {
 		reportGone(t, id)
 	} else if err := judge(t.Name(), regexp.MustCompile(symptom), out, err); err != nil {
 		t.Errorf("%s: %v\n%s", id, err, indent(out))
@@ -44,10 +53,10 @@ func Bug(t *testing.T, id, symptom string) bool {
 	return true
 }
 
-// reportGone says that a bug did not show. That is no failure: any change may hide a bug that depends on chance.
+// reportGone fails a test whose bug has not shown in more runs than luck explains.
 func reportGone(t *testing.T, id string) {
 	t.Helper()
-	t.Logf("BUG GONE? %s did not show in %s; if it is mended, remove this mark and its known issue", id, t.Name())
+	t.Errorf("%s no longer shows in %s; if it is mended, remove this mark and its known issue", id, t.Name())
 }
 
 func rerun(test string, env ...string) (string, error) {

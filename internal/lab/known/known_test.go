@@ -17,7 +17,7 @@ func TestAMarkedTestPassesWhileItFails(t *testing.T) {
 	})
 }
 
-func TestAMarkedTestThatPassesIsReported(t *testing.T) {
+func TestAMarkedTestThatAlwaysPassesFails(t *testing.T) {
 	const inner = "LAYERMESH_TEST_INNER"
 	if os.Getenv(inner) != "" {
 		Bug(t, "example", `got 3, want 2`)
@@ -26,8 +26,17 @@ func TestAMarkedTestThatPassesIsReported(t *testing.T) {
 	cmd := exec.Command(os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), inner+"=1", unmasked+"=")
 	out, err := cmd.CombinedOutput()
-	if err != nil || !strings.Contains(string(out), "BUG GONE? example") {
+	if err == nil || !strings.Contains(string(out), "example no longer shows") {
 		t.Errorf("got %v from\n%s", err, indent(string(out)))
+	}
+}
+
+func TestAMarkedTestThatPassesOnSomeSeedsHasNotGone(t *testing.T) {
+	if Bug(t, "example", `unlucky`) {
+		return
+	}
+	if os.Getenv(seedVariable) == "7" {
+		t.Error("it was unlucky")
 	}
 }
 

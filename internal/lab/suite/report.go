@@ -6,15 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 )
 
 const slowestShown = 15
-
-// bugGone matches what a test logs when its known bug does not show.
-var bugGone = regexp.MustCompile(`BUG GONE\? .*`)
 
 // report prints what a run showed, with the failures last, and returns how many there were.
 func report(w io.Writer, results []result) (failed int) {
@@ -25,9 +21,6 @@ func report(w io.Writer, results []result) (failed int) {
 	}
 	passed := 0
 	for _, r := range results {
-		for _, notice := range bugGone.FindAllString(r.output, -1) {
-			fmt.Fprintln(w, notice)
-		}
 		switch {
 		case r.err != nil:
 			failed++

@@ -61,7 +61,7 @@ func (c *command) run(ctx context.Context, stdout, stderr io.Writer) error {
 		}
 	}
 	if c.Save != "" { // first, since a reader of the table may leave early
-		err = c.save(set, after.results)
+		err = c.save(ctx, set, after)
 	}
 	causes.Print(stdout, set, before.results, after.results, len(c.Only) > 0)
 	return err
@@ -82,27 +82,6 @@ func (c *command) set() (causes.Set, error) {
 		set, err = set.Only(c.Only...)
 	}
 	return set.From(c.FromSeed).Scaled(c.Times), err
-}
-
-// save keeps what the baseline has of other scenarios, if only some were run.
-func (c *command) save(set causes.Set, results causes.Results) error {
-	if c.Save != baseline {
-		return results.Save(c.Save)
-	}
-	if len(results.Faults(set)) > 0 {
-		return errors.New("the baseline is not saved, as some runs were not safe or did not finish; mend those first")
-	}
-	kept := causes.Results{}
-	if len(c.Only) > 0 {
-		var err error
-		if kept, err = causes.Read(causes.Baseline); err != nil {
-			return err
-		}
-	}
-	for _, s := range set {
-		kept[s.Name] = results[s.Name]
-	}
-	return kept.Save(causes.Baseline)
 }
 
 // complete makes the side's runs. Of saved results, it leaves out those that are not of these scenarios and seeds.

@@ -3,7 +3,7 @@
 // A bug is recorded once, in a comment beside its test, or beside the nearest test if it has none yet.
 // The comment's first line is "Known issue ID (TOPIC): ...", and the record runs to the end of that paragraph.
 // Its tests are those that package known marks with the id, and the saved scenarios
-// that hold the record or say "Shows known issue ID."
+// that hold the record, or say "Shows known issue ID." or "Fails by known issue ID."
 package issues
 
 import (
@@ -31,7 +31,8 @@ var (
 	record       = regexp.MustCompile(`(?m)^\s*(?://|#) Known issue (.*(?:\n[ \t]*(?://|#) \S.*)*)`)
 	recordParts  = regexp.MustCompile(`^([\w-]+) \((\w+)\): (.+)$`)
 	continuation = regexp.MustCompile(`\n[ \t]*(?://|#) `)
-	shown        = regexp.MustCompile(`(?m)^# Shows known issue ([\w-]+)\.$`)
+	shown        = regexp.MustCompile(`(?m)^# (?:Shows|Fails by) known issue ([\w-]+)\.$`)
+	failsBy      = regexp.MustCompile(`(?m)^# Fails by known issue ([\w-]+)\.$`)
 	testFunction = regexp.MustCompile(`(?ms)^func (Test\w+)\(.*?^}`)
 	mark         = regexp.MustCompile(`known\.(?:Bug\(t, |Rate\{Bug: )"([\w-]+)"`)
 	skipped      = regexp.MustCompile(`^([._].+|bin|testdata|node_modules)$`)
@@ -69,6 +70,14 @@ func Gather(tree fs.FS) ([]Issue, error) {
 	}
 	slices.SortFunc(g.issues, func(a, b Issue) int { return strings.Compare(strings.ToLower(a.ID), strings.ToLower(b.ID)) })
 	return g.issues, errors.Join(append(g.faults, err)...)
+}
+
+// FailsBy returns the bug by which a saved scenario says that it breaks the promise of the base, or "".
+func FailsBy(scenario []byte) string {
+	if m := failsBy.FindSubmatch(scenario); m != nil {
+		return string(m[1])
+	}
+	return ""
 }
 
 type gathering struct {
