@@ -63,7 +63,8 @@ func (r *runUp) admits(g stream.Group, length, took time.Duration) bool {
 	return r.over
 }
 
-// catchUp drops the backlog of a stall. The origin would take a late segment for the end of a pause, and viewers would stay that much further behind.
+// catchUp drops the backlog of a stall. The origin would take a late segment for the end of a pause, and viewers would stay
+// that much further behind.
 type catchUp struct {
 	patience time.Duration // the origin's; 0 if the delay is long enough for nothing to be dropped
 	usual    *lateness     // of the last that was sent

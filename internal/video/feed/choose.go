@@ -246,7 +246,8 @@ func (r *run) logSounds(missing []string) {
 	}
 	r.gained.Store(true)
 	if i := p.main(); i < 0 {
-		r.log.Warn("the feed does not list its main sound track, so the broadcast is silent until it does; to choose another, restart the encoder",
+		r.log.Warn("the feed does not list its main sound track, so the broadcast is silent until it does; "+
+			"to choose another, restart the encoder",
 			"commentaries", p.names(1), "left_out", p.leftOut())
 	} else if len(p.tracks) > 1 {
 		r.log.Info("the feed's sound tracks; --sound-track and --commentaries choose others, and a commentary needs a relay or a CDN",

@@ -63,7 +63,10 @@ func TestAChoiceOfTracksHolds(t *testing.T) {
 
 func TestARenditionIsFoundAmongTheTracksOfItsSegments(t *testing.T) {
 	t.Parallel()
-	for name, tracks := range map[string][]string{"by language": {"300:spa:1500:8", "301:eng:500:8"}, "in order": {"300:und:500:8", "301:und:1500:8"}} {
+	for name, tracks := range map[string][]string{
+		"by language": {"300:spa:1500:8", "301:eng:500:8"},
+		"in order":    {"300:und:500:8", "301:und:1500:8"},
+	} {
 		dir := filepath.Dir(written(t, "a.ts", voiced(t, 0, tracks...)))
 		save(t, dir, "v.m3u8", "#EXTM3U\n#EXTINF:8,\na.ts\n#EXT-X-ENDLIST\n")
 		c := config(save(t, dir, "master.m3u8", `#EXTM3U

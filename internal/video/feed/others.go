@@ -82,7 +82,8 @@ func (r *run) decodeCommentaries(start func(demux.Kind, func() error)) {
 		}
 		r.tracks[kind].decoded <- block{expected: true}
 		start(kind, func() error {
-			if err := r.ffmpeg(r.ctx, kind, slices.Concat([]string{"-copyts"}, from.Args, r.soundOptions(stream)), from.Coding, tell(from)); err != nil {
+			args := slices.Concat([]string{"-copyts"}, from.Args, r.soundOptions(stream))
+			if err := r.ffmpeg(r.ctx, kind, args, from.Coding, tell(from)); err != nil {
 				r.failed(kind, err)
 			}
 			return nil
@@ -170,9 +171,10 @@ func (r *run) decodeSubtitles(running *sync.WaitGroup) {
 		r.readOutput([]string{"-copyts"}, asText(streams), func(out io.Reader) {
 			demux.ReadMatroska(out, func(t demux.Output, ms int64, data []byte) { // damage ends only the subtitles
 				const perMs = timed.Second / 1000
-				queues[t.Index].Add(r.ctx, subtitle.Cue{From: (ms - zeroMs) * perMs, To: (ms - zeroMs + t.Length) * perMs, Text: media.PlainText(string(data))})
+				from := (ms - zeroMs) * perMs
+				queues[t.Index].Add(r.ctx, subtitle.Cue{From: from, To: from + t.Length*perMs, Text: media.PlainText(string(data))})
 				for _, q := range queues { // they are all read in the order of their times
-					q.Reach((ms - zeroMs) * perMs)
+					q.Reach(from)
 				}
 			})
 		})
@@ -201,7 +203,8 @@ func (r *run) furnish(p *pacer, f *media.Frame, from, to int64) {
 
 // read has the source put its tracks, says how that ended, and then ends those that it reads together.
 func (r *run) read(ended chan<- error) {
-	ended <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Comment: r.comment, Subtitle: r.subtitle, Note: r.note, Cues: &r.cues, Line: r.line, Came: &r.came})
+	ended <- r.Read(demux.Sink{Put: r.put, Choose: r.choose, Comment: r.comment, Subtitle: r.subtitle, Note: r.note,
+		Cues: &r.cues, Line: r.line, Came: &r.came})
 	r.allRead.Store(true)
 	for kind := range r.tracks {
 		if !r.tracks[kind].apart {

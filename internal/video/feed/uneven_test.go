@@ -236,7 +236,8 @@ func TestNoPictureIsLostWhenTheSizeChanges(t *testing.T) {
 	var film []byte
 	for n, size := range []string{"128x72", "320x180", "128x72"} {
 		graph := fmt.Sprintf("color=s=%s:r=25:d=2,geq=30+%d+N:128:128", size, 50*n)
-		film = append(film, mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", graph, "-c:v", "libx264", "-qp", "0", "-output_ts_offset", fmt.Sprint(10+2*n), "-f", "mpegts", "-")...)
+		film = append(film, mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", graph, "-c:v", "libx264", "-qp", "0",
+			"-output_ts_offset", fmt.Sprint(10+2*n), "-f", "mpegts", "-")...)
 	}
 	if seen, _ := hurried(t, written(t, "a.ts", film)); len(seen) != 150 || len(slices.Compact(slices.Clone(seen))) != 150 {
 		t.Errorf("its pictures were %v", seen)

@@ -157,7 +157,8 @@ func (r *Roster) pair(l listing, index, number int) {
 	l.numbers[index], r.known[number] = number, t
 }
 
-// matchMoved is for a listing that is the last one again, but with other IDs throughout, as a spare sender's is. Only their order is left to go by.
+// matchMoved is for a listing that is the last one again, but with other IDs throughout, as a spare sender's is. Only their
+// order is left to go by.
 func (r *Roster) matchMoved(l listing) {
 	isOld := func(t Track) bool { return t.ID == "" || slices.ContainsFunc(r.known, t.sharesID) }
 	if slices.EqualFunc(l.tracks, r.last.tracks, Track.isLike) && !slices.ContainsFunc(l.tracks, isOld) && len(l.tracks) > 1 {
@@ -169,7 +170,8 @@ func (r *Roster) matchMoved(l listing) {
 	}
 }
 
-// matchFirst is for a feed whose only track so far has gone. That was no choice, and may have been an advert's, so the usual one takes its place.
+// matchFirst is for a feed whose only track so far has gone. That was no choice, and may have been an advert's, so the
+// usual one takes its place.
 // Among several, one with no language does not replace one that had a language.
 func (r *Roster) matchFirst(l listing, usual int) {
 	if len(r.known) != 1 || r.Insists || usual < 0 || slices.Contains(l.numbers, 0) {

@@ -53,7 +53,8 @@ func Rescale(ticks int64, perSecond uint32) int64 {
 	return ticks/scale*second + ticks%scale*second/scale
 }
 
-// survey returns each track's timing, and their IDs in order. Without the edit lists, reordered pictures would be a few frames behind the sound.
+// survey returns each track's timing, and their IDs in order. Without the edit lists, reordered pictures would be a few
+// frames behind the sound.
 // It renames avc3 to avc1 in the header, since those differ only in where parameter sets may be.
 func survey(header []byte) (timings map[int]Timing, order []int, err error) {
 	timings, scale, track := map[int]Timing{}, uint32(0), 0

@@ -137,7 +137,8 @@ func (l *Ladder) read(ctx context.Context, c Config) error {
 	}
 	address, err := playlist.Address(c.Input)
 	if err == nil {
-		options := playlist.Options{Live: c.Live, Film: c.Film || c.Hurry, Decrypt: c.Decrypt, Report: func(message string) { l.log.Warn(message) }}
+		options := playlist.Options{Live: c.Live, Film: c.Film || c.Hurry, Decrypt: c.Decrypt,
+			Report: func(message string) { l.log.Warn(message) }}
 		l.reader = playlist.NewLadder(cmp.Or(c.Client, new(playlist.Client)), address, options)
 		l.remote = address.Scheme != "file"
 		err = l.persist(ctx, l.reader.Read)
@@ -197,7 +198,8 @@ func (l *Ladder) begin(ctx context.Context, offered []playlist.Variant, numbers 
 	}
 	l.log.Info("reading the ladder's first segments", "renditions", len(numbers))
 	for _, n := range numbers {
-		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n), l.wish != "" && len(offered[n-1].Sound) == 0, l.soundWith(offered[n-1]))
+		r := l.follow(ctx, offered[n-1].Track(), fmt.Sprint("rendition ", n), l.wish != "" && len(offered[n-1].Sound) == 0,
+			l.soundWith(offered[n-1]))
 		r.number, r.variant = n, offered[n-1]
 		l.renditions = append(l.renditions, r)
 		base := l.renditions[0]

@@ -132,7 +132,8 @@ func (t *Track) find(l *Line, overdue bool) (_ place, found bool) {
 	return t.alone(l), overdue
 }
 
-// mayBeGap reports whether the pictures can say nothing of a leap forward, since they have stopped, or are a film's and are read only so far ahead.
+// mayBeGap reports whether the pictures can say nothing of a leap forward, since they have stopped, or are a film's and are
+// read only so far ahead.
 func (t *Track) mayBeGap(l *Line) bool {
 	leap := t.doubt.first - t.doubt.expected
 	if t.apart {

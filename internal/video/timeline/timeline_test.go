@@ -40,7 +40,8 @@ func TestAGapMovesNoSoundHoweverTheTracksAreInterleaved(t *testing.T) {
 					sound.Put(func(shift int64) { held, moved = held-1, cmp.Or(moved, shift) })
 				}
 				if held > 0 || moved != 0 {
-					t.Errorf("%s, with the sound later: %t, and a gap in the sound: %t, at %d s: a track was moved by %d", name, kinds[1], missing, from, moved)
+					t.Errorf("%s, with the sound later: %t, and a gap in the sound: %t, at %d s: a track was moved by %d", name, kinds[1],
+						missing, from, moved)
 				}
 			}
 		}
@@ -113,7 +114,8 @@ func TestListsMayBeJoinedOnEitherSideOfADiscontinuity(t *testing.T) {
 // Each part begins its clock again, and lasts one segment or two. The first cue comes late, and each is somewhere else in its segment.
 func TestSubtitlesFindTheirPicturesHoweverLongTheirSegments(t *testing.T) {
 	const length, start = 6 * second, 10 * second
-	parts := []struct{ period, into, cue int64 }{{0, 0, -1}, {0, 1, -1}, {1, 0, 5}, {2, 0, 0}, {2, 1, 5}, {3, 0, -1}, {4, 0, 1}, {5, 0, 5}, {5, 1, 0}}
+	parts := []struct{ period, into, cue int64 }{{0, 0, -1}, {0, 1, -1}, {1, 0, 5}, {2, 0, 0}, {2, 1, 5}, {3, 0, -1}, {4, 0, 1},
+		{5, 0, 5}, {5, 1, 0}}
 	line := New()
 	words := line.Subtitles()
 	for n, p := range parts {

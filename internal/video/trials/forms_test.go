@@ -41,7 +41,8 @@ func (w writer) save(name string, data []byte) string {
 func (w writer) adts(track, from, to int) []byte {
 	var packets mpeg4audio.ADTSPackets
 	for _, unit := range w.sounds[track][from:to] {
-		packets = append(packets, &mpeg4audio.ADTSPacket{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: media.SampleRate, ChannelConfig: 1, AU: unit})
+		packets = append(packets, &mpeg4audio.ADTSPacket{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: media.SampleRate,
+			ChannelConfig: 1, AU: unit})
 	}
 	return must(packets.Marshal())
 }
@@ -58,7 +59,8 @@ func (w writer) transport(p part, has func(track int) bool) []byte {
 	for i, track := range p.tracks {
 		if tag := (&astits.DescriptorISO639LanguageAndAudioType{Language: []byte(languages[track])}); has(track) {
 			described := []*astits.Descriptor{{Tag: astits.DescriptorTagISO639LanguageAndAudioType, Length: 4, ISO639LanguageAndAudioType: tag}}
-			m.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: p.pid(i), StreamType: astits.StreamTypeAACAudio, ElementaryStreamDescriptors: described})
+			m.AddElementaryStream(astits.PMTElementaryStream{ElementaryPID: p.pid(i), StreamType: astits.StreamTypeAACAudio,
+				ElementaryStreamDescriptors: described})
 			m.SetPCRPID(p.pid(i))
 		}
 	}
@@ -90,14 +92,16 @@ func every(int) bool { return true }
 func (w writer) packed(p part, track int) []byte {
 	const tag = "ID3\x04\x00\x00\x00\x00\x00\x3fPRIV\x00\x00\x00\x35\x00\x00com.apple.streaming.transportStreamTimestamp\x00"
 	from, to := p.packets()
-	return append(binary.BigEndian.AppendUint64([]byte(tag), uint64(p.clock+int64(from*packetTicks))&(timed.Wrap-1)), w.adts(track, from, to)...)
+	return append(binary.BigEndian.AppendUint64([]byte(tag), uint64(p.clock+int64(from*packetTicks))&(timed.Wrap-1)),
+		w.adts(track, from, to)...)
 }
 
 // header saves that of a track in MP4, and returns its name. All have one timescale.
 func (w writer) header(track int) string {
 	t := &fmp4.InitTrack{ID: 1, TimeScale: second, Codec: &codecs.H264{SPS: w.sps, PPS: w.pps}}
 	if track != pictures {
-		t.Codec = &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: media.SampleRate, ChannelConfig: 1}}
+		t.Codec = &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC,
+			SampleRate: media.SampleRate, ChannelConfig: 1}}
 	}
 	var out seekablebuffer.Buffer
 	must(0, (&fmp4.Init{Tracks: []*fmp4.InitTrack{t}}).Marshal(&out))
@@ -188,7 +192,8 @@ func (w writer) ladder(video, sound string) string {
 			groups = `SUBTITLES="s",AUDIO="a"`
 		}
 	}
-	return w.save("master.m3u8", fmt.Appendf(nil, "%s#EXT-X-STREAM-INF:BANDWIDTH=100000,%s\nlow.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=900000,%[2]s\nhigh.m3u8\n", master, groups))
+	return w.save("master.m3u8", fmt.Appendf(nil, "%s#EXT-X-STREAM-INF:BANDWIDTH=100000,%s\nlow.m3u8\n"+
+		"#EXT-X-STREAM-INF:BANDWIDTH=900000,%[2]s\nhigh.m3u8\n", master, groups))
 }
 
 // manifest is DASH, in which each track has a clock of its own. Each period also lists the segment before it, which is not to be played.
@@ -212,7 +217,8 @@ func (w writer) manifest() string {
 // textSet has a period's subtitles in segments, or in one file.
 func (w writer) textSet(from, to int) string {
 	if len(w.plan)%2 == 0 {
-		return w.set(from, to, len(languages), `contentType="text"`, func(p part, _ int) []byte { return w.webVTT(p, "", p.clock+int64(p.second)*second) })
+		return w.set(from, to, len(languages), `contentType="text"`,
+			func(p part, _ int) []byte { return w.webVTT(p, "", p.clock+int64(p.second)*second) })
 	}
 	var all []byte
 	for _, p := range w.plan[from:to] {
@@ -235,7 +241,8 @@ func (w writer) set(from, to, track int, attributes string, segment func(part, i
 	}
 	return strings.Join([]string{
 		"<AdaptationSet " + attributes + ">",
-		fmt.Sprintf(`<SegmentTemplate timescale="%d" presentationTimeOffset="%d" startNumber="%d" media="%s-$Number$" %s>`, second, clock+int64(from)*second, first, name, header),
+		fmt.Sprintf(`<SegmentTemplate timescale="%d" presentationTimeOffset="%d" startNumber="%d" media="%s-$Number$" %s>`, second,
+			clock+int64(from)*second, first, name, header),
 		fmt.Sprintf(`<SegmentTimeline><S t="%d" d="%d" r="%d"/></SegmentTimeline>`, clock+int64(first)*second, second, to-first-1),
 		`</SegmentTemplate><Representation id="r" bandwidth="1"/></AdaptationSet>`,
 	}, "")

@@ -46,9 +46,11 @@ var (
 
 func theStock(t *testing.T) *stock {
 	stocking.Do(func() {
-		bars := fmt.Sprintf("nullsrc=s=16x2:r=%d:d=%d,format=gray,geq=lum='255*mod(floor(N/pow(2,X)),2)',scale=128:72:flags=neighbor,setsar=1", fps, seconds)
+		bars := fmt.Sprintf("nullsrc=s=16x2:r=%d:d=%d,format=gray,geq=lum='255*mod(floor(N/pow(2,X)),2)',scale=128:72:flags=neighbor,setsar=1",
+			fps, seconds)
 		var units h264.AnnexB
-		coded := mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", bars, "-pix_fmt", "yuv420p", "-g", "25", "-bf", "0", "-sc_threshold", "0", "-threads", "1", "-f", "h264", "-")
+		coded := mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", bars, "-pix_fmt", "yuv420p", "-g", "25", "-bf", "0", "-sc_threshold",
+			"0", "-threads", "1", "-f", "h264", "-")
 		for _, unit := range bytes.Split(coded, []byte{0, 0, 1})[1:] {
 			switch units = append(units, bytes.TrimRight(unit, "\x00")); h264.NALUType(unit[0] & 0x1f) {
 			case h264.NALUTypeSPS:
@@ -128,7 +130,8 @@ func newPlan(rng *rand.Rand) (all plan) {
 			p.lost, p.quiet = rng.IntN(3) > 0, 15
 			add(1)
 		case 4:
-			p.tracks = slices.Clone([][]int{{talkback, spanish, english}, {spanish, english}, {talkback, english}, {english, spanish, talkback}}[rng.IntN(4)])
+			p.tracks = slices.Clone([][]int{{talkback, spanish, english}, {spanish, english}, {talkback, english},
+				{english, spanish, talkback}}[rng.IntN(4)])
 			if p.pids, p.period, p.breaks = nil, p.period+1, true; rng.IntN(2) == 0 {
 				p.pids = []uint16{300, 301, 302}
 			}

@@ -116,7 +116,8 @@ func (all plan) check(n int, f media.Frame) error {
 		case !all.hasSound(n, track) && level < 3000, !steady:
 		case level < 100 || (level > 3000) != isLoud(n) && all.hasSound(n, track):
 			return fmt.Errorf("sound %d has the level %.0f", track, level)
-		case all.hasSound(n, track) && mediatest.Pitch(sound) != mediatest.Tones[track] || !slices.Contains(all[n/fps].tracks, track) && n%fps > 1:
+		case all.hasSound(n, track) && mediatest.Pitch(sound) != mediatest.Tones[track] || !slices.Contains(all[n/fps].tracks,
+			track) && n%fps > 1:
 			return fmt.Errorf("sound %d is at %d Hz", track, mediatest.Pitch(sound))
 		}
 	}

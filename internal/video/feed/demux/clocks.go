@@ -42,7 +42,8 @@ func (c *clocks) picture(decoded, shown int64, isKey bool, flush func()) int64 {
 	return c.line.Picture(decoded, shown, isKey)
 }
 
-// Stamps is for a source that gives one picture, or one packet of sound, at a time. Its zero value is ready, and it is safe for concurrent use.
+// Stamps is for a source that gives one picture, or one packet of sound, at a time. Its zero value is ready, and it is safe
+// for concurrent use.
 type Stamps struct {
 	mu     sync.Mutex
 	clocks *clocks

@@ -132,7 +132,8 @@ func (f *FLV) addEnhanced(kind Kind, at time.Duration, packet byte, body []byte)
 }
 
 // put gives a track another coding if its codec or its header has changed.
-func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet byte, body []byte, wrap func(time.Duration) []byte, coding func(header []byte) *Coding) {
+func (f *FLV) put(kind Kind, at time.Duration, number int, codec string, packet byte, body []byte,
+	wrap func(time.Duration) []byte, coding func(header []byte) *Coding) {
 	f.tracks[kind] = append(f.tracks[kind], make([]flvTrack, max(0, number+1-len(f.tracks[kind])))...)
 	t := &f.tracks[kind][number]
 	if packet == headerPacket && (t.codec != codec || t.header != string(body)) {

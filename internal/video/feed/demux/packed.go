@@ -1,6 +1,7 @@
 package demux
 
-// Packed sound has no container, but only a tag that times each segment (RFC 8216, 3.4). It is put as MPEG-TS, so that a decoder has every one of those.
+// Packed sound has no container, but only a tag that times each segment (RFC 8216, 3.4). It is put as MPEG-TS, so that a
+// decoder has every one of those.
 
 import (
 	"bytes"

@@ -159,7 +159,8 @@ func (s *Segments) place(kind Kind, track mp4time.Track, offset, from, until int
 	return first, found
 }
 
-// boundsOf returns the part of a track's own times that lies within its period. They are gone by only if they are about as its manifest says.
+// boundsOf returns the part of a track's own times that lies within its period. They are gone by only if they are about as
+// its manifest says.
 func boundsOf(s playlist.Segment, track mp4time.Track) (from, until int64) {
 	from, until = -unbounded, unbounded
 	offset := timeline.Ticks(s.Offset)
@@ -196,7 +197,8 @@ func webMTracks(s playlist.Segment) []mp4time.Track {
 	var tracks []mp4time.Track
 	for i, t := range found {
 		if !t.Text {
-			tracks = append(tracks, mp4time.Track{ID: i, IsVideo: t.Kind == Picture, Enabled: t.Default, Language: t.Language, Decoded: times[i], Shown: times[i]})
+			tracks = append(tracks, mp4time.Track{ID: i, IsVideo: t.Kind == Picture, Enabled: t.Default, Language: t.Language,
+				Decoded: times[i], Shown: times[i]})
 		}
 	}
 	return tracks

@@ -13,7 +13,8 @@ const (
 	shapeLen = 2 << 10
 )
 
-// shape is what a decoder's filters are made for. ffmpeg loses a picture when it changes, and is blind to a change to fields, so another is started.
+// shape is what a decoder's filters are made for. ffmpeg loses a picture when it changes, and is blind to a change to
+// fields, so another is started.
 type shape struct {
 	width, height int
 	fields        bool

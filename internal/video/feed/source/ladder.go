@@ -23,7 +23,8 @@ func isLadder(head []byte) bool { return playlist.IsHLS(head) || playlist.IsDASH
 
 func (s *Source) newLadder(address *url.URL) *playlist.Ladder {
 	report := func(message string) { s.Log.Warn(message) }
-	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Subtitles: true, Live: s.Live, Film: s.Film || s.Replay, From: s.Part().From, Decrypt: s.Decrypt, Report: report})
+	return playlist.NewLadder(&s.Web, address, playlist.Options{DASH: true, Subtitles: true, Live: s.Live, Film: s.Film || s.Replay,
+		From: s.Part().From, Decrypt: s.Decrypt, Report: report})
 }
 
 // vet refuses a file that ffmpeg is to open by itself, if that is a ladder which ffmpeg would decrypt unasked.
@@ -98,25 +99,26 @@ func (s *Source) resume(ctx context.Context) (Opening, error) {
 		return Opening{}, cmp.Or(context.Cause(limited), final(err))
 	}
 	best := s.ladder.Best()
-	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: max(first.Lost, 0), Read: func(to demux.Sink) error {
-		to.Line = cmp.Or(to.Line, timeline.New())
-		defer to.Line.End()
-		context.AfterFunc(ctx, to.Line.End)
-		i := -1
-		if len(best.Sound) > 0 {
-			i = to.Choose(tracksOf(best))
-		}
-		if i >= 0 && best.Sound[i].IsApart() {
-			return s.readApart(ctx, first, best, best.Sound[i], to)
-		}
-		if s.followOthers(ctx, best, to); len(best.Sound) > 0 {
-			to.Choose, to.Comment = noTrack, nil
-		}
-		if i >= 0 {
-			to.Choose = s.within(best, best.Sound[i])
-		}
-		return follow(ctx, s.place.followers[demux.Picture], first, demux.Leading(to.Line), to)
-	}}, nil
+	return Opening{Pace: Playlist, Finite: !first.Live, Stride: first.Longest, Into: first.Into, Lost: max(first.Lost, 0),
+		Read: func(to demux.Sink) error {
+			to.Line = cmp.Or(to.Line, timeline.New())
+			defer to.Line.End()
+			context.AfterFunc(ctx, to.Line.End)
+			i := -1
+			if len(best.Sound) > 0 {
+				i = to.Choose(tracksOf(best))
+			}
+			if i >= 0 && best.Sound[i].IsApart() {
+				return s.readApart(ctx, first, best, best.Sound[i], to)
+			}
+			if s.followOthers(ctx, best, to); len(best.Sound) > 0 {
+				to.Choose, to.Comment = noTrack, nil
+			}
+			if i >= 0 {
+				to.Choose = s.within(best, best.Sound[i])
+			}
+			return follow(ctx, s.place.followers[demux.Picture], first, demux.Leading(to.Line), to)
+		}}, nil
 }
 
 // readApart has the pictures wait a little for the first of their sound. After that, each list is read by itself.
@@ -217,9 +219,10 @@ func only(wanted demux.Kind, choose func([]demux.Track) int, to demux.Sink) demu
 		to.Cues.Merge(own)
 		to.Cues = own
 	}
-	return demux.Sink{Choose: choose, Note: to.Note, Cues: to.Cues, Came: to.Came, Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
-		if kind == wanted {
-			to.Put(kind, coding, data)
-		}
-	}}
+	return demux.Sink{Choose: choose, Note: to.Note, Cues: to.Cues, Came: to.Came,
+		Put: func(kind demux.Kind, coding *demux.Coding, data []byte) {
+			if kind == wanted {
+				to.Put(kind, coding, data)
+			}
+		}}
 }

@@ -80,7 +80,8 @@ func (s *Source) followSubtitles(ctx context.Context, v playlist.Variant, leader
 	}
 }
 
-func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader *playlist.Follower, line *timeline.Line, to *subtitle.Queue) (err error) {
+func (s *Source) readSubtitles(ctx context.Context, r playlist.Rendition, leader *playlist.Follower,
+	line *timeline.Line, to *subtitle.Queue) (err error) {
 	var segment playlist.Segment
 	f := s.followOther("subtitles", r)
 	switch {
@@ -119,7 +120,8 @@ type textPlace struct {
 	shift int64
 }
 
-// move returns a segment's cues with their times on the timeline. Only a new one says where it is, since each is repeated for as long as it lasts.
+// move returns a segment's cues with their times on the timeline. Only a new one says where it is, since each is repeated
+// for as long as it lasts.
 func (p *textPlace) move(s playlist.Segment, cues []subtitle.Cue) []subtitle.Cue {
 	cues = slices.DeleteFunc(cues, func(c subtitle.Cue) bool { return c.Text == "" })
 	offset := timeline.Ticks(s.Offset)

@@ -20,7 +20,8 @@ import (
 	"layermesh/internal/video/feed/demux"
 )
 
-// rtspZero is added to a camera's times, which count from its first packet. Another track's may be earlier, and Matroska's cannot be negative.
+// rtspZero is added to a camera's times, which count from its first packet. Another track's may be earlier, and Matroska's
+// cannot be negative.
 const rtspZero = time.Hour
 
 func (s *Source) prepareRTSP() error {
