@@ -6,6 +6,8 @@
 
 **Fix.** The clerk knows when video was due. It counts the part of a report that the viewer did not account for, and that lay in a match with no video, as dark. With no programme, that counts only once the feed returns.
 
+The first version counted a playlist's own delay as dark, and said 58% of a faultless match, as an independent test of the feed found. A match's lag is known only with its first segment, so held time is now kept by the second, and cut again then.
+
 **Cost.** Time before a match's first picture, or in a broadcast with no programme, is held in memory until video comes, so a crash then loses it. `feed_paused_s` still has it.
 
 **Tests:** `stalls_test.go`.

@@ -64,20 +64,21 @@ func (r *runs) gaps(during span, a Air) (found []span) {
 	return found
 }
 
-// owed returns when a match should have been on screen. It is started and ended between two segments.
+// owed returns when a match should have been on screen. It is started and ended between two segments, and the first takes its length to make.
+// Its lag is known only once that has come.
 func (a Air) owed(m programme.Match) span {
 	behind, slack := m.Lag+a.Format.Delay, 2*a.Format.Segment
-	owed := span{m.Start + behind + slack, cmp.Or(m.End, mesh.Never)}
+	owed := span{m.Start + behind + slack + a.Format.Segment, cmp.Or(m.End, mesh.Never)}
 	if m.Short > 0 {
 		owed.to = max(owed.to, m.Stop+behind-slack)
 	}
 	return owed
 }
 
-// stall names some dark time that is outside its match's video so far: before the first picture, or after the last.
+// stall names a second that is outside its match's video so far: before the first picture, or after the last.
 type stall struct {
 	match uint32 // its ID
-	slot  mesh.Time
+	at    mesh.Time
 	kind  byte
 }
 
@@ -99,11 +100,18 @@ func (c *Clerk) stalled(a Air, matches []programme.Match, e entry) (seconds floa
 			if m.First > 0 && !isEndless(m) && part.to <= a.onScreen(m).to {
 				seconds += waited
 			} else if waited > 0 {
-				c.stalls[stall{m.ID, part.from.Truncate(slotLength), e.kind}] += waited * e.viewers
+				c.hold(stall{match: m.ID, kind: e.kind}, part, e.viewers*waited/part.seconds())
 			}
 		}
 	}
 	return seconds
+}
+
+// hold notes that so many viewers were waiting throughout a span.
+func (c *Clerk) hold(st stall, during span, viewers float64) {
+	for st.at = during.from.Truncate(time.Second); st.at < during.to; st.at += time.Second {
+		c.stalls[st] += viewers * during.within(span{st.at, st.at + time.Second}).seconds()
+	}
 }
 
 // isEndless reports whether a match is just whatever is fed. Its feed's stop is then an outage only if more comes.
@@ -113,11 +121,12 @@ func isEndless(m programme.Match) bool { return m.ID == 0 || m.Unplanned }
 func (c *Clerk) fileStalls(a Air, matches []programme.Match) {
 	for st, seconds := range c.stalls {
 		i := slices.IndexFunc(matches, func(m programme.Match) bool { return m.ID == st.match })
-		if i >= 0 && (!isEndless(matches[i]) || st.slot < a.Last.Due) {
-			e := entry{span: span{st.slot, st.slot + slotLength}, figures: figures{Dark: seconds}, kind: st.kind, viewers: 1}
-			c.write(a, matches[i], st.slot, e, e.span, 1, 0)
-			delete(c.stalls, st)
-		} else if st.slot < a.Now-longestStall {
+		known := i >= 0 && (!isEndless(matches[i]) || st.at < a.Last.Due)
+		if known && st.at >= a.owed(matches[i]).from {
+			e := entry{span: span{st.at, st.at + time.Second}, figures: figures{Dark: seconds}, kind: st.kind, viewers: 1}
+			c.write(a, matches[i], st.at, e, e.span, 1, 0)
+		}
+		if known || st.at < a.Now-longestStall {
 			delete(c.stalls, st)
 		}
 	}

@@ -18,7 +18,7 @@ func TestTimeForWhichAMatchHadNoFeedIsTimeWithoutAPicture(t *testing.T) {
 		planned bool
 		dark    float64
 	}{
-		{"vvvvvv", true, 0}, {"vv___v", true, 30}, {"_______vv", true, 68}, {"vvv___", true, 28},
+		{"vvvvvv", true, 0}, {"vv___v", true, 30}, {"_______vv", true, 67}, {"vvv___", true, 28},
 		{"vv___v", false, 30}, {"vvv___", false, 0},
 	} {
 		length := time.Duration(len(c.story)) * 10 * s
@@ -54,6 +54,17 @@ func TestTimeForWhichAMatchHadNoFeedIsTimeWithoutAPicture(t *testing.T) {
 			t.Errorf("%+v: %s", c, said)
 		}
 	}
+}
+
+func TestTheTimeThatAFeedIsBehindIsNotDarkThoughItIsKnownOnlyAfterwards(t *testing.T) {
+	m := programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
+	air := Air{Now: kickOff + 14*s, Format: format, Programme: programme.Programme{Count: 1}, Awaited: m}
+	c := NewClerk(t.TempDir(), final, func() Air { return air })
+	c.Hear(watched(0, 0, 14*s))
+	c.shelve()
+	m.First, m.Lag = 1, 18*s
+	air.Programme.Matches, air.Awaited = []programme.Match{m}, programme.Match{}
+	near(t, "seconds", 60*must(c.Sum(m)).MinutesDark, 0, 0)
 }
 
 func TestAMatchWhoseFeedIsFarBehindIsGivenNoneOfTheOneBefore(t *testing.T) {
