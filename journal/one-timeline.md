@@ -11,7 +11,7 @@ The pictures make a **line**: their own clock, with its jumps taken out and its 
 | the next picture | is |
 | --- | --- |
 | over half a second early, or at all early after a discontinuity | a jump |
-| over 10 s late, beyond what its playlist lost and its sound has filled; in a playlist with no discontinuity, over 310 s | a jump |
+| over 10 s late, beyond what its playlist lost and its sound has filled; in a playlist with no discontinuity, up to 300 s more, if it is finished or has come that late | a jump |
 | late, but on the clock of an earlier stretch, which ran on or waited | a jump: the end of an advert |
 | otherwise late | a gap |
 | the first from a dated backup | where the dates put it, unless its timestamps follow on |

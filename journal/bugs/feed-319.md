@@ -9,6 +9,7 @@
 | A spare sender with other PIDs was silent. | Each of two tracks had a rival. | The same list is taken in order. |
 | Live DASH offered an advert's tracks. | The fullest period was taken. | The language that lasts longest decides. |
 | A hole was listed between two adverts, and before a slow one. | A clock 4.6 s ahead, or one late segment, was taken for a loss. | Neither a fresh clock nor one segment is, and dates come first. |
+| A live playlist that kept time was said to have lost three minutes. | Any unmarked leap of up to 300 s was a gap. | Beyond 10 s, it must also have come that late. |
 | With `low_delay`, a healthy playlist lost 90 of 600 pictures. | Its dates waver, and that looked like a backlog. | A backlog must also come out late. |
 
 **Tests.** `TestATrackIsKnownAgainOnlyIfItCanBeNoOther`, `TestTheTracksThatAreOfferedAreTheProgrammesAndNotAnAdverts`, `TestOnlyWhatALivePlaylistShowsToBeLostAtADiscontinuityIs`, `TestNothingIsDroppedIfOnlyTheDatesWaverOrTheSourceHasPaused`.

@@ -190,12 +190,20 @@ func (l *Line) hasJumped(decoded, gap int64) bool {
 	if l.seam.Tagged {
 		least = -l.step / 2
 	} else if l.listed {
-		most += mostListedGap
+		most += l.unaccounted()
 	}
 	if l.seam.Period != l.period && timed.Since(0, decoded) >= 0 && timed.Since(0, decoded) <= freshClock {
 		most = l.seam.Lost + leastLeap
 	}
 	return gap < least || gap > most || gap > l.seam.Lost+leastLeap && l.isReturn(decoded)
+}
+
+// unaccounted returns how much more a playlist may have lost with no word. A live one cannot have lost more than the time that has gone by.
+func (l *Line) unaccounted() int64 {
+	if l.seam.Made.IsZero() || l.outages.began.IsZero() {
+		return mostListedGap
+	}
+	return min(max(Ticks(l.seam.Made.Sub(l.outages.began))-l.now-l.seam.Length, 0), mostListedGap)
 }
 
 // isReturn reports whether a time is by an earlier clock, which has run on through an advert, or has waited for its end.

@@ -48,6 +48,16 @@ func TestAGapMovesNoSoundHoweverTheTracksAreInterleaved(t *testing.T) {
 	}
 }
 
+func TestALivePlaylistThatKeepsTimeHasNotLostMinutes(t *testing.T) {
+	for late, want := range map[time.Duration]int64{0: 101, 188 * time.Second: 289} {
+		line, began := New(), time.Now()
+		segment(line, Seam{Made: began}, 100*second)
+		if got := segment(line, Seam{Made: began.Add(time.Second + late)}, 289*second); got != want*second {
+			t.Errorf("a segment that is %v late is put at %v", late, Duration(got))
+		}
+	}
+}
+
 // segment reads a second of pictures, and returns where that begins on the line.
 func segment(l *Line, s Seam, from int64) (at int64) {
 	s.Length = second
