@@ -691,6 +691,7 @@ The design decisions are in [the journal](../README.md).
 | [settings-rolled-back](settings-rolled-back.md) | Settings that were rolled back with mv were ignored for good |
 | [broadcast-deleted](broadcast-deleted.md) | Deleting the last broadcast brought back an earlier one's decisions |
 | [channel-old-member](channel-old-member.md) | In a rolling upgrade, a command at a member of 0.5 was undone |
+| [upgrade-tail](upgrade-tail.md) | A match that ended beside a member of 0.4 lost its last segment (open) |
 
 ## The loader
 

@@ -287,7 +287,7 @@ func (u *upgrade) unarchived(i int) string {
 func (u *upgrade) want(fault func(member int) string) {
 	for i := range u.members {
 		if i != u.down && !rig.Await(time.Minute, 100*time.Millisecond, func() bool { return fault(i) == "" }) {
-			u.t.Fatalf("member %d: %s", i+1, fault(i))
+			u.t.Fatalf("member %d: %s; the three have %v, %v and %v", i+1, fault(i), u.programme(0), u.programme(1), u.programme(2))
 		}
 	}
 }
@@ -311,6 +311,9 @@ func (u *upgrade) finish() {
 	u.want(u.differs)
 	u.want(u.unarchived)
 }
+
+// Known issue upgrade-tail (origin): If a match is ended while a group still has a member of release 0.4, its last segment can be left out
+// of it, though that stays in the archive. Upgrade from 0.4 between matches.
 
 func TestAGroupIsUpgradedInAnyOrderAndLosesNothing(t *testing.T) {
 	for _, commit := range []string{release04, release05} {
