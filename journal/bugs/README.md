@@ -748,6 +748,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [screens-open](screens-open.md) | Faults of the player's and the dashboard's screens (open). |
 
 ## The door
 

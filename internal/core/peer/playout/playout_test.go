@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/core/serving"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -218,5 +219,23 @@ func TestANewcomerWithNoManifestIsWokenWhenItsPatienceEnds(t *testing.T) {
 	}
 	if o.Poll(script.Start, roomy); o.NextWake() > script.Start+4100*time.Millisecond {
 		t.Errorf("it sleeps for %v", o.NextWake()-script.Start)
+	}
+}
+
+// Known issue half-segment (players): A base that comes just before its deadline counts as played, in reports and scores, although a browser
+// shows only half of its frames, or on a slow computer none.
+
+func TestABaseThatComesTooLateToBeShownWholeIsASkip(t *testing.T) {
+	if known.Bug(t, "half-segment", `counted as played`) {
+		return
+	}
+	v := arrive(roomy)
+	v.place.Since -= time.Minute
+	v.receive("30333333")
+	slot := v.buffer.Slot(v.buffer.next)
+	v.wait(time.Second - 100*time.Millisecond)
+	slot.Have = slot.Upto(1)
+	if v.poll(); v.reported != "30" {
+		t.Errorf("with 100 ms left, it was counted as played: %q", v.reported)
 	}
 }

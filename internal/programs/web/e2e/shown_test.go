@@ -113,12 +113,9 @@ func TestARestingPlayerWithNoPictureDoesNotSayThatItPlays(t *testing.T) {
 	b.insist(`player.state != "playing" && heading.checkVisibility()`)
 }
 
-// Known issue busy-browsers (tests): With four to six runnable threads to a core, these browser tests have failed (`make test
-// SUITE='-run NAME'`), for causes that have not been traced. `FiresOnceAcrossAPause` missed a timed event.
-// `ASlowComputerIsHanded` did not show five segments in a row. In `WhoseOriginStops`, a tab said that it was not keeping up.
-// `GroupsAreReplayedAsTheyWere` rose to the top too late, and in `ASkipCostsOnly` a segment was never drawn. Fourteen
-// failed together in one run with five to nine threads to a core, and passed in the next three. See
-// journal/a-suite-side-by-side.md#browsers-on-overloaded-cores.
+// Known issue busy-browsers (tests): With four or more runnable threads to a core, `FiresOnceAcrossAPause`, `ASlowComputerIsHanded`,
+// `GroupsAreReplayedAsTheyWere`, `WhoseDownloadIsCut` and `AMatchIsRunFromTheDashboard` have each failed, for causes that have not been traced.
+// See journal/a-suite-side-by-side.md#kinds-in-turn.
 
 func TestTimedDataFiresOnceAcrossAPauseAndOnlyIfItsPictureIsShown(t *testing.T) {
 	t.Parallel()
