@@ -91,3 +91,18 @@ func TestTheWaitForAMatchsFirstPictureOutlivesARestart(t *testing.T) {
 	m.First = 1
 	near(t, "seconds", 60*must(clerkOf(folder, m).Sum(m)).MinutesDark, 10, 1e-9)
 }
+
+// Known issue summary-late (origin): A summary with no doubts can still rise, and lacks the last reports of viewers who left while the origin was down.
+func TestASummaryWithNoDoubtsNeverChanges(t *testing.T) {
+	if known.Bug(t, "summary-late", `it rose`) {
+		return
+	}
+	m := match(1, 0, 40*s)
+	c := clerkOf(t.TempDir(), m)
+	c.Hear(watched(10*s, 0, 10*s))
+	first := must(c.Sum(m))
+	c.Hear(watched(10*s, 10*s, 20*s))
+	if later := must(c.Sum(m)); first.Doubts == nil && later.Minutes != first.Minutes {
+		t.Errorf("it rose from %v minutes to %v", first.Minutes, later.Minutes)
+	}
+}
