@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -205,6 +206,20 @@ func TestACDNThatStandsStillDuringTheWaitDelaysNothingThatTheMeshBrings(t *testi
 		if h.Round(h.now, h.viewer); h.done[seg.File()].Blocks == nil || len(h.asked) != 1 {
 			t.Errorf("with an aim of %d, it is still waiting for the CDN, having asked for %v", aim, h.asked)
 		}
+	}
+}
+
+// Known issue late-range (loader): Where upload is short, part of some files is bought with as little as 1 s in hand.
+// If a CDN that has been prompt stands still just then, the player stalls where it would not have.
+func TestTheRestOfAFileIsAskedForInTimeToOutlastAStandstill(t *testing.T) {
+	if known.Bug(t, "late-range", `would run dry`) {
+		return
+	}
+	const inHand, reserve, standstill = 4 * s, s, 2500 * ms
+	h := proven(t)
+	seg := h.sign(size)
+	if _, took := h.get(h.bring(seg, seg.Upto(4)), inHand-reserve); took+standstill > inHand+s {
+		t.Errorf("the player would run dry for %v", took+standstill-inHand)
 	}
 }
 

@@ -95,9 +95,6 @@ func (a *asIs) startTwins(b *testing.B, mbps float64) (tabs []ownTab, setLines f
 	}
 }
 
-// Known issue late-range (loader): Where upload is short, the mesh fails to bring part of some files, and that is bought with
-// as little as 1 s in hand. If the CDN stands still just then, a player that is close to live stalls where it would not have.
-
 // BenchmarkLoaderMishap has something go wrong for players that are close to live. With the loader, each must stall no more than its twin.
 func BenchmarkLoaderMishap(b *testing.B) {
 	for _, mishap := range []string{"line-falls", "cdn-stands-still"} {
