@@ -870,3 +870,34 @@ A first draft of the browser's test cut the path for 0.3 s, and then lost one pa
 
 On a simulated link with a buffer of 1 s, half used, slices of one or two packets all arrived at 4 kbit/s. Of slices of four packets, all arrived at 96 kbit/s, and 1% at 24.
 A link that is handed 1.3 times its rate may deliver only 12%, since slices are given up when partly sent. So the pacer must cut both its rate and its slices, as it does on a thin uplink.
+
+## The tests that were changed for release 0.6
+
+Every removed line of a test since a45fed75 was read, with the changes to the simulator. The two tests that were tightened were run. Any that is not listed only follows a new signature or behaviour, or asks for more.
+
+| test | verdict |
+| --- | --- |
+| The simulated tracker's cap on channels | The share and the allowance are the real ones. **It is kinder**: what is beyond them waits at the gate, uncharged, where the real tracker drops it and backs off. See below. |
+| The simulated CDN's answers, 48 kB at a time | Fair, since TCP cannot queue a whole segment. A little kind: on a fast link it never fills the buffer, as CUBIC would. The shaper's figures were not repeated. |
+| The saved baseline | Saved once. Compared with that of a45fed75, its only loss beyond chance is the named one, in `origin-line/takers`. No saved scenario's settings changed. |
+| The explorer's seventeen draws, and marks whose bugs have gone | Stricter. The first seed of each draw is the old one, and a violation still fails. |
+| The season's bytes from the origin | **Looser**: it had lost its upper limit. That is now 4/3 of what viewers kept and one copy for the relay, which a double count would exceed. Two runs had 1.05 and 1.08. It was within 5% both ways. |
+| `TestTheLoaderStandsAside...` | **Looser**: it waited for a moment out of the mesh in all three cases. It now does so only for `no_ranges`, which is retried. |
+| `wantEachShown` | **Looser.** Any number of segments is excused by stalls, even if the page's own script caused them, and one more if it was overtaken. A limit would measure the machine. A new test in virtual time allows no loss. |
+| `wantEarlyPipes` | **A little looser.** A page that never opens a pipe is held back, so it counts as slow and is retried. A fault that is constant still fails, and one that comes and goes may not. |
+| `awaitLayers` | **Looser** about dips, which it now waits out. As strict about the cap, which is what it tests. |
+| `TestAViewerWhoJoinsDuringABreak...` | As strict. It takes segment numbers from the feed, and checks the end's too. |
+| The loader's marks, refusals and parts | As strict: the old ones raced with the players. `carried` is stricter, since it no longer seeks. |
+| The loader's page for video.js | **Looser workload**: `fastQualityChange_` is off in every test, not only with DRM, so none has the loader meet video.js's own flush there. |
+| `TestTheLoaderGivesWay...`, from 25 requests to 30 | It follows the product, which now says `short_buffer` 6 s later. |
+| `TestEachReportCountsOnceThoughEveryMemberCrashes` | **Looser**, with the product: aliases stay on disk for 21 minutes, not 14 s. The sums are as strict. |
+| An expired ticket's receipt, an export's black picture, sharing that resumes 5 s late | Each excuses only the new behaviour. Nothing there checks that the picture is black. |
+| The door's inherited turns, the CDN that ignores ranges, the track that goes on air unasked | The old tests demanded the bugs. |
+| `TestAnHonestConnectionOutlastsABusyReader` | As strict about frames. It no longer asks that they come within 1.5 s, which measured the machine. |
+
+**The violation of `explore --seed 61000284` is hidden, not mended.** In 08d6f6c5 the simulated tracker drops what is beyond the share, and sends it again after 0.3 to 3 s, as `sctp` does.
+Viewer 36 then leaves segment 19 unreported, exactly as before. So it did with three of five other timers, and with no resending. With a timer of 0.4 s, eleven other seeds of that scenario had no violation.
+That model lacks the real one's turns for each source, and was not tried against real sockets. It was not kept, since the baseline would have had to be saved again.
+
+The season's summary failed two runs of three, with three or four threads to a core. In one, a check that has not changed counted 39 s for the television, where hls.js had buffered 37.
+That was not traced, and the new limit held. The other's message was not kept.

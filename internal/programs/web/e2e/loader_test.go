@@ -177,8 +177,10 @@ func TestTheLoaderStandsAsideForLowLatencyPartsAndACDNWithNoRanges(t *testing.T)
 		last := a.newest() + 3
 		each(tabs, func(b ownTab) {
 			b.reaches(last)
-			v := b.await("it to be out", func(v ownView) bool { return v.Mesh.State == c.state && v.Mesh.Parents == 0 })
-			if b.check(v); v.Mesh.FromMesh > 0 || len(v.Files) == 0 || !strings.Contains(fmt.Sprint(v.Warnings), c.warning) {
+			retried := c.state == "no_ranges" // so it is in the mesh now and then, which the others may never be
+			v := b.await("it to be out", func(v ownView) bool { return !retried || v.Mesh.State == c.state && v.Mesh.Parents == 0 })
+			out := v.Mesh.FromMesh == 0 && v.Mesh.Parents == 0
+			if b.check(v); !out || len(v.Files) == 0 || !strings.Contains(fmt.Sprint(v.Warnings), c.warning) {
 				t.Errorf("%s has %+v, and was told %q", b.token, v.Mesh, v.Warnings)
 			}
 			b.close()

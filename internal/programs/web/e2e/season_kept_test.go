@@ -135,6 +135,15 @@ func (s *season) wantViewing(t *testing.T, m dashboard.Match, sum summary.Summar
 	}
 }
 
+func (s *season) fedBytes() (sum float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, layers := range s.fed {
+		sum += float64(len(slices.Concat(layers...)))
+	}
+	return sum
+}
+
 func wantTrueSummaries(t *testing.T, s *season) {
 	carried := make([]summary.Carried, len(s.members))
 	for n, m := range s.matches() {
@@ -157,8 +166,13 @@ func wantTrueSummaries(t *testing.T, s *season) {
 		st := eval[[3]float64](b, "[player.stats.fromOrigin, player.stats.fromPeers, player.stats.served]")
 		fromOrigin, fromOthers, served = fromOrigin+st[0], fromOthers+st[1], served+st[2]
 	}
+	// The origin also feeds the relay, and sends some copies that nobody keeps. Those add under a tenth.
+	mostSent := (fromOrigin + s.fedBytes()) * 4 / 3
 	for _, got := range carried {
-		agree(t, "bytes from the origin", min(got.Origin, fromOrigin), fromOrigin, fromOrigin) // it sends copies too, and feeds the relay
+		if t.Logf("the origin sent %.4g bytes, of at most %.4g", got.Origin, mostSent); got.Origin > mostSent {
+			t.Error("that is too many")
+		}
+		agree(t, "bytes from the origin", min(got.Origin, fromOrigin), fromOrigin, fromOrigin)
 		agree(t, "bytes from the relay", got.Relays, fromOthers-served, fromOthers-served)
 		agree(t, "bytes from viewers", got.Viewers, served, fromOthers) // the logs cannot tell how much of that went to the relay
 	}
