@@ -878,7 +878,7 @@ Every removed line of a test since a45fed75 was read, with the changes to the si
 | test | verdict |
 | --- | --- |
 | The simulated tracker's cap on channels | The share and the allowance are the real ones. **It is kinder**: what is beyond them waits at the gate, uncharged, where the real tracker drops it and backs off. See below. |
-| The simulated CDN's answers, 48 kB at a time | Fair, since TCP cannot queue a whole segment. A little kind: on a fast link it never fills the buffer, as CUBIC would. The shaper's figures were not repeated. |
+| The simulated CDN's answers, 48 kB at a time | Fair, since TCP cannot queue a whole segment. A little kind: on a fast link it never fills the buffer, as CUBIC would. With 110 kB, `rtc-cdn-dies` still leaves nobody short on seeds 1 and 2. The shaper's figures were not repeated. |
 | The saved baseline | Saved once. Compared with that of a45fed75, its only loss beyond chance is the named one, in `origin-line/takers`. No saved scenario's settings changed. |
 | The explorer's seventeen draws, and marks whose bugs have gone | Stricter. The first seed of each draw is the old one, and a violation still fails. |
 | The season's bytes from the origin | **Looser**: it had lost its upper limit. That is now 4/3 of what viewers kept and one copy for the relay, which a double count would exceed. Two runs had 1.05 and 1.08. It was within 5% both ways. |
