@@ -26,6 +26,37 @@ Spacing them at exactly the door's rate left no room for another channel's viewe
 
 **What is left.** Nobody knows that a tracker has stalled, so each newcomer of that time tries a socket, and refusing those takes about 2 s of upload for a stall of 5.
 
+## A collapse after a stall
+
+It is not mended. After the changes of [a turn for each viewer](a-turn-for-each-viewer.md), `make stalls` was run on release 0.5 and on the new code, in turn, three times. Of 15 stalls, 0.5 missed 5, 4 and 1,
+and the new code 12, 2 and 6. The host stole more time in the run with 12 than in any of 0.5's. In that run all three subtests collapsed after the stall of 5 s, and never recovered:
+0 to 27 a second met someone, while 10,000 to 30,000 sockets a second were tried. There, 0.5 always recovered.
+
+The origin's subtest was then run on another, busy computer, mostly cut to stalls of 1, 5 and 1 s. The figures are those who met someone in a second, from 3 to 8 s after the stall of 5, where 505 to 555 had before.
+A goroutine in the crowd measured how late it was run.
+
+| cores | 0.5 | new code | the crowd's worst delay |
+| --- | --- | --- | --- |
+| 4, for both | 10 | 6, 10, 13 | 1.5 s for 0.5, and 2.5 s for the new code (one run each) |
+| 5, for both | 3, and back about 14 s after the stall | 7 | not measured |
+| 2 for the origin, 7 for the crowd | 260 | 317 | 0.32 s |
+| 3 for the origin, 6 for the crowd | 497, 507 | 395, 524 | 0.37 s |
+| virtual time, at the full 900 a second | not run | 549 | none |
+
+**So 0.5 collapses too, and neither did while the crowd had cores of its own.** A knock is waited for 0.9 s. One process stands for all the browsers, and once it runs later than that, they miss their answers.
+Each then knocks and tries a socket every second, which keeps the process late. Counters at the new door showed the rest. It took about 10,000 knocks and 3,000 sockets a second, and booked 4,000 turns, for 900 arrivals.
+Answers and refusals kept the upload overdrawn, mostly by 0.2 to 0.9 s, so no visit began. Real browsers have their own processors, but a line that delayed answers as long might do the same. That was not tried.
+
+The new parts were not what kept the door shut. TCP's share let in no socket at all in most of those seconds, the crowd shows no tokens to be checked, and under 100 turns a second were firm. So none was undone.
+**It is still possible that the new code collapses more readily**, since these runs are too few to tell. It waits for each refused call's first bytes, where 0.5 reset most at once, and that was not measured alone.
+
+Four things make the first seconds worse than they need be. None has been changed or tried:
+
+- For 3.5 s after a knock in vain, a viewer does not reserve, so its calls throw away the turns that they are told.
+- Each refused socket books another turn for the same viewer. In a collapse the queue grew by 8 s each second.
+- Hundreds are let in during the first second, while the upload is about to be overdrawn for longer than they will wait.
+- The door's estimate of its cores fell from 9 to 0.6 just as the debt was paid. It may take that wait for want of CPU.
+
 ## A restart
 
 Stamps had a random key, so a restart voided every turn. A viewer found that out only when its turn came, and went to the back. In `make audit PLANS=rush`:

@@ -41,4 +41,4 @@ A viewer that holds a turn no longer tries a socket while the door is silent. In
 
 `make stalls` is not mended. It was tried only on four cores of a computer with a load of 140 to 240. At 2 and 4 Mbps, release 0.5 missed the rate after 4 stalls of 15, and this code
 after 10 of 20, which that noise cannot tell apart. At the test's own 10 Mbps, in one run before that last change, the door fell to under 50 a second and stayed there.
-Since it recovers in virtual time, want of CPU is the likely cause, at the door or in the crowd.
+Since it recovers in virtual time, want of CPU is the likely cause, at the door or in the crowd. [Later runs](a-door-after-a-stall.md#a-collapse-after-a-stall) point to the crowd.
