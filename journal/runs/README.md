@@ -29,4 +29,4 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [the-base](the-base.md) | simulated and real | the hardest scenarios for the base, and the explorer's failures by cause |
 | [release-0.4](release-0.4.md) | real | that release's failovers, first pictures and exports |
 | [release-0.5](release-0.5.md) | simulated and emulated | that release at 200,000 viewers, and against release 0.4 and the baseline |
-| [leads-for-0.6](leads-for-0.6.md) | What independent tests of 0.6 found, and what is open or has not been run. |
+| [leads-for-0.6](leads-for-0.6.md) | real | what independent tests of 0.6 found, and what is open or has not been run |

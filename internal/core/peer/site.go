@@ -60,7 +60,7 @@ func (p *Peer) locate(now mesh.Time, tracker mesh.Addr, m *wire.Introduction) {
 // tendSite is called at each tick.
 func (p *Peer) tendSite(now mesh.Time) {
 	f := p.window.Format()
-	v := site.Viewer{Format: f, Limit: p.budget.Limit(), Capped: f.Within(p.cfg.MostKbps) < len(f.Ladder), Idle: p.uplink.Idle()}
+	v := site.Viewer{Format: f, Limit: p.budget.Limit(), Capped: f.Within(p.cfg.MostKbps) < len(f.Ladder)}
 	if p.window.IsOpen() && p.clock.Known() && p.aim() > 0 {
 		v.Layers, v.Since = max(p.aim(), p.playout.Layers()), p.clock.Earliest(now)-(now-p.joined)
 		v.Narrow = p.downlink.Layers(f) <= min(p.aim(), len(f.Ladder)-1)

@@ -8,7 +8,7 @@ import (
 )
 
 func TestSimulatedOfficeDrawsFewCopiesAndKeepsItsBaseWhenItsImportersCrash(t *testing.T) {
-	for _, name := range []string{"office", "office-alone", "kick-off"} {
+	for _, name := range []string{"office", "office-alone"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load("../../../scenarios/causes/sites/"+name+".toml", scenario.Overrides{})

@@ -125,7 +125,7 @@ func (e *election) forgive() { e.struck = nil }
 func (s *Site) elect(now mesh.Time) bool {
 	v := s.viewer
 	own := wire.Lead{Addr: s.cfg.Self, Since: uint32(v.Since / time.Second)}
-	if hampered := s.lead.hampered(now, v.Narrow); s.shares() && (s.proven || now < s.trialEnds) {
+	if hampered := s.lead.hampered(now, v.Narrow); s.shares() && s.proven {
 		own.Layers, own.Fit = v.Layers, s.fit(hampered)
 	}
 	return s.lead.review(now, own, s.cfg.Parents.Mates() != 0)

@@ -24,10 +24,6 @@ const (
 	// A viewer leaves its mates if that way carries less, and has been under slowIdle idle for slowFor. A faster one would have shown itself.
 	slowIdle = 0.5
 	slowFor  = 2 * time.Second
-	// Only video can prove the way. A viewer that has had no lead for untriedFor, with both of its uplinks over untriedIdle idle, is asked for too little.
-	// It leads on trial for trialLead, and waits twice as long for each further trial.
-	untriedFor, trialLead = 4 * time.Second, 12 * time.Second
-	untriedIdle           = 0.7
 	// A viewer that has set a limit gives its mates up to insideShare of it. Others are offered what the mates have lately left,
 	// less a margin of asideMargin of the limit, which keeps the offer steady.
 	insideShare = 0.6
@@ -69,7 +65,6 @@ type Viewer struct {
 	Limit  float64       // that it has set on its upload: 0 for none, and negative if it shares nothing
 	Capped bool          // it has chosen not to take the best picture
 	Narrow bool          // its download keeps it from that
-	Idle   float64       // the part of its upload to outsiders that goes unused
 }
 
 // Site is one viewer's part in its site. It does nothing until it has a label.
@@ -89,10 +84,6 @@ type Site struct {
 	proven bool      // it has ever been
 	aside  float64   // the part of the viewer's limit that is kept for mates
 	buffer []byte
-
-	unasked   mesh.Time // since when there has been no lead, and little has been asked of the viewer
-	trialEnds mesh.Time
-	trials    backoff
 }
 
 // New returns that of a viewer which has just arrived.
@@ -149,7 +140,6 @@ func (s *Site) tend(now mesh.Time) {
 		s.depart(now)
 	}
 	s.setAside()
-	s.planTrial(now)
 	rate := s.uplink.Goodput()
 	share := max(rate/float64(max(s.server.Taking(), 1)), rate-s.uplink.Given()) // or what it has to spare
 	s.server.SetReport(wire.Report{Upload: rate, Share: share, Aim: max(s.viewer.Layers, 1)})
@@ -162,17 +152,6 @@ func (s *Site) setAside() {
 	margin := asideMargin * max(s.viewer.Limit, 0)
 	if used > s.aside || used < s.aside-3*margin {
 		s.aside = used + margin
-	}
-}
-
-// planTrial lets the viewer lead for a while, if nothing else would ever show whether the way is fast.
-func (s *Site) planTrial(now mesh.Time) {
-	idle := min(s.uplink.Idle(), s.viewer.Idle) > untriedIdle
-	if !idle || s.proven || s.lead.current.Addr != 0 || len(s.mates.all) == 0 || s.viewer.Layers == 0 || !s.fit(false) {
-		s.unasked = now
-	} else if now-s.unasked > untriedFor<<s.trials.left(now) {
-		s.trials.next(now, untriedFor)
-		s.trialEnds = now + trialLead
 	}
 }
 
@@ -196,7 +175,7 @@ func (s *Site) slow(now mesh.Time) bool {
 func (s *Site) depart(now mesh.Time) {
 	s.Leave(now, s.judge.absences.next(now, grudge))
 	s.uplink.Guess(firstRate)
-	s.proven, s.trialEnds = false, 0
+	s.proven = false
 }
 
 // open readies the server, for a first mate.

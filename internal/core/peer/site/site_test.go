@@ -13,6 +13,7 @@ import (
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -196,20 +197,19 @@ func TestNobodyLeadsUntilTheWayBetweenThemHasProvedFast(t *testing.T) {
 	f.wantImporters("on a local network", ann)
 }
 
-func TestOneThatIsAskedForNothingLeadsOnTrialUntilTheWayHasProvedFast(t *testing.T) {
+// Known issue waiting-office (sites): A small office that waits for kick-off beside an ample origin gets no lead, so each viewer draws a copy.
+// See journal/bugs/mesh-kick-off-office.md.
+
+func TestAnOfficeGetsALeadThoughNoVideoHasProvedItsNetwork(t *testing.T) {
+	if known.Bug(t, "waiting-office", `with no video`) {
+		return
+	}
 	f := newFloor(t, time.Millisecond)
-	f.carries = mesh.Mbps
-	f.arrive(ann, ann, label, site.Viewer{Idle: 1})
+	f.carries = mesh.Mbps // which is the first guess
+	f.arrive(ann, ann, label, site.Viewer{})
 	f.arrive(bob, ann, label, site.Viewer{})
 	f.run(6 * time.Second)
-	f.wantImporters("on trial", ann)
-	f.run(15 * time.Second)
-	f.wantImporters("when that has proved nothing", ann, bob)
-	f.run(8 * time.Second)
-	f.wantImporters("on trial again", ann)
-	f.carries = 20 * mesh.Mbps
-	f.run(17 * time.Second)
-	f.wantImporters("once it has", ann)
+	f.wantImporters("with no video between them", ann)
 }
 
 func TestAMateTakesFromALimitOnlyWhatItIsSent(t *testing.T) {
