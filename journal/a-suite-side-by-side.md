@@ -82,3 +82,6 @@ There is now one queue: computation, then drivers, then browsers, each of which 
 
 To find the causes, a process at real-time priority took 30% of each core, in bursts of 20 ms on average, on all cores together. Busy loops do less harm, since a waking thread displaces them.
 [busy-1](bugs/busy-1.md) and [busy-2](bugs/busy-2.md) were the product's faults, and [busy-3](bugs/busy-3.md) the tests'.
+
+With up to seven threads to a core from other work, a whole run took 36 minutes and failed six tests: [busy-5](bugs/busy-5.md), [busy-6](bugs/busy-6.md), busy-1 again, a preview's subtitles, and two faults of new code.
+With about three to a core, the next took 19 minutes. All 195 browser tests passed, and one other failed ([busy-7](bugs/busy-7.md)). Three passes in a row beside busy loops have yet to be shown.

@@ -55,7 +55,7 @@ func (g *team) begin(base settings.Config, size int, options func(i int) Options
 		g.start(i)
 	}
 	for _, m := range g.members {
-		await(g.T, "each member has the link", func() bool { return m.tender.Text() != "" })
+		await(g.T, "each member has the link", func() bool { return m.tender.Text() != "" && isClosed(m.Linked()) })
 	}
 }
 

@@ -36,7 +36,7 @@ func TestTheLinkFileIsNeverTheLastBroadcasts(t *testing.T) {
 			g.start(i)
 		}
 		for i, m := range g.members {
-			await(t, "each member has the link", func() bool { return m.tender.Text() != "" })
+			await(t, "each member has the link", func() bool { return m.tender.Text() != "" && isClosed(m.Linked()) })
 			if link := must(folder.ReadLink(m.cfg.Data)).String(); link == old || link != m.tender.Text() {
 				t.Errorf("member %d has the link %s, and the last was %s", i, link, old)
 			}
