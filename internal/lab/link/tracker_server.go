@@ -21,7 +21,8 @@ type trackerServer struct {
 	door           *door.Door // nil if visitors have no limit
 	ticket         mesh.Addr  // a restart loses the key to earlier ones
 	inbox          quota      // the origin's own
-	talking        mesh.Time  // until when the channels' share is spoken for
+	held           []*socket
+	talking        mesh.Time // until when the channels' share is spoken for
 
 	arrivals                 ring[*socket] // the gate's backlog
 	writers                  ring[*socket] // those with messages that wait for a turn
@@ -36,7 +37,8 @@ type socket struct {
 	consent         time.Duration // at what age it is next answered a check
 	told            bool          // it is let in only to be given its turn
 	admitted        bool          // it is no longer among the arrivals
-	unsent          []outgoing
+	unsent, held    []outgoing
+	rto, again      mesh.Time
 	sent            int32 // bytes of messages, if it is a channel
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
@@ -180,8 +182,20 @@ func (t *trackerServer) entriesPerRound() int32 {
 
 // send has a message wait for its socket's turn.
 func (t *trackerServer) send(s *socket, o outgoing) {
-	if s.channel && t.mayTalk(s, &o) {
-		t.post(s, o)
+	t.retry()
+	if s.channel {
+		if len(s.held) == 0 && t.mayTalk(s, &o) {
+			t.post(s, o)
+			return
+		}
+		if len(s.held) == 0 {
+			s.rto = firstRTO
+			s.again = t.link.now + s.rto
+			t.held = append(t.held, s)
+		}
+		if len(s.held) < socketQueue {
+			s.held = append(s.held, o)
+		}
 		return
 	}
 	if len(s.unsent) == 0 {
@@ -323,4 +337,26 @@ func (t *trackerServer) nextWake() mesh.Time {
 		return mesh.Never
 	}
 	return t.sctp.gate.free
+}
+
+const firstRTO, mostRTO = 300 * time.Millisecond, 3 * time.Second
+
+// retry sends again what was beyond the share, as package sctp would.
+func (t *trackerServer) retry() {
+	now := t.link.now
+	t.held = slices.DeleteFunc(t.held, func(s *socket) bool {
+		if t.sockets[s.addr] != s {
+			return true
+		}
+		if now < s.again {
+			return false
+		}
+		for len(s.held) > 0 && t.mayTalk(s, &s.held[0]) {
+			t.post(s, s.held[0])
+			s.held, s.rto = s.held[1:], firstRTO/2
+		}
+		s.rto = min(2*s.rto, mostRTO)
+		s.again = now + s.rto
+		return len(s.held) == 0
+	})
 }
