@@ -58,7 +58,7 @@ func (r running) on(t *testing.T, name string) running {
 	t.Helper()
 	await(t, name+" is running", func() bool {
 		r.Channel = r.named(name).channel.Load()
-		return r.Channel != nil && r.tender.Text() != ""
+		return r.Channel != nil && r.tender.Text() != "" && r.named(name).isLinked()
 	})
 	r.cfg = r.Channel.cfg
 	return r
