@@ -54,6 +54,7 @@ func (o *outlet) stamp(p *Packet) { p.Member = max(p.Member, o.member) }
 
 // charge takes a packet's bytes from the bucket, and reports whether it is then lost.
 func (o *outlet) charge(use Use, payload, headers int32) (lost bool) {
+	o.Packets++
 	o.Bytes[use] += int64(payload)
 	if use <= Blocks {
 		use = Headers

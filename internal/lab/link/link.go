@@ -321,6 +321,7 @@ func (l *Link) Send(to mesh.Addr, f mesh.Frame) {
 	if l.Tap != nil {
 		l.Tap(l.now, f, true)
 	}
+	l.up.SentFor[purposeOf(f)]++
 	l.wire.Send(to, f)
 }
 

@@ -24,13 +24,15 @@ const (
 
 // Usage is what a link has been charged for.
 type Usage struct {
-	Frames     int64       // that it was asked to send
-	Bytes      [uses]int64 // by Use
-	Buffered   int64       // of those, the bytes that have yet to leave the WebRTC wire's buffer
-	Peak       int64       // the most bytes in any second
-	Overflowed int64       // packets that met a full buffer in the uplink
-	Spilt      int64       // and in the downlink
-	Dropped    int64       // frames, either way, that would have waited too long
+	Frames     int64           // that it was asked to send
+	SentFor    [purposes]int64 // the machine's own frames, by Purpose
+	Packets    int64           // with acknowledgements and repairs
+	Bytes      [uses]int64     // by Use
+	Buffered   int64           // of those, the bytes that have yet to leave the WebRTC wire's buffer
+	Peak       int64           // the most bytes in any second
+	Overflowed int64           // packets that met a full buffer in the uplink
+	Spilt      int64           // and in the downlink
+	Dropped    int64           // frames, either way, that would have waited too long
 }
 
 // Sent returns all the bytes charged.
@@ -46,7 +48,11 @@ func (u *Usage) Add(other Usage) {
 	for i, n := range other.Bytes {
 		u.Bytes[i] += n
 	}
+	for i, n := range other.SentFor {
+		u.SentFor[i] += n
+	}
 	u.Frames += other.Frames
+	u.Packets += other.Packets
 	u.Overflowed += other.Overflowed
 	u.Spilt += other.Spilt
 	u.Dropped += other.Dropped

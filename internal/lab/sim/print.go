@@ -81,6 +81,16 @@ func (r *Result) PrintUpload(w io.Writer) {
 		part{"played", got.Played}, part{"duplicate", got.Duplicate}, part{"unfinished layers", got.Unfinished}))
 	fmt.Fprintf(w, "frames:          %.0f a viewer-second; %d dropped from full queues; %.2f packets a viewer-second met a full buffer\n",
 		float64(r.Audience.Frames)/max(seconds, 1), r.Audience.Dropped+r.Origin.Dropped, float64(r.Audience.Overflowed)/max(seconds, 1))
+	fmt.Fprintln(w, "messages:       ", messages(r.Audience, max(seconds, 1)))
+}
+
+// messages lists what a viewer sends in a second.
+func messages(u link.Usage, seconds float64) string {
+	var b strings.Builder
+	for purpose, n := range u.SentFor {
+		fmt.Fprintf(&b, "%.1f %v, ", float64(n)/seconds, link.Purpose(purpose))
+	}
+	return fmt.Sprintf("%sin %.0f packets with acknowledgements", &b, float64(u.Packets)/seconds)
 }
 
 func uses(u link.Usage, capacity float64) string {
