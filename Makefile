@@ -52,7 +52,7 @@ race-tools:
 demo: build ## Run an origin and a small audience, and print the link to watch
 	bin/layermesh demo
 
-test: build video-tools race-tools browser-tools player-tools lint-tools ## Lint, and run the tests, the simulations and real browsers; see SUITE=-h (Linux; 20 minutes on 32 cores)
+test: build video-tools race-tools browser-tools player-tools lint-tools ## Lint, and run the tests, the simulations and real browsers; see SUITE=-h (Linux; 25 minutes on 32 cores)
 	go run ./internal/lab/suite -lint $(SUITE)
 
 test-seeds: ## Run the core's tests on each of SEEDS, by default 1 to 100

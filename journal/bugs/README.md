@@ -783,6 +783,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-8](busy-8.md) | A hidden tab's first visit kept the page's slowed timers. |
 | [busy-7](busy-7.md) | The origin's tests asked for a link a moment too soon. |
 | [busy-6](busy-6.md) | One late segment after an outage was blamed on the device. |
 | [busy-5](busy-5.md) | A test of a busy reader waited for slices that had expired. |

@@ -60,12 +60,18 @@ func TestAHiddenTabKeepsServingAnEmbeddedPage(t *testing.T) {
 	o.playClip()
 	hidden := newTab(t)
 	hidden.before(`{ const usual = setTimeout; window.pageTimers = 0; window.setTimeout = (...args) => (pageTimers++, usual(...args)) }`)
+	hidden.before(`{ let first; Object.defineProperty(window, "layermeshVisit", {
+		get: () => first,
+		set: (to) => (window.FirstVisit ??= to.visit.constructor, first = to),
+	}) }`)
 	hidden.do(chromedp.Navigate(o.link.String()))
 	hidden.watch(1)
 	hidden.hide()
 	before := hidden.await("the tab to be hidden", func(v view) bool { return v.Hidden })
 	// A pipe reports its closing on one of the player's timers, which are not the page's.
 	eval[any](hidden, "window.ticks = pageTimers = 0; (function tick() { if (++ticks < 500) layermeshHost.socket('', tick).close() })()")
+	// The first visit comes in a script of its own, and may outlast the tab's hiding.
+	eval[any](hidden, "new FirstVisit('', '', () => {}).close()")
 
 	article := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `<h1>Cup final</h1><iframe src="%s" width="640" height="440" allow="autoplay; fullscreen"></iframe>`, html.EscapeString(o.link.String()))

@@ -6,13 +6,11 @@
 const CHECK = 150, WARY = 60_000;
 const CHECKING = 0; // in place of a timeout's number
 
-/** @type {Map<number, { callback: () => unknown, due: number, own?: number }>} */
-const pending = new Map();
-let last = 0, waryUntil = 0, checking = false;
+/** @type {Timers} The first visit's script has a copy of this module, and needs the player's worker too. */
+export const timers = globalThis.layermeshVisit?.timers ?? { pending: new Map(), last: 0, waryUntil: 0, checking: false };
+const { pending } = timers;
 /** @type {Worker | undefined} */
 let loading;
-/** @type {Worker | undefined} */
-let worker;
 
 /** @param {number} id */
 function fire(id) {
@@ -23,17 +21,17 @@ function fire(id) {
 
 function check() {
   const now = performance.now();
-  checking = false;
+  timers.checking = false;
   if (pending.size) checkSoon();
   for (const [id, { due, own }] of [...pending]) {
-    if (own && due + CHECK < now) waryUntil = now + WARY;
+    if (own && due + CHECK < now) timers.waryUntil = now + WARY;
     if (due < now) fire(id);
   }
 }
 
 function checkSoon() {
-  if (!checking) worker?.postMessage([CHECKING, CHECK]);
-  checking = true;
+  if (!timers.checking) timers.worker?.postMessage([CHECKING, CHECK]);
+  timers.checking = true;
 }
 
 // A site that demands Trusted Types must allow the policy "layermesh".
@@ -50,13 +48,14 @@ export function startWorker() {
   try {
     // Without the query, Vite makes so small a file a data: address, which a strict policy refuses.
     loading ??= new Worker(trusted(new URL("./timer-worker.js?no-inline", import.meta.url).href));
-    loading.onmessage = ({ data: id }) => ((worker = loading), id === CHECKING ? check() : fire(id));
+    loading.onmessage = ({ data: id }) => ((timers.worker = loading), id === CHECKING ? check() : fire(id));
   } catch {} // the script is on another site
 }
 
 /** @param {() => unknown} callback */
 export function setTimeout(callback, ms = 0) {
-  const now = performance.now(), id = ++last;
+  const now = performance.now(), id = ++timers.last;
+  const { worker, waryUntil } = timers;
   let own;
   if (worker && (document.hidden || now < waryUntil)) worker.postMessage([id, ms]);
   else own = globalThis.setTimeout(fire, ms, id);

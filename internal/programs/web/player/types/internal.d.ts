@@ -107,6 +107,7 @@ declare var layermeshHint: { socket: WebSocket; heard: unknown[] } | undefined;
 
 // And ../first-visit.js this.
 declare var layermeshVisit: undefined | {
+  timers: Timers;
   tracker: string; direct: string; began: number; visit: import("../visit.js").Visit; heard: Parameters<PipeListener>[]; listener: PipeListener;
   turns: (import("../knock.js").Turn & { direct: string })[];
 };
@@ -125,3 +126,12 @@ declare var ManagedMediaSource: typeof MediaSource | undefined;
 declare var trustedTypes: { createPolicy(name: string, rules: { createScriptURL(): string }): { createScriptURL(input: string): string } };
 interface Navigator { connection?: Partial<EventTarget> & { type?: string; saveData?: boolean } }
 interface HTMLVideoElement { webkitEnterFullscreen?(): void }
+
+/** What timers.js keeps. `worker` is set once it has loaded. */
+interface Timers {
+  pending: Map<number, { callback: () => unknown; due: number; own?: number }>;
+  last: number;
+  waryUntil: number;
+  checking: boolean;
+  worker?: Worker;
+}
