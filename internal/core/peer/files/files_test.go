@@ -78,7 +78,7 @@ func (h *home) sign(bytes int) stream.Segment {
 	rand.NewChaCha8([32]byte{byte(h.seq)}).Read(file)
 	h.cdn[name] = slices.Clone(file)
 	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(stream.FileExtras(name, h.tail))}
-	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file))
+	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file, h.tail))
 	if err != nil {
 		h.Fatal(err)
 	}
@@ -167,6 +167,17 @@ func TestOneRangeHasAllOfALongTailHoweverMuchTheMeshBrings(t *testing.T) {
 		r, _ := h.get(h.bring(h.sign(size), blocks), s)
 		if r.Verdict != files.Whole || !slices.ContainsFunc(h.asked, func(r files.Range) bool { return r.Last() && r.Tail == h.tail && r.From <= size-h.tail }) {
 			t.Errorf("it asked for %v", h.asked)
+		}
+	}
+}
+
+func TestOnlyTheTailIsBoughtOfAFileThatTheMeshBrings(t *testing.T) {
+	h := proven(t)
+	for _, h.tail = range []int{stream.LeastTail, 16_400, 40_000} {
+		for bytes := size / 4; bytes < 2*size; bytes += size / 7 {
+			if r, _ := h.get(h.bring(h.sign(bytes), all), 5*s); r.Verdict != files.Whole || r.FromCDN != h.tail {
+				t.Errorf("of %d bytes with a tail of %d, it bought %d", bytes, h.tail, r.FromCDN)
+			}
 		}
 	}
 }

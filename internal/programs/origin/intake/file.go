@@ -18,6 +18,8 @@ func (in *Intake) submitFile(h ledger.Handover) (ledger.Receipt, error) {
 		return ledger.Receipt{}, fmt.Errorf("%w: %s", ledger.ErrLeftOut, why)
 	}
 	h.Ladder = stream.SlicedLadder(h.Ladder[0])
-	h.Layers = stream.Format{Segment: in.Status().Format.Segment, Ladder: h.Ladder}.Slice(h.Layers[0])
+	format := in.Status().Format
+	format.Ladder = h.Ladder
+	h.Layers = format.Slice(h.Layers[0], stream.FileTail(h.Extras))
 	return in.Ledger.Submit(h)
 }
