@@ -278,7 +278,7 @@ func TestBusiestSecondMayStraddleTwoOfTheClock(t *testing.T) {
 
 func TestTableAgreesWithAMap(t *testing.T) {
 	rng, model := rand.New(rand.NewPCG(1, 1)), map[mesh.Addr]state{}
-	var tab table
+	var tab table[state]
 	for range 100_000 {
 		a := mesh.Addr(1+rng.IntN(200)) << (rng.IntN(2) * 56)
 		if got := tab.get(a); got != model[a] {

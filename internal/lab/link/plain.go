@@ -27,7 +27,7 @@ const (
 // that lets control pass blocks.
 type plain struct {
 	link  *Link
-	conns table
+	conns table[state]
 	uplink
 }
 
@@ -101,7 +101,7 @@ func (w *plain) buffered(mesh.Time) int64 { return 0 }
 
 func (w *plain) connected(to mesh.Addr) bool { return w.conns.get(to) == open }
 
-func (w *plain) reset() { w.conns, w.urgent, w.blocks, w.again = table{}, queue{}, queue{}, nil }
+func (w *plain) reset() { w.conns, w.urgent, w.blocks, w.again = table[state]{}, queue{}, queue{}, nil }
 
 // Hangup implements [mesh.Network].
 func (w *plain) Hangup(to mesh.Addr) {

@@ -130,7 +130,7 @@ func TestLostBlocksAreRepairedInOrderUntilTheyAreTooOld(t *testing.T) {
 
 func TestTheWindowGrowsWithUseAndIsHalvedByAFullDownlink(t *testing.T) {
 	w := linked(Config{Upload: fast})
-	window := func() int32 { return leastWindow + w.links[ann].wire.(*webrtc).conns[bob].grown }
+	window := func() int32 { return leastWindow + w.links[ann].wire.(*webrtc).conns.get(bob).grown }
 	w.send(slice(20 * 1156))
 	w.want(t, "2060 bob 23120") // two flights
 	w.send(slice(1_000_000))

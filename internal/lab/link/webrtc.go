@@ -153,8 +153,8 @@ type webrtc struct {
 	server    trackerServer
 	holder    ticketHolder
 
-	conns                             map[mesh.Addr]*connection
-	order                             []*connection // the same, since a map's order would differ between runs
+	conns                             table[*connection]
+	order                             []*connection // the same, oldest first
 	sweepAt                           mesh.Time
 	answers, hearsay, relays, resumes quota
 
@@ -170,7 +170,7 @@ func (w *webrtc) reset() {
 	w.sctp.reset()
 	w.intake.partials = nil
 	w.server = trackerServer{link: w.link, sctp: w.sctp, origin: w}
-	w.clients, w.conns, w.order = nil, nil, nil
+	w.clients, w.conns, w.order = nil, table[*connection]{}, nil
 	w.answers, w.hearsay, w.relays, w.resumes = quota{}, quota{}, quota{}, quota{}
 }
 
@@ -211,17 +211,16 @@ func (w *webrtc) nextWake() mesh.Time {
 }
 
 func (w *webrtc) connected(to mesh.Addr) bool {
-	c := w.conns[to]
+	c := w.conns.get(to)
 	return c != nil && c.phase == established
 }
 
 func (w *webrtc) connection(addr mesh.Addr) *connection {
-	c := w.conns[addr]
+	c := w.conns.get(addr)
 	if c == nil {
-		if c = (&connection{addr: addr}); w.conns == nil {
-			w.conns = map[mesh.Addr]*connection{}
-		}
-		w.conns[addr], w.order = c, append(w.order, c)
+		c = &connection{addr: addr}
+		w.conns.set(addr, c)
+		w.order = append(w.order, c)
 	}
 	return c
 }
@@ -278,7 +277,7 @@ func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
 		w.client(to).askTurn()
 	} else if to.IsTracker() {
 		w.client(to).send(&o)
-	} else if c := w.conns[to]; c != nil && c.phase == established {
+	} else if c := w.conns.get(to); c != nil && c.phase == established {
 		c.expiry = mesh.Never
 		w.sctp.post(&c.association, &o)
 	}
@@ -289,7 +288,7 @@ func (w *webrtc) Hangup(to mesh.Addr) {
 	if to.IsTracker() {
 		w.client(to).hangUp()
 	}
-	if c := w.conns[to]; c != nil {
+	if c := w.conns.get(to); c != nil {
 		if c.dialled = false; c.phase == established {
 			w.part(c)
 		}
@@ -341,7 +340,7 @@ func (p *Packet) payload() int {
 
 // through sends a signal by way of a relay, if there is a way to the relay.
 func (w *webrtc) through(via, to mesh.Addr, s Signal) bool {
-	switch c := w.conns[via]; {
+	switch c := w.conns.get(via); {
 	case w.link.tracker != nil && via == w.link.trackerAddr():
 		w.server.relay(w.link.self, to, s)
 	case via.IsTracker():
@@ -366,7 +365,7 @@ func (w *webrtc) carrySignal(c *connection, s Signal, named mesh.Addr) {
 func (w *webrtc) arrive(p *Packet) bool { return w.intake.arrive(p) }
 
 func (w *webrtc) receive(p *Packet) {
-	l, c := w.link, w.conns[p.From]
+	l, c := w.link, w.conns.get(p.From)
 	switch {
 	case p.To.IsTracker():
 		w.server.receive(p)
@@ -417,7 +416,7 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 	case s&relayed != 0:
 		w.negotiate(c.addr, named, s&^relayed)
 	default:
-		if to := w.conns[named]; to != nil && to.phase != unconnected {
+		if to := w.conns.get(named); to != nil && to.phase != unconnected {
 			w.carrySignal(to, s|relayed, c.addr)
 		} else if s == offer {
 			w.carrySignal(c, unreachable|relayed, named)
@@ -427,7 +426,7 @@ func (w *webrtc) hear(c *connection, s Signal, named mesh.Addr) {
 
 // negotiate takes an offer, or the reply to one.
 func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
-	l, c := w.link, w.conns[from]
+	l, c := w.link, w.conns.get(from)
 	offering := c != nil && c.awaits == answer
 	switch {
 	case s == answer && offering:
@@ -567,7 +566,7 @@ func (w *webrtc) sweep(now mesh.Time) {
 		if gone {
 			c.backlog = nil
 			w.intake.forget(c.addr)
-			delete(w.conns, c.addr)
+			w.conns.remove(c.addr)
 		}
 		return gone
 	})
