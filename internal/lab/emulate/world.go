@@ -1,6 +1,7 @@
 package emulate
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,29 +17,46 @@ const minLeg = 500 * time.Microsecond
 // draws, it is a star: every packet travels the sender's leg to a hub, and then
 // the receiver's. Two nodes in one site or provider have shorter legs to each other.
 type World struct {
-	plan *scenario.Plan
-	// Every frame needs two of these, so they are kept small enough to stay in
-	// cache: microseconds, by viewer.
-	legs      []int32
+	plan      *scenario.Plan
+	ends      []end // by viewer
 	originLeg time.Duration
-	barriers  bool // some pairs are unreachable
 	splits    bool // some partition is planned
 	places    *places
+}
+
+// end is what a route needs of a viewer. Every frame needs two of these, so they are kept small enough to stay in cache.
+type end struct {
+	leg int32 // in microseconds
+	// nat is one bit for the kind that it is behind, and meets has those that it can always reach. For the rest, the plan must be asked.
+	nat, meets uint8
+}
+
+func endOf(v *scenario.Viewer, onlyNATsBar bool) end {
+	e := end{leg: int32(legOf(v.RTT).Microseconds())}
+	for i, nat := range [...]scenario.NAT{scenario.OpenNAT, scenario.ConeNAT, scenario.SymmetricNAT} {
+		if nat == cmp.Or(v.Class.NAT, scenario.OpenNAT) {
+			e.nat = 1 << i
+		}
+		if onlyNATsBar && v.Class.NAT.Meets(nat) {
+			e.meets |= 1 << i
+		}
+	}
+	return e
 }
 
 func legOf(rtt time.Duration) time.Duration { return max(minLeg, (rtt / 4).Round(time.Microsecond)) }
 
 // NewWorld returns a plan's network.
 func NewWorld(plan *scenario.Plan) *World {
-	w := &World{plan: plan, legs: make([]int32, len(plan.Audience)), originLeg: legOf(plan.OriginRTT)}
-	for i := range plan.Audience {
-		w.legs[i] = int32(legOf(plan.Audience[i].RTT).Microseconds())
-	}
-	w.barriers = plan.Network.UnreachablePercent > 0 || slices.ContainsFunc(plan.Classes, func(c scenario.Class) bool { return !c.NAT.Meets(c.NAT) })
+	w := &World{plan: plan, ends: make([]end, len(plan.Audience)), originLeg: legOf(plan.OriginRTT)}
 	w.splits = slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Do == scenario.Partition })
 	if plan.HasPlaces() {
 		w.places = newPlaces(plan)
-		w.barriers = w.barriers || slices.ContainsFunc(plan.Sites, func(p scenario.Place) bool { return p.Split })
+	}
+	splitSite := slices.ContainsFunc(plan.Sites, func(p scenario.Place) bool { return p.Split })
+	onlyNATsBar := plan.Network.UnreachablePercent == 0 && !splitSite
+	for i := range plan.Audience {
+		w.ends[i] = endOf(&plan.Audience[i], onlyNATsBar)
 	}
 	return w
 }
@@ -54,18 +72,23 @@ func (w *World) Leg(a mesh.Addr) time.Duration {
 	return w.farLeg(a)
 }
 
-// farLeg returns a node's leg to those outside its places. Any address that is not a
-// planned viewer's is taken to be beside the origin.
-func (w *World) farLeg(a mesh.Addr) time.Duration {
-	if i := a - mesh.FirstViewer; i < mesh.Addr(len(w.legs)) {
-		return time.Duration(w.legs[i]) * time.Microsecond
+// endAt takes any address that is not a planned viewer's to be beside the origin.
+func (w *World) endAt(a mesh.Addr) end {
+	if i := a - mesh.FirstViewer; i < mesh.Addr(len(w.ends)) {
+		return w.ends[i]
 	}
-	return w.originLeg
+	return end{leg: int32(w.originLeg.Microseconds())}
+}
+
+// farLeg returns a node's leg to those outside its places.
+func (w *World) farLeg(a mesh.Addr) time.Duration {
+	return time.Duration(w.endAt(a).leg) * time.Microsecond
 }
 
 // Route implements link.World.
 func (w *World) Route(now mesh.Time, from, to mesh.Addr) (time.Duration, bool) {
-	cut := w.barriers && w.plan.Unreachable(from, to) || w.splits && w.plan.Partitioned(from, to, now)
+	barred := w.endAt(from).meets&w.endAt(to).nat == 0 && w.plan.Unreachable(from, to)
+	cut := barred || w.splits && w.plan.Partitioned(from, to, now)
 	if w.places != nil {
 		if delay, ok := w.places.of(from).inside(w.places.of(to)); ok {
 			return delay, !cut
