@@ -47,7 +47,7 @@ func (c *simCmd) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	defer stop()
 
-	sim.Prepare(1, s.Viewers)
+	sim.Prepare(1, len(s.Plan().Audience))
 	o := sim.Options{Cores: c.Cores}
 	o.Tune, o.TicketLife = published.Tune(c.Scheduler), c.Tickets
 	if !c.Quiet {
