@@ -228,6 +228,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | --- | --- |
 | [00-baseline](00-baseline.md) | The first version that worked. |
 | [simulator](simulator.md) | Virtual time on many cores, with the same record on any number. |
+| [a-viewers-cpu](a-viewers-cpu.md) | Where an emulated viewer's time goes, and what was won back. |
 | [webrtc-link-model](webrtc-link-model.md) | A simulated wire that had to reproduce the real failures first. |
 | [records](records.md) | Every draw is made beforehand, and the score trusts no peer. |
 | [swarm](swarm.md) | Thousands of emulated viewers on real sockets, under a budget of writes. |

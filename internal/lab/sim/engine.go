@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/emulate"
+	"layermesh/internal/lab/footprint"
 	"layermesh/internal/lab/link"
 )
 
@@ -60,6 +61,7 @@ type worker struct {
 	calendar [][]link.Packet // by the step that will need them, then by shard
 	later    []link.Packet   // beyond the calendar
 	inbox    inbox
+	surveyor *footprint.Surveyor
 
 	crossing      [][]link.Packet // those for the shared lines, by the step in which they reach them
 	laterCrossing []link.Packet
@@ -108,7 +110,8 @@ func newEngine(world *emulate.World, nodes, workers int, end mesh.Time, spawn fu
 		e.shards = append(e.shards, s)
 	}
 	for range workers {
-		e.workers = append(e.workers, &worker{calendar: make([][]link.Packet, e.days<<e.shardBits), crossing: make([][]link.Packet, e.days)})
+		calendar, crossing := make([][]link.Packet, e.days<<e.shardBits), make([][]link.Packet, e.days)
+		e.workers = append(e.workers, &worker{calendar: calendar, crossing: crossing, surveyor: footprint.NewSurveyor()})
 	}
 	e.hub = &hub{engine: e}
 	e.hub.lines = link.NewHub(world, e.hub)

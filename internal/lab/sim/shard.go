@@ -7,6 +7,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/emulate"
+	"layermesh/internal/lab/footprint"
 	"layermesh/internal/lab/link"
 )
 
@@ -24,6 +25,7 @@ type member struct {
 	wake          mesh.Time
 	leg           time.Duration
 	visit, period int
+	footprint     footprint.Footprint
 }
 
 // Carry implements [link.Carrier].
@@ -37,13 +39,23 @@ func (s *shard) run(w *worker) {
 	for i := range s.members {
 		if m := &s.members[i]; m.visit == s.today {
 			m.visit += m.period
-			m.run(w.inbox.of(i), min(now+m.leg, s.end))
+			m.call(w, w.inbox.of(i), min(now+m.leg, s.end))
 		}
 	}
 	for _, from := range s.workers {
 		page := s.page(from, s.today, s.index)
 		*page = (*page)[:0]
 	}
+}
+
+// call runs a node that has something to do, with its memory at hand.
+func (m *member) call(w *worker, arrivals []arrival, until mesh.Time) {
+	if len(arrivals) == 0 && m.wake >= until {
+		return
+	}
+	m.footprint.Prefetch()
+	m.run(arrivals, until)
+	w.surveyor.Update(m.node, &m.footprint)
 }
 
 // run takes a node up to, but not including, a time.

@@ -40,7 +40,7 @@ type rule struct {
 // rules gives each package the first that matches it.
 var rules = []rule{
 	// These have no goroutines, so the race detector has nothing to find.
-	{internal("core/.*|ledger|ledger/upgrade|lab/(hostile|published|tidy)"), computation, []*build{plain}},
+	{internal("core/.*|ledger|ledger/upgrade|lab/(footprint|hostile|published|tidy)"), computation, []*build{plain}},
 	// Their longest tests are left out of the build with the race detector, or skip themselves in it.
 	{internal("lab/(explore|sim)"), computation, []*build{plain, race}},
 	// They run many simulations at once, which the race detector has seen in their own package.
