@@ -8,13 +8,16 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/ports"
 	"layermesh/internal/network/ticket"
 	"layermesh/internal/network/transport"
 )
 
 // parentage returns an origin and its child, with no tracker through which they could meet again.
 func parentage(w *world) (origin, child *party) {
-	origin, child = w.start(transport.Vouched(w.key, mesh.Origin)), w.start(transport.Anonymous())
+	child = w.start(transport.Anonymous())
+	w.listen = ports.Loopback() // which nothing else can take while the origin is away
+	origin, w.listen = w.start(transport.Vouched(w.key, mesh.Origin)), ""
 	child.reach(mesh.Origin, w.tracker.addr)
 	child.chat(origin)
 	w.tracker.stop()
@@ -152,7 +155,9 @@ func paidParentage(w *world) (origin, child *party, renew func(time.Duration)) {
 	w.tracker.stop()
 	w.startTracker("127.0.0.1:0")
 	issuer := ticket.Issuer{Key: w.key, Audience: ticket.RuleOf(w.link).Audience}
-	origin, child = w.start(transport.Vouched(w.key, mesh.Origin)), w.start(transport.Anonymous())
+	child = w.start(transport.Anonymous())
+	w.listen = ports.Loopback() // which nothing else can take while the origin is away
+	origin, w.listen = w.start(transport.Vouched(w.key, mesh.Origin)), ""
 	renew = func(life time.Duration) {
 		e := child.net.(*transport.Endpoint)
 		child.loop.Do(func(now mesh.Time) { e.Present(now, issuer.Ticket(e.Key(), time.Now().Add(life))) })

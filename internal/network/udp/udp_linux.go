@@ -53,13 +53,26 @@ func (b *systemBatch) prepare() { b.outgoing.prepare(unix.SYS_SENDMMSG, batchRun
 // file is a descriptor that may be closed while it is in use.
 type file struct {
 	syscall.RawConn
-	io.Closer
+	closer io.Closer
+	calls  *sync.RWMutex // package os does not wait for those on a blocking descriptor, and they keep its port bound
+}
+
+func (f *file) Control(call func(fd uintptr)) error {
+	f.calls.RLock()
+	defer f.calls.RUnlock()
+	return f.RawConn.Control(call)
+}
+
+func (f *file) Close() error {
+	f.calls.Lock()
+	defer f.calls.Unlock()
+	return f.closer.Close()
 }
 
 func newFile(fd int) file {
 	f := os.NewFile(uintptr(fd), "udp") // which joins the poller only if it is non-blocking
 	raw, _ := f.SyscallConn()           // which fails only for a nil file
-	return file{raw, f}
+	return file{raw, f, new(sync.RWMutex)}
 }
 
 // call is the arguments and results of recvmmsg or sendmmsg.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"layermesh/internal/network/ports"
 )
 
 func TestPacketsArriveWithoutGSO(t *testing.T) {
@@ -100,4 +102,17 @@ func TestPacketsThatCannotLeaveHoldUpNoOthers(t *testing.T) {
 		listen(t, "127.0.0.1:0").Write([]byte{2}, local(s))
 		next(t, s)
 	}
+}
+
+// A server that restarts within its process binds its port again at once.
+func TestCloseFreesThePortThoughACallIsUnderWay(t *testing.T) {
+	address := ports.Loopback()
+	s, inside := listen(t, address), make(chan struct{})
+	go s.port.Control(func(uintptr) {
+		close(inside)
+		time.Sleep(200 * time.Millisecond) // as a thread does that has lost its processor
+	})
+	<-inside
+	s.Close()
+	listen(t, address)
 }
