@@ -783,6 +783,8 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-10](busy-10.md) | More tests measured the machine. |
+| [busy-9](busy-9.md) | A UDP port was still bound after it had been closed. |
 | [busy-8](busy-8.md) | A hidden tab's first visit kept the page's slowed timers. |
 | [busy-7](busy-7.md) | The origin's tests asked for a link a moment too soon. |
 | [busy-6](busy-6.md) | One late segment after an outage was blamed on the device. |

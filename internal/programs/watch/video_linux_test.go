@@ -47,13 +47,15 @@ func TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk(t *testing.T) {
 	for _, socket := range []bool{false, true} {
 		pipe, player, ours := narrow(t, socket)
 		v, format := Video{Pipe: pipe}, stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
-		give := func(n int) (played bool) {
+		const left = 2 * time.Second
+		give := func(n int) (played, overdue bool) {
 			seg, _ := stream.Sign(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "final", format, uint32(n+1), time.Hour, clip.Segment(n, format.Ladder))
-			p, err := v.play(t.Context(), node.Now(), peer.Play{Seq: seg.Seq, Layers: 3, Segment: seg, Left: 2 * time.Second})
+			at := node.Now()
+			p, err := v.play(t.Context(), at, peer.Play{Seq: seg.Seq, Layers: 3, Segment: seg, Left: left})
 			if err != nil {
 				t.Fatal(err)
 			}
-			return p.Layers > 0
+			return p.Layers > 0, node.Now() > at+left+output.Patience
 		}
 		var file bytes.Buffer
 		resume, ended := make(chan struct{}), make(chan struct{})
@@ -63,9 +65,14 @@ func TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk(t *testing.T) {
 			io.Copy(&file, player)
 			close(ended)
 		}()
-		first := give(0)
+		first, _ := give(0)
 		close(resume)
-		if second := give(1); first || !second || !pipe.Ready(time.Minute) {
+		// A player that has run dry is given a segment only just before it is due, so a busy computer may rightly find one too late.
+		second, overdue := give(1)
+		for n := 2; !second && overdue && n < 20; n++ {
+			second, overdue = give(n)
+		}
+		if first || !second || !pipe.Ready(time.Minute) {
 			t.Errorf("the first was reported as played: %v; and the second: %v", first, second)
 		}
 		ours.Close()
