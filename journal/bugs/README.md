@@ -839,3 +839,10 @@ The design decisions are in [the journal](../README.md).
 | [relay-two-secrets](relay-two-secrets.md) | Relays with different ticket flags refused each other's televisions. |
 | [asis-second-look](asis-second-look.md) | Missing files ended sharing for good, and other faults of the first fixes. |
 | [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |
+
+## Found by counting messages
+
+| bug | in short |
+| --- | --- |
+| [loader-unfed](loader-unfed.md) | Every loader told the origin that it had no video, and was given a place. |
+| [loader-first-slice](loader-first-slice.md) | Each new file held back its own upper slices. |

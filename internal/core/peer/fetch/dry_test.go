@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
@@ -40,5 +41,31 @@ func TestAQueuedViewerLooksFurtherIfItsOneParentThatServedOffersNoMore(t *testin
 	v.add(bob, trickle, 0)
 	if v.wait(6 * time.Second); !v.Dry(v.Now, 0, 0) {
 		t.Error("it takes that for a parent that serves")
+	}
+}
+
+// The origin finds a place for each that says so, and would have one for much of the audience.
+func TestBetweenLongSegmentsAViewerDoesNotTellTheOriginThatItIsUnfed(t *testing.T) {
+	const segment = 4 * time.Second
+	for since, want := range map[time.Duration]bool{segment: false, 2 * segment: true} {
+		v := newViewerOf(t, stream.Format{Segment: segment, Delay: segment * 3 / 2, Ladder: []int{100, 100}})
+		v.add(ann, plenty, 0)
+		fetchBase := func() {
+			v.offer(ann, v.seg.Base())
+			for range v.seg.Base().Len() {
+				v.serve(ann, v.round()[ann])
+			}
+		}
+		fetchBase()
+		v.wait(segment)
+		v.seg = v.show.Segment(v.seg.Seq + 1)
+		v.Window.Add(v.seg.Manifest, v.Aim)
+		fetchBase()
+
+		v.wait(since)
+		v.add(origin, plenty, 0)
+		if got := script.Heard[*wire.Subscribe](v.Scene, origin)[0].Unfed; got != want {
+			t.Errorf("%v after the second of two bases, it says that it is unfed: %v", since, got)
+		}
 	}
 }

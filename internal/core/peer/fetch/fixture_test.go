@@ -55,8 +55,12 @@ type viewer struct {
 func newViewer(t *testing.T) *viewer { return newViewerWithDelay(t, 8*time.Second) }
 
 func newViewerWithDelay(t *testing.T, delay time.Duration) *viewer {
+	return newViewerOf(t, stream.Format{Segment: time.Second, Delay: delay, Ladder: []int{400, 400}})
+}
+
+func newViewerOf(t *testing.T, format stream.Format) *viewer {
 	v := &viewer{Scene: script.NewScene(t), show: script.Final()}
-	v.show.Format.Ladder, v.show.Format.Delay = []int{400, 400}, delay
+	v.show.Format = format
 	v.seg, v.Scene.Machine = v.show.Segment(v.show.First), v
 	v.Policy = fetch.Policy{Aim: 2, Room: roomy, Supply: supply, Upload: rate, Started: true}
 

@@ -57,8 +57,9 @@ func (p *Plan) firstGap() *serving.Slot {
 func (p *Plan) Short(now mesh.Time) bool { return p.Ease(now) < 1 }
 
 // Most returns how many layers the base in hand allows the viewer to ask for now.
+// A file's first slice is worth no more than the rest, and at a short delay too little of each new one is ever in hand.
 func (p *Plan) Most(now mesh.Time) int {
-	if ease := p.Ease(now); ease < 1 {
+	if ease := p.Ease(now); ease < 1 && !p.window.Format().Sliced {
 		return 1 + int(ease*float64(p.Layers()))
 	}
 	return len(p.window.Format().Ladder)

@@ -256,3 +256,20 @@ func TestALongFileThatComesALittleLateIsFetchedWholeOnlyAmidPlenty(t *testing.T)
 		}
 	}
 }
+
+func TestTheFirstSliceOfANewFileHoldsBackNoOther(t *testing.T) {
+	for _, sliced := range []bool{true, false} {
+		b := script.Final()
+		b.Format = stream.Format{Segment: 2 * time.Second, Delay: 3 * time.Second, Ladder: stream.SlicedLadder(800), Sliced: sliced}
+		m := b.Segment(b.First).Manifest
+		at := m.Due - 2700*time.Millisecond
+		var c clock.Clock
+		c.Observe(at, at, at)
+		w := window.New(new(serving.Cache))
+		w.Open(m)
+		w.Add(m, stream.Slices)
+		if most := quality.NewPlan(longAgo, w, &c, 0.5).Most(at); (most == stream.Slices) != sliced {
+			t.Errorf("in a stream that is sliced (%v), it may ask for %d layers", sliced, most)
+		}
+	}
+}
