@@ -93,10 +93,14 @@ func (b *Bulletins) known(digest uint32) int {
 // courier sends children the bulletins that they lack, as far as the uplink can afford.
 type courier struct {
 	turn int       // of the children
+	done int       // how many changes every child has had
 	paid mesh.Time // when the uplink's share will have covered those sent
 }
 
 func (d *courier) deliver(now mesh.Time, s *Server) {
+	if d.done == s.Bulletins.changes {
+		return
+	}
 	first := d.turn
 	for i := range s.children {
 		k := (first + i) % len(s.children)
@@ -113,4 +117,5 @@ func (d *courier) deliver(now mesh.Time, s *Server) {
 			c.posted, d.turn = p.change, k+1
 		}
 	}
+	d.done = s.Bulletins.changes
 }
