@@ -21,6 +21,7 @@ type Cache struct {
 	gains    int        // pieces, ever
 	arrivals []wire.Ref // the latest of them, until the server has looked for standing requests
 	servers  []*Server
+	spare    [][]byte // the Pieces of the last segment to be dropped
 }
 
 // Slot is what a node holds of one segment.
@@ -71,8 +72,11 @@ func (s *Cache) Open(m *stream.Manifest) *Slot {
 		s.newest, s.last = m, m.Seq
 	}
 	slot := s.place(m.Seq)
-	clear(slot.Pieces)
-	*slot = Slot{held: true, seq: m.Seq, cache: s, Segment: stream.Segment{Manifest: m, Pieces: append(slot.Pieces[:0], make([][]byte, m.Pieces())...)}}
+	if slot.held {
+		s.Drop(slot.seq)
+	}
+	pieces := append(s.spare[:0], make([][]byte, m.Pieces())...)
+	*slot, s.spare = Slot{held: true, seq: m.Seq, cache: s, Segment: stream.Segment{Manifest: m, Pieces: pieces}}, nil
 	slot.Put(stream.ManifestPiece, m.Raw)
 	return slot
 }
@@ -81,7 +85,8 @@ func (s *Cache) Open(m *stream.Manifest) *Slot {
 func (s *Cache) Drop(seq uint32) {
 	if slot := s.Slot(seq); slot != nil {
 		clear(slot.Pieces)
-		slot.held, slot.Manifest = false, nil
+		s.spare = slot.Pieces
+		slot.held, slot.Segment = false, stream.Segment{}
 	}
 }
 
