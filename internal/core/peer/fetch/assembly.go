@@ -8,6 +8,9 @@ import (
 // leastSlice is what one packet holds of a block beside the longest piggyback, rounded down. It bounds the parts that a block can come in.
 const leastSlice = 800
 
+// usualSlices is the most that room is made for at once.
+const usualSlices = 16
+
 var errBadBlock = errors.New("block does not match its manifest")
 
 // assembly is the slices of a block that have come so far, in order of offset.
@@ -23,6 +26,10 @@ func (a *assembly) add(offset int, part []byte, size int) (whole bool, err error
 	end := offset + len(part)
 	if end > size || end < size && len(part) < leastSlice {
 		return false, errBadBlock
+	}
+	if a.parts == nil {
+		n := min(size/max(len(part), leastSlice)+1, usualSlices)
+		a.offsets, a.parts = make([]int, 0, n), make([][]byte, 0, n)
 	}
 	i, _ := slices.BinarySearch(a.offsets, offset)
 	j, _ := slices.BinarySearch(a.offsets, end)

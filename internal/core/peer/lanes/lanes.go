@@ -64,8 +64,7 @@ func (h history) bringer(seq uint32) int {
 // link is what has passed between the viewer and one parent.
 type link struct {
 	told    wire.Lanes
-	changed bool   // the lanes that it is to have, since
-	from    uint32 // from which segment
+	from    uint32 // the segment from which any change since then holds
 	grant   wire.Grant
 	offered stream.Stripes // in that
 	ever    stream.Stripes // that it has been asked for
@@ -84,6 +83,8 @@ type Router struct {
 
 	lanes []lane // by stripe; nil until the first review
 	links []link // by parent; likewise
+
+	changed parents.Set // those whose lanes have, since they were told
 
 	viewer Viewer
 	wanted stream.Stripes
@@ -116,6 +117,7 @@ func (r *Router) Forget(i int) {
 		return
 	}
 	r.links[i] = link{}
+	r.changed &^= parents.Only(i)
 	forget := func(parent *int) {
 		if *parent == i {
 			*parent = None
@@ -181,7 +183,7 @@ func (r *Router) Hear(now mesh.Time, i int, g *wire.Grant) (news bool) {
 	}
 	link := &r.links[i]
 	link.grant, link.offered = *g, g.Ages.Stripes()
-	if g.Turn != link.told.Turn || link.changed { // it has yet to hear of the latest change
+	if g.Turn != link.told.Turn || r.changed.Has(i) { // it has yet to hear of the latest change
 		link.grant.Room = 0
 		return false
 	}
@@ -234,21 +236,15 @@ func (r *Router) ask(now mesh.Time, i, k int, from uint32) {
 // change notes that a parent is to be told. One message has one first segment for all its changes, which it returns.
 func (r *Router) change(i int, from uint32) uint32 {
 	link := &r.links[i]
-	if !link.changed {
-		link.changed, link.from = true, from
+	if !r.changed.Has(i) {
+		r.changed |= parents.Only(i)
+		link.from = from
 	}
 	return link.from
 }
 
 // Changed returns the parents that are owed a message.
-func (r *Router) Changed() (set parents.Set) {
-	for i := range r.links {
-		if r.links[i].changed {
-			set |= parents.Only(i)
-		}
-	}
-	return set
-}
+func (r *Router) Changed() parents.Set { return r.changed }
 
 // Tell fills in the lanes of a Request that is being sent, if they are news.
 func (r *Router) Tell(i int, request *wire.Request) {
@@ -264,14 +260,15 @@ func (r *Router) Tell(i int, request *wire.Request) {
 		}
 		m.Reach[k] = uint8(r.claim(k))
 	}
-	if m == link.told && !link.changed {
+	if m == link.told && !r.changed.Has(i) {
 		return
 	}
 	m.From = r.window.Newest().Seq + 1
-	if link.changed {
+	if r.changed.Has(i) {
 		m.Turn, m.From = m.Turn+1, link.from
 	}
-	link.told, link.changed = m, false
+	link.told = m
+	r.changed &^= parents.Only(i)
 	request.Lanes, request.HasLanes = m, true
 }
 

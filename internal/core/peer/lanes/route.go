@@ -166,7 +166,7 @@ func (r *Router) suits(now mesh.Time, i, k int) bool {
 	case r.viewer.Starved || q.Unreliable() || r.server.Feeds(q.Addr(), k):
 		return false
 	case !q.Proven():
-		return !fed && link.told.Stripes == 0 && !link.changed // it is tried with one lane, on which nobody else depends
+		return !fed && link.told.Stripes == 0 && !r.changed.Has(i) // it is tried with one lane, on which nobody else depends
 	case fed && l.parent == None:
 		return r.ahead(i, k) && r.offered(i, k) <= l.floor+hop
 	}
@@ -210,7 +210,7 @@ func (r *Router) open(i int) stream.Stripes {
 // forced returns the stripes for which a parent may be asked to make way, since trees hang from the viewer.
 func (r *Router) forced(now mesh.Time, i int) (trees stream.Stripes) {
 	link := &r.links[i]
-	if link.changed || link.grant.Turn != link.told.Turn || now < link.rebuffed || r.parents.At(i).IsOrigin() {
+	if r.changed.Has(i) || link.grant.Turn != link.told.Turn || now < link.rebuffed || r.parents.At(i).IsOrigin() {
 		return 0
 	}
 	for k := range link.offered.All() {
@@ -228,7 +228,7 @@ func (r *Router) seek(now mesh.Time, lacking stream.Stripes) {
 		for i := range r.parents.All() {
 			link := &r.links[i]
 			for k := range ((r.open(i) | r.forced(now, i)) & lacking).All() {
-				if !r.suits(now, i, k) || link.changed && link.from < r.firstAwaited(k) {
+				if !r.suits(now, i, k) || r.changed.Has(i) && link.from < r.firstAwaited(k) {
 					continue
 				}
 				reach := float64(r.server.Reach(k))
@@ -255,7 +255,7 @@ type step struct {
 func (r *Router) improve(now mesh.Time) {
 	var movable stream.Stripes
 	for k := range r.base().All() {
-		if l := &r.lanes[k]; l.parent != None && l.asked == None && now-l.moved > settling && !r.links[l.parent].changed {
+		if l := &r.lanes[k]; l.parent != None && l.asked == None && now-l.moved > settling && !r.changed.Has(l.parent) {
 			movable |= stream.Stripe(k)
 		}
 	}
@@ -282,7 +282,7 @@ func (r *Router) improve(now mesh.Time) {
 // bestStep returns the best way to move a stripe to a parent that offers it.
 func (r *Router) bestStep(now mesh.Time, k, to int, movable stream.Stripes) (best step) {
 	from := r.lanes[k].parent
-	if r.links[to].changed || !r.suits(now, to, k) {
+	if r.changed.Has(to) || !r.suits(now, to, k) {
 		return best
 	}
 	gain := r.saving(now, k, to)
