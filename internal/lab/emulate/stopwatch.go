@@ -57,8 +57,8 @@ func (w *stopwatch) played(seq uint32, layers int) {
 
 // tracer reads the adverts and requests of a sampled viewer, to tell what each block waited for.
 type tracer struct {
-	journeys map[wire.Ref]journey
-	waits    [2]record.Waits // of the base, and of the layers above
+	journeys map[uint32]*[stream.MaxPieces]journey // by segment
+	waits    [2]record.Waits                       // of the base, and of the layers above
 	advert   wire.Advert
 	request  wire.Request
 }
@@ -78,28 +78,35 @@ func (t *tracer) tap(now mesh.Time, f mesh.Frame, sent bool) {
 	}
 }
 
+// of returns the journeys of a segment's pieces.
+func (t *tracer) of(seq uint32) *[stream.MaxPieces]journey {
+	journeys := t.journeys[seq]
+	if journeys == nil {
+		journeys = new([stream.MaxPieces]journey)
+		t.journeys[seq] = journeys
+	}
+	return journeys
+}
+
 func (t *tracer) heard(now mesh.Time) {
 	for _, h := range t.advert.Holdings {
+		journeys := t.of(h.Seq)
 		for piece := range h.Pieces.All() {
-			ref := wire.Ref{Seq: h.Seq, Piece: piece}
-			j := t.journeys[ref]
-			j.heard = cmp.Or(j.heard, now)
-			t.journeys[ref] = j
+			journeys[piece].heard = cmp.Or(journeys[piece].heard, now)
 		}
 	}
 }
 
 func (t *tracer) asked(now mesh.Time) {
 	for _, want := range t.request.Wants {
-		if j := t.journeys[want.Ref]; !want.Cancel {
+		if j := &t.of(want.Seq)[want.Piece]; !want.Cancel {
 			j.asked, j.askedLast = cmp.Or(j.asked, now), now
-			t.journeys[want.Ref] = j
 		}
 	}
 }
 
 func (t *tracer) arrived(now mesh.Time, m *stream.Manifest, piece int, age time.Duration) {
-	j, w := t.journeys[wire.Ref{Seq: m.Seq, Piece: piece}], &t.waits[min(m.LayerOf(piece), 1)]
+	j, w := t.of(m.Seq)[piece], &t.waits[min(m.LayerOf(piece), 1)]
 	asked := cmp.Or(j.asked, now)
 	heard := asked
 	if j.asked != 0 {
@@ -113,8 +120,4 @@ func (t *tracer) arrived(now mesh.Time, m *stream.Manifest, piece int, age time.
 }
 
 // forget drops the journeys of a segment that has been played or skipped.
-func (t *tracer) forget(seq uint32) {
-	for piece := range stream.MaxPieces {
-		delete(t.journeys, wire.Ref{Seq: seq, Piece: piece})
-	}
-}
+func (t *tracer) forget(seq uint32) { delete(t.journeys, seq) }
