@@ -6,6 +6,7 @@
 package footprint
 
 import (
+	"cmp"
 	"math/bits"
 	"reflect"
 	"slices"
@@ -22,8 +23,8 @@ const (
 // ownPackages have the types of which each viewer has its own. Anything else may be shared, and changing on another core.
 var ownPackages = []string{"/core/peer", "/core/serving", "/core/pacer", "/core/wire", "/core/mesh", "/lab/link", "math/rand"}
 
-// coldTypes are so seldom read that to fetch them would cost more than it saves.
-var coldTypes = []string{"neighbours.contact", "link.trackerClient", "pacer.departure"}
+// coldTypes are read so sparsely that to fetch them all would save no more than it costs.
+var coldTypes = []string{"neighbours.contact", "link.trackerClient", "pacer.departure", "window.pieces", "wire.Holding"}
 
 // Footprint is where one node's memory lies. The zero value is empty.
 type Footprint struct {
@@ -71,7 +72,11 @@ func (s *Surveyor) Update(node any, f *Footprint) {
 	clear(s.seen)
 	s.found = s.found[:0]
 	s.followValue(reflect.ValueOf(node))
-	f.extents = append(f.extents[:0], s.found...)
+	slices.SortFunc(s.found, func(a, b extent) int { return cmp.Compare(a.from, b.from) })
+	f.extents = f.extents[:0]
+	for _, e := range s.found {
+		f.extents = extend(f.extents, e)
+	}
 }
 
 func worthFetching(t reflect.Type) bool {
@@ -167,13 +172,16 @@ func (s *Surveyor) walkAll(first unsafe.Pointer, n int, l *layout) {
 }
 
 func (s *Surveyor) note(at, size uintptr) {
-	if size == 0 {
-		return
+	if size > 0 {
+		s.found = extend(s.found, extent{at &^ (lineSize - 1), (at + size + lineSize - 1) &^ (lineSize - 1)})
 	}
-	e := extent{at &^ (lineSize - 1), (at + size + lineSize - 1) &^ (lineSize - 1)}
-	if last := len(s.found) - 1; last >= 0 && s.found[last].from <= e.from && e.from <= s.found[last].to {
-		s.found[last].to = max(s.found[last].to, e.to)
-	} else {
-		s.found = append(s.found, e)
+}
+
+// extend appends an extent to a list, as part of the last if it begins within that.
+func extend(list []extent, e extent) []extent {
+	if last := len(list) - 1; last >= 0 && list[last].from <= e.from && e.from <= list[last].to {
+		list[last].to = max(list[last].to, e.to)
+		return list
 	}
+	return append(list, e)
 }
