@@ -35,8 +35,17 @@ type Footprint struct {
 // Prefetch asks for that memory, and does not wait for it.
 func (f *Footprint) Prefetch() { prefetch(f.extents) }
 
+// Prefetch asks for one value's.
+func Prefetch[T any](value *T) {
+	prefetch([]extent{extentOf(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))})
+}
+
 // extent is some whole lines of memory. It keeps nothing alive.
 type extent struct{ from, to uintptr }
+
+func extentOf(at, size uintptr) extent {
+	return extent{at &^ (lineSize - 1), (at + size + lineSize - 1) &^ (lineSize - 1)}
+}
 
 // part is a field that leads to more memory, or else some that do not.
 type part struct {
@@ -173,7 +182,7 @@ func (s *Surveyor) walkAll(first unsafe.Pointer, n int, l *layout) {
 
 func (s *Surveyor) note(at, size uintptr) {
 	if size > 0 {
-		s.found = extend(s.found, extent{at &^ (lineSize - 1), (at + size + lineSize - 1) &^ (lineSize - 1)})
+		s.found = extend(s.found, extentOf(at, size))
 	}
 }
 

@@ -26,9 +26,9 @@ const (
 	// shardsPerWorker leaves a worker that finishes early something to take.
 	shardsPerWorker = 4
 	// With shardNodes, a shard's packets stay in cache from sorting to delivery.
-	// With more than maxShards, the places to file them in would not.
+	// With maxShards, even 32 workers wait little for the last one of a step.
 	shardNodes = 128
-	maxShards  = 256
+	maxShards  = 1024
 	// sendAhead is how early a slow link commonly knows that a packet will leave.
 	sendAhead = 50 * time.Millisecond
 	// maxDays bounds the calendar when round trips differ enormously.
@@ -105,7 +105,7 @@ func newEngine(world *emulate.World, nodes, workers int, end mesh.Time, spawn fu
 		s := &shard{engine: e, index: i}
 		for node := i; node < nodes; node += 1 << e.shardBits {
 			leg, n := world.Leg(addrOf(node)), spawn(node, s)
-			s.members = append(s.members, member{node: n, wake: n.NextWake(), leg: leg, visit: e.nextVisit(node, leg, 0), period: e.period(leg)})
+			s.members = append(s.members, member{node: n, wake: n.NextWake(), leg: leg, visit: e.nextVisit(node, leg, 0), period: e.period(node, leg)})
 		}
 		e.shards = append(e.shards, s)
 	}
@@ -118,12 +118,18 @@ func newEngine(world *emulate.World, nodes, workers int, end mesh.Time, spawn fu
 	return e
 }
 
-// period returns the steps between a node's visits.
-func (e *engine) period(leg time.Duration) int { return int(2 * leg / e.step) }
+// period returns the steps between a node's visits. In a rush the broadcaster has more to do than a core's
+// share of the viewers, so it does some in every step. The other cores would otherwise wait for it.
+func (e *engine) period(node int, leg time.Duration) int {
+	if node == 0 {
+		return 1
+	}
+	return int(2 * leg / e.step)
+}
 
 // nextVisit returns the first step, from the given one on, that visits a node.
 func (e *engine) nextVisit(node int, leg time.Duration, from int) int {
-	period := e.period(leg)
+	period := e.period(node, leg)
 	return from + period - 1 - (from+node>>e.shardBits)%period
 }
 

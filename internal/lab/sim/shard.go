@@ -53,6 +53,9 @@ func (m *member) call(w *worker, arrivals []arrival, until mesh.Time) {
 	if len(arrivals) == 0 && m.wake >= until {
 		return
 	}
+	for _, a := range arrivals {
+		footprint.Prefetch(a.packet)
+	}
 	m.footprint.Prefetch()
 	m.run(arrivals, until)
 	w.surveyor.Update(m.node, &m.footprint)
