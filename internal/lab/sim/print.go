@@ -3,10 +3,14 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/emulate"
 	"layermesh/internal/lab/link"
 	"layermesh/internal/lab/record"
 	"layermesh/internal/lab/scenario"
@@ -14,6 +18,9 @@ import (
 
 // progressEvery is the least real time between two lines of progress.
 const progressEvery = 5 * time.Second
+
+// countedTogether is enough viewers to be worth a goroutine.
+const countedTogether = 1000
 
 // Progress returns an observer that writes how the audience is faring, and how
 // long the run has left.
@@ -27,22 +34,38 @@ func Progress(w io.Writer) func(time.Duration, *Nodes) {
 		if leftThen == 0 {
 			leftThen = workAfter(c.Plan, 0)
 		}
-		var present, watching, layers int
-		for _, v := range c.Viewers {
-			if v.Peer == nil {
-				continue
-			}
-			present++
-			if s := v.Peer.Stats(); s.State == mesh.Playing || s.State == mesh.BaseOnly {
-				watching, layers = watching+1, layers+s.Layers
-			}
-		}
+		present, watching, layers := headcount(c.Viewers)
 		left := workAfter(c.Plan, now)
 		wait := time.Duration(float64(took) * left / max(leftThen-left, 1))
 		fmt.Fprintf(w, "%4.0f of %.0f s: %d viewers, %d with a picture, of %.2f layers; about %v left\n",
 			now.Seconds(), c.Plan.DurationS, present, watching, float64(layers)/float64(max(watching, 1)), wait.Round(time.Second))
 		last, leftThen = time.Now(), left
 	}
+}
+
+// headcount returns how many viewers are present, how many have a picture, and the sum of their layers.
+// The run waits for it, so it uses every core.
+func headcount(viewers []*emulate.Viewer) (present, watching, layers int64) {
+	var counting sync.WaitGroup
+	for some := range slices.Chunk(viewers, countedTogether) {
+		counting.Go(func() {
+			var here, pictures, sum int64
+			for _, v := range some {
+				if v.Peer == nil {
+					continue
+				}
+				here++
+				if s := v.Peer.Stats(); s.State == mesh.Playing || s.State == mesh.BaseOnly {
+					pictures, sum = pictures+1, sum+int64(s.Layers)
+				}
+			}
+			atomic.AddInt64(&present, here)
+			atomic.AddInt64(&watching, pictures)
+			atomic.AddInt64(&layers, sum)
+		})
+	}
+	counting.Wait()
+	return present, watching, layers
 }
 
 // workAfter returns the viewer-seconds that remain, which is what takes time.
