@@ -66,24 +66,23 @@ func TestLoneAdvertsTakeLittleOfEitherEndsPace(t *testing.T) {
 	}
 }
 
-func TestInASlicedStreamACommonBlockIsNoNewsToSendAlone(t *testing.T) {
+func TestNewsThatCanWaitGoesWithTheNextHeartbeatOrOtherNews(t *testing.T) {
 	for _, c := range []struct {
-		sliced   bool
-		holders  int
+		canWait  []bool // of each block
 		wantTold bool
-	}{{true, 2, true}, {true, 3, false}, {false, 3, true}} {
+	}{{[]bool{false}, true}, {[]bool{true, true}, false}, {[]bool{true, false}, true}} {
 		s := newFixture(t, 1e6, ann)
 		s.Say(ann, &wire.Request{Aim: 3, Upload: 1e5})
 		seg := s.show.Segment(s.seq + 1)
-		manifest := *seg.Manifest
-		manifest.Format.Sliced = c.sliced
-		slot := s.Open(&manifest)
-		slot.Put(0, seg.Pieces[0])
+		slot := s.Open(seg.Manifest)
 		s.Tell(s.Now, s.Child(ann))
 		s.Wipe()
 
-		slot.Put(1, seg.Pieces[1])
-		s.Gained(c.holders)
+		for i, canWait := range c.canWait {
+			if slot.Put(1+i, seg.Pieces[1+i]); canWait {
+				s.CanWait()
+			}
+		}
 		s.Advertise(s.Now + 300*time.Millisecond)
 		if told := len(script.Heard[*wire.Advert](s.Scene, ann)) > 0; told != c.wantTold {
 			t.Errorf("%+v: told is %v", c, told)

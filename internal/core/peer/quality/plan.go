@@ -174,8 +174,11 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 
 func (v Viewer) amidPlenty(f stream.Format) bool { return v.New && v.hasPlenty(f) }
 
-func (v Viewer) hasPlenty(f stream.Format) bool {
-	return float64(v.Room)*f.Rate(1) > plenty*f.Rate(stream.MaxLayers)
+func (v Viewer) hasPlenty(f stream.Format) bool { return Plenty(v.Room, f) }
+
+// Plenty reports whether a mesh with some room could send everyone the whole ladder several times over.
+func Plenty(room admission.Room, f stream.Format) bool {
+	return float64(room)*f.Rate(1) > plenty*f.Rate(stream.MaxLayers)
 }
 
 // settling reports whether the viewer is a newcomer that may go back for more than the base.
