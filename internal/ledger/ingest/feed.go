@@ -40,6 +40,8 @@ const (
 type Feed struct {
 	// Acked, if set before Run, is told of each acknowledgement.
 	Acked func(Segment, Ack)
+	// Covered, likewise, is told of each segment that is turned down because another encoder has had it signed.
+	Covered func(Segment)
 	// Report, if set before Run, says how whole the video is. The origin's dashboard shows that.
 	Report func() Health
 	// Live, if set before Run, says that it is better to drop segments than to stay behind.
@@ -246,8 +248,7 @@ func (f *Feed) Run(ctx context.Context) error {
 		}
 		news.report(s, ack, err, skipped, f.Backlog())
 		if isUnwanted(err) {
-			f.owed = s.Index + 1
-			f.unwanted.Store(true)
+			f.passOver(s, err)
 		}
 		// If the timetable is full and newer video is waiting, the feed stalled and has caught up.
 		// To keep all of it would leave the broadcast that much further behind live.
@@ -258,6 +259,15 @@ func (f *Feed) Run(ctx context.Context) error {
 		f.update(func() {
 			f.queue = slices.DeleteFunc(f.queue, func(q Segment) bool { return q.Index < max(s.Index+1, f.owed) })
 		})
+	}
+}
+
+// passOver takes the reason for which a segment has been turned down.
+func (f *Feed) passOver(s Segment, why error) {
+	f.owed = s.Index + 1
+	f.unwanted.Store(true)
+	if f.Covered != nil && is(why, ledger.ErrCovered) {
+		f.Covered(s)
 	}
 }
 
