@@ -26,6 +26,9 @@ and the cause is named. **If it hides that, or the files are listed, only the ma
 time and one that is late have given it the same answers, and if every way of asking has one cache entry, the question itself spoils that.
 So such a CDN loses a file whenever its packager is later than the margin, as it does for any player that asks by then.
 
+A check now also says `Cache-Control: no-store`, which the standard has every cache obey (RFC 9111, 5.2.1.5), so listed files are checked even where
+the query is seen to be ignored. That mends a cache that heeds it. nginx does so only if it is told to, so the bug stays open for the rest.
+
 ## The budget
 
 Every request of a rendition passes one meter, in the transport, which allows 12 a second and counts the bytes as they were sent. Video is
@@ -39,7 +42,8 @@ never save up for one. It waits instead.
 | A stopped packager | 2,441 requests | 480 |
 
 The origin still counts two copies of what it signs, which is smooth and costs nothing. The rest comes in numbered batches, at most every 5 s and
-usually once a minute, and is kept in the plan so that every member has it. A file that the origin then refuses as late is still not counted.
+usually once a minute, and is kept in the plan so that every member has it. A file that is handed over, and is not seen to be signed
+within 5 s of its time, is added to those.
 
 ## Secrets
 
@@ -53,6 +57,22 @@ be guessed faster from its hash. Notes have no file's name, and no text from the
 
 [The lock](the-lock.md) proves that a viewer must trust the ETag, and nginx's let 27 files of 85 through. Refusing only its form would miss every
 other that is made from a time or a path. So where a CDN could tell viewers apart, by an address, a header or a cookie, each file's ETag must
-contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`. A path counts if it has a UUID or a
-random word, even if that is only a channel's ID. A CDN that marks viewers by their IP
-addresses alone is not seen to have tokens.
+contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`.
+
+That was at first asked only of streams that seemed to have tokens. But every CDN has a viewer's IP address, and the encoder's two viewers share
+one, so nothing that it can see rules a watermark out. It is now asked of every stream, and the guesses at what a token looks like are gone.
+
+## Backups
+
+Two packagers may give one name to different bytes, and an encoder that has lost the main one cannot know whether viewers have.
+
+| option | result |
+| --- | --- |
+| Return to the main one sooner | The first file of the backup's already puts a viewer out of the mesh. |
+| Never follow a backup | Safe, but nothing is saved for the rest of a match once the main one has died. |
+| Give the rendition a longer pattern while it is on the backup | Not built. A standby that still has the main one would undo it at every offer, and each change goes to every viewer. |
+| **A track of its own, with names that the main one's files cannot have** | Chosen. The main one is followed throughout, and each viewer finds the swarm of the packager that it uses. |
+
+A backup is followed from 3 s after the one before it fails, until that has been well for five minutes, while the stream has under twelve tracks.
+One whose paths are the main one's, at another host, is not shared, though its bytes may be the same. A viewer that is alone in going to a backup
+is still taken for one of the main packager's, finds another key, and leaves the mesh.

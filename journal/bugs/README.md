@@ -846,3 +846,8 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [loader-unfed](loader-unfed.md) | Every loader told the origin that it had no video, and was given a place. |
 | [loader-first-slice](loader-first-slice.md) | Each new file held back its own upper slices. |
+## What was left in the encoder
+
+| bug | what happened |
+| --- | --- |
+| [asis-backup](asis-backup.md) | A backup's files had the main packager's names, a watermark by address passed, and unsigned files were not counted. |

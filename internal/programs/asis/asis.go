@@ -2,8 +2,8 @@
 //
 //	asis.go     the renditions, and what the origin is told of them
 //	trial.go    what is found of one before it is offered
-//	track.go    following it; viewer.go reads its list
-//	guest.go    how much is asked of the CDN, and when
+//	track.go    following it; viewer.go reads its list; backup.go, another packager's
+//	guest.go    how much is asked of the CDN, and when; count.go, how much of that was in vain
 //	compare.go  whether a file is the same for everyone; watermark.go, whether viewers could tell if it were not
 //	verdict.go  that it was not; overrun.go, unless that was in a break
 //	secrets.go  what is never published
@@ -75,6 +75,7 @@ type carrier struct {
 	owed          map[string]int64 // what is to follow that
 	public        string           // as in [ingest.Offer]
 
+	newest   sync.Map    // the path of each track's latest file, by its name
 	proved   atomic.Bool // every track has had a trial, and the origin withholds nothing
 	differed *verdict
 	fault    lately // that does not end a track's sharing, but spoils it
@@ -190,7 +191,7 @@ func (c *carrier) survey(ctx context.Context) error {
 	} else if err == nil || len(c.tracks) > 0 || !isFinal(err) {
 		c.say("the stream cannot be read, and is tried again", text(err), "the stream can be read")
 	}
-	if err != nil {
+	if err != nil && len(c.tracks) == 0 { // or it goes by the last reading
 		return err
 	}
 	video := slices.DeleteFunc(slices.Clone(all), func(l playlist.Listing) bool { return !l.Video })
@@ -198,19 +199,20 @@ func (c *carrier) survey(ctx context.Context) error {
 		c.say("the lowest renditions are left to the CDN", fmt.Sprintf("at most %d are shared", tracks.Most), "")
 		video = latest(video, tracks.Most)
 	}
+	wanted := c.wanted(video)
 	for name, t := range c.tracks {
-		if !slices.ContainsFunc(video, func(l playlist.Listing) bool { return l.Name == name }) {
-			t.log.Info(errGone.Error())
+		if _, is := wanted[name]; !is {
+			t.log.Info("this rendition is no longer followed")
 			t.stop()
 			c.connect(ctx, t, ingest.Track{})
-			c.owed[name] += t.unsigned.Swap(0)
+			c.owed[name] += t.takeUnsigned()
 			delete(c.tracks, name)
 		}
 	}
-	for _, l := range video {
-		if c.tracks[l.Name] == nil {
-			t := c.newTrack(l.Name)
-			c.tracks[l.Name] = t
+	for _, name := range slices.Sorted(maps.Keys(wanted)) {
+		if c.tracks[name] == nil {
+			t := c.newTrack(name, wanted[name])
+			c.tracks[name] = t
 			own, stop := context.WithCancel(ctx)
 			t.stop = stop
 			c.tasks.Go(func() { t.run(own) })
@@ -219,19 +221,21 @@ func (c *carrier) survey(ctx context.Context) error {
 	return nil
 }
 
-func (c *carrier) newTrack(name string) *track {
+func (c *carrier) newTrack(name string, p packager) *track {
 	return &track{
-		name: name, pair: pair{first: reader{viewer: c.first, name: name}, second: reader{viewer: c.second, name: name}},
+		name: name, first: reader{viewer: c.first, packager: p}, second: reader{viewer: c.second, packager: p},
 		stream: c, log: c.cfg.Log.With("track", name), seen: map[string]time.Time{}, budget: newBudget(),
 	}
 }
 
 // others returns the path of a file of each listing but one, from which that one's must be told apart.
-func (c *carrier) others(ctx context.Context, name string) (paths []string, _ error) {
+func (c *carrier) others(ctx context.Context, p packager) (paths []string, _ error) {
 	all, err := c.first.open(ctx, surveyEvery)
 	for _, l := range all {
-		if l.Name == name {
+		if l.Name == p.rendition {
 			continue
+		} else if its, found := (packager{l.Name, p.backup}).in(all); found {
+			l = its
 		}
 		files, _ := c.first.Files(ctx, l) // one that players cannot read either is mistaken for nothing
 		for _, f := range slices.Backward(files.All) {
@@ -296,7 +300,7 @@ func (c *carrier) count() ingest.Unsigned {
 	c.owed[names[0]] += c.budget.Bytes.Swap(0)
 	var sum int64
 	for _, name := range names {
-		c.owed[name] += c.tracks[name].unsigned.Swap(0)
+		c.owed[name] += c.tracks[name].takeUnsigned()
 		sum += c.owed[name]
 	}
 	if sum >= countLen || sum > 0 && time.Since(c.counted) >= countEvery {
@@ -371,7 +375,8 @@ func (c *carrier) connect(ctx context.Context, t *track, taken ingest.Track) {
 		return
 	}
 	feed := ingest.NewFeed(client, t.log)
-	feed.Live, t.feed = true, feed
+	feed.Live, feed.Covered, t.feed = true, t.signed, feed
+	feed.Acked = func(s ingest.Segment, _ ingest.Ack) { t.signed(s) }
 	ctx, c.feeds[t.name] = context.WithCancel(ctx)
 	t.log.Info("sharing a rendition", "kbps", taken.Kbps, "segment_ms", taken.SegmentMs, "delay_ms", taken.DelayMs, "files", taken.Begins+"*"+taken.Ends)
 	c.tasks.Go(func() {

@@ -136,7 +136,7 @@ func (t *track) check(ctx context.Context, f playlist.File) error {
 // tryCheck finds whether checks work, with a file that should exist.
 func (t *track) tryCheck(ctx context.Context, f playlist.File) {
 	cached, err := t.first.Check(ctx, f)
-	t.lag.checkable = err == nil && !cached
+	t.lag.checkable = err == nil && !(cached && t.lag.foreseen) // a cache that ignores the query may still heed no-store
 }
 
 // calibrate does so with one that has just been fetched, and says why the track cannot go on without them.

@@ -33,20 +33,20 @@ const (
 	longestNewest = 2 * ingest.LongestText
 	// After a stall, only the latest backlog files are worth signing.
 	backlog = 2
-	// A list that has not grown for stalledAfter files is read from another address.
+	// A list that has not grown for stalledAfter files has stopped.
 	stalledAfter = 3
 )
 
 // track follows one rendition.
 type track struct {
-	name string
-	pair
-	stream    *carrier
-	log       *slog.Logger
-	stop      context.CancelFunc
-	budget    *budget
-	unsigned  atomic.Int64 // bytes that it has fetched and not handed over, of which the origin has not been told
-	breakEnds atomic.Int64 // until when, in Unix ms, a lack of files is put down to a break
+	name          string
+	first, second reader
+	stream        *carrier
+	log           *slog.Logger
+	stop          context.CancelFunc
+	budget        *budget
+	unsigned      atomic.Int64 // bytes that it has fetched and not handed over, of which the origin has not been told
+	breakEnds     atomic.Int64 // until when, in Unix ms, a lack of files is put down to a break
 
 	// These are its follower's own.
 	measure measure
@@ -74,6 +74,9 @@ type track struct {
 	troubled time.Time // when that began or ended
 	hasParts bool      // as in [playlist.Files]
 	tried    bool
+	failing  time.Time // since when its list has been
+	lost     time.Time // when that had last gone on for [lostAfter]
+	handed   []handed
 }
 
 // waiting is a file that has been listed, and may not be asked for yet.
@@ -93,12 +96,13 @@ func (t *track) run(ctx context.Context) {
 	defer t.condemn()
 	looked := time.Now() // when the list was last read
 	for wait, blind := pollEvery, false; sleep(ctx, wait); {
-		files, err := t.list(ctx)
+		files, err := t.first.files(ctx)
 		read := time.Now()
 		failed := err != nil
 		if !failed {
 			err = t.follow(files, read, blind)
 		}
+		t.noteList(failed || t.stalls > 0)
 		if err != nil && ctx.Err() == nil {
 			t.note(err)
 		}
@@ -184,6 +188,7 @@ func (t *track) see(f playlist.File, at time.Time) {
 		}
 	}
 	t.seen[t.key(f)] = t.grew
+	t.stream.newest.Store(t.name, f.Path)
 }
 
 // news returns a list's files that follow the last. If it lacks that, it is a cache's old copy, or its packager has begun again.
@@ -219,7 +224,7 @@ func (t *track) follow(files playlist.Files, read time.Time, blind bool) error {
 		return nil
 	} else if quiet := stalledAfter * t.measure.length(0); time.Since(t.grew) > time.Duration(t.stalls+1)*quiet {
 		t.stalls++
-		t.divert()
+		t.first.stale, t.second.stale = true, true
 		return errors.New("its list has stopped growing; see the packager")
 	}
 	return nil
@@ -289,7 +294,7 @@ func (t *track) carry(ctx context.Context, w waiting) error {
 	t.mu.Lock()
 	if t.feed != nil && t.stream.maySign() {
 		t.feed.AddSegment(ingest.Segment{Layers: [][]byte{l.sealed}, Ladder: []int{t.measure.kbps}, File: l.extras, Ready: ready})
-		t.budget.Bytes.Add(-2 * int64(len(l.data))) // the origin counts those
+		t.hand(l)
 	}
 	t.mu.Unlock()
 	if time.Since(t.probed) > probeEvery {

@@ -34,8 +34,9 @@ var (
 // pass repeats a track's trial, and reports whether it has passed before the context ended.
 func (t *track) pass(ctx context.Context) bool {
 	for rest := failingEvery; ; {
-		files, err := t.list(ctx)
+		files, err := t.first.files(ctx)
 		isLive := err == nil && !files.Ended
+		t.noteList(err != nil)
 		if err == nil {
 			err = t.try(ctx, files)
 		}
@@ -81,7 +82,7 @@ func (t *track) try(ctx context.Context, files playlist.Files) error {
 	if err := t.tryRequests(ctx, f, l); err != nil {
 		return err
 	}
-	if files, err = t.list(ctx); err != nil { // the first file that is signed sets the timetable, so that must not be one that has waited for the trial
+	if files, err = t.first.files(ctx); err != nil { // the first file that is signed sets the timetable, so that must not be one that has waited for the trial
 		return err
 	}
 	for _, f := range files.All {
@@ -210,13 +211,17 @@ func (t *track) learn(ctx context.Context, files []playlist.File) (tracks.Patter
 			return tracks.Pattern{}, nil, errNameless
 		}
 	}
-	others, err := t.stream.others(ctx, t.name)
-	pattern, found := learn(paths, others)
+	others, err := t.stream.others(ctx, t.first.packager)
+	all, _ := t.first.open(ctx, surveyEvery)
+	twins := t.stream.twins(all, t.first.packager, paths[len(paths)-1])
+	pattern, found := learn(paths, slices.Concat(others, twins))
 	t.rivals = len(others)
 	switch {
 	case err != nil:
 	case len(files) < 2:
 		err = errTooFew
+	case mayFitAny(pattern, twins):
+		err = errLikeMain
 	case !found:
 		err = errNameless
 	case !slices.ContainsFunc(theirs.All, func(f playlist.File) bool { return fits(pattern, f.Path) }):

@@ -277,6 +277,6 @@ func TestBothSessionsChangeToABackupTogether(t *testing.T) {
 			t.Errorf("%v did not come", missed)
 		}
 		p.change(func(p *packaging) { p.down = true })
-		s.wantAll(t, p, 360)
+		joinBackup(t, r.Link()).wantAll(t, p, 360)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,12 +18,14 @@ import (
 	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/tracks"
+	"layermesh/internal/programs/lineup"
 )
 
 // cache is a CDN's edge, which counts what it sends. Each file reaches its store some time after it is made.
 type cache struct {
 	late                   func(n int) time.Duration
 	ignoresQuery, tellsAge bool
+	heedsNoStore           bool
 
 	mu              sync.Mutex
 	first           map[string]time.Time
@@ -41,7 +44,8 @@ func (c *cache) before(origin http.Handler) http.Handler {
 		if err == nil && c.late != nil && time.Since(origin.(*packager).began) < time.Duration(n+1)*2*time.Second+c.late(n) {
 			answer = httptest.NewRecorder()
 			answer.Code = http.StatusNotFound
-			if c.ignoresQuery || !r.URL.Query().Has("layermesh") {
+			isKept := !c.heedsNoStore || r.Header.Get("Cache-Control") != "no-store"
+			if isKept && (c.ignoresQuery || !r.URL.Query().Has("layermesh")) {
 				c.spoiled = append(c.spoiled, n)
 			}
 		}
@@ -105,6 +109,7 @@ func TestTheEncoderLeavesNo404InACache(t *testing.T) {
 		"numbered by the clock, and very late":     {"template", &cache{late: always(5 * time.Second)}},
 		"numbered by the clock, and stalling":      {"template", &cache{late: stalls}},
 		"one is late, after many that were not":    {"", &cache{late: func(n int) time.Duration { return map[int]time.Duration{40: time.Second}[n] }}},
+		"the cache heeds only no-store":            {"", &cache{late: always(700 * time.Millisecond), ignoresQuery: true, tellsAge: true, heedsNoStore: true}},
 		"listed long before":                       {"", &cache{late: always(3 * time.Second)}},
 		"listed before they are stored":            {"", &cache{late: always(700 * time.Millisecond)}},
 	} {
@@ -161,6 +166,29 @@ func TestTheEncoderKeepsToItsBudgetAndCountsAllThatItTakes(t *testing.T) {
 	}
 }
 
+// Its CDN still has each viewer's IP address, by which to choose a watermark.
+func TestAStreamWithNoTokensNeedsAHashInItsETagsToo(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		open := func(origin http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				answer := httptest.NewRecorder()
+				origin.ServeHTTP(answer, r)
+				if answer.Header().Del("Set-Cookie"); strings.HasSuffix(r.URL.Path, ".m4s") {
+					relayAnswer(w, answer)
+				} else {
+					w.Write(regexp.MustCompile(`\?t=[^"\n]*`).ReplaceAll(answer.Body.Bytes(), nil))
+				}
+			})
+		}
+		r, p := start(t, ordinary(t), false), newPackager(t, packaging{etag: tagged(`"5f3a-7580"`), edge: open})
+		p.url = strings.Replace(p.url, "?t=", "", 1)
+		p.follow(t, lineup.Main, []string{r.cfg.Admin}, r.cfg)
+		if l := awaitList(t, r.Link(), func(l tracks.List) bool { return l.InUse }); len(l.Tracks) > 0 || !strings.Contains(l.Note, "not a hash") {
+			t.Errorf("the list is %+v", l)
+		}
+	})
+}
+
 func TestNothingOfTheEncodersAddressIsPublished(t *testing.T) {
 	for name, c := range map[string]struct{ token, names string }{
 		"in a folder after the rendition's": {"sesame", "v%d/sesame/seg%d.m4s"},
@@ -210,11 +238,11 @@ func TestABackupIsFoundWhileTheMasterPlaylistCannotBeRead(t *testing.T) {
 		isLost := func(r *http.Request) bool { return lost.Load() && strings.HasSuffix(r.URL.Path, "master") }
 		refuse := func(w http.ResponseWriter, _ *http.Request, _ http.Handler) { w.WriteHeader(http.StatusBadGateway) }
 		r, p := carrying(t, packaging{backup: true, edge: forSome(isLost, refuse)})
-		s := joinSwarm(t, awaitList(t, r.Link(), hasTracks(2)).Tracks[0])
+		awaitList(t, r.Link(), hasTracks(2))
 		lost.Store(true)
 		time.Sleep(15 * time.Second)
 		p.change(func(p *packaging) { p.down = true })
-		s.wantAll(t, p, 360)
+		joinBackup(t, r.Link()).wantAll(t, p, 360)
 	})
 }
 
@@ -251,8 +279,63 @@ func TestAFaultOfEveryAddressSendsNoEncoderToTheBackup(t *testing.T) {
 	})
 }
 
-// Known issue asis-early (loader): If a CDN caches 404s and leaves the query parameter `layermesh` out of its key, `--as-is` can
-// spoil a file that is stored later than the last ones were.
+// The viewers are still on the main packager, and [stranger.missed] checks that whatever has its names has its bytes.
+func TestAnEncoderThatAloneLosesTheMainPackagerSignsNoOtherBytesUnderItsNames(t *testing.T) {
+	for name, samePaths := range map[string]bool{"in another folder": false, "at the same paths": true} {
+		memnet.Run(t, name, func(t *testing.T) {
+			var lost atomic.Bool
+			edge := func(origin http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if lost.Load() && r.URL.Path == "/live/360.m3u8" {
+						w.WriteHeader(http.StatusBadGateway)
+						return
+					}
+					answer := httptest.NewRecorder()
+					if r.URL.Query().Has("mirror") {
+						r.URL.Path = strings.Replace(r.URL.Path, "/live/", "/live/backup/", 1)
+					}
+					if origin.ServeHTTP(answer, r); samePaths && r.URL.Path == "/live/backup/360.m3u8" {
+						text := strings.NewReplacer("v360/", "/live/v360/", "?t=", "?mirror&t=").Replace(answer.Body.String())
+						fmt.Fprint(w, text)
+						return
+					}
+					relayAnswer(w, answer)
+				})
+			}
+			r, p := carrying(t, packaging{heights: []int{360}, backup: true, edge: edge})
+			s, from := joinSwarm(t, awaitList(t, r.Link(), hasTracks(1)).Tracks[0]), p.next()
+			lost.Store(true)
+			time.Sleep(40 * time.Second)
+			l := listOf(r.Link())
+			if track, _, _ := l.Find("/live/v360/seg1.m4s", tracks.Whole); track.Name != "360p" {
+				t.Errorf("the main packager's viewers are sent to %q", track.Name)
+			} else if strings.Contains(l.Note, "a folder of its own") != samePaths {
+				t.Errorf("the note is %q", l.Note)
+			}
+			lost.Store(false)
+			s.wantAll(t, p, 360)
+			s.missed(t, p, 360, from, from+20)
+		})
+	}
+}
+
+func TestFilesThatTheOriginDoesNotSignAreCounted(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		c := &cache{}
+		length := func(n int) time.Duration {
+			return []time.Duration{2000, 2000, 2000, 300, 300, 1400, 2000}[n%7] * time.Millisecond
+		}
+		r, _ := carrying(t, packaging{heights: []int{360}, edge: c.before, length: length})
+		time.Sleep(5*time.Minute + 10*time.Second)
+		_, bytes, _ := c.counts()
+		if counted := r.metric("cdn_encoder_bytes_total"); counted < 0.93*float64(bytes) || counted > 1.02*float64(bytes) {
+			t.Errorf("it took %d bytes, and %.0f were counted", bytes, counted)
+		}
+	})
+}
+
+// Known issue asis-early (loader): If a CDN caches 404s, ignores `Cache-Control: no-store` and leaves the query parameter `layermesh`
+// out of its key, `--as-is` can spoil a file that is stored later than the last ones were.
 
 func TestTheEncoderLeavesNo404InACacheThatIgnoresQueries(t *testing.T) {
 	if known.Bug(t, "asis-early", `would have been refused`) {

@@ -246,7 +246,11 @@ func (p *packager) manifest() []byte {
 func (p *packager) follow(t *testing.T, channel string, admins []string, home settings.Config) (stop func() error) {
 	cfg := asis.Config{SameForAll: p.sameForAll, VerdictFile: path.Join(p.home, "verdict"), Log: quiet}
 	for i := range cfg.Sessions {
-		cfg.Sessions[i] = playlist.NewSession(&playlist.Client{HTTP: &http.Client{Jar: must(cookiejar.New(nil))}}, must(url.Parse(fmt.Sprint(p.url, i))))
+		address := must(url.Parse(p.url))
+		if address.RawQuery != "" { // each has a token of its own
+			address.RawQuery += fmt.Sprint(i)
+		}
+		cfg.Sessions[i] = playlist.NewSession(&playlist.Client{HTTP: &http.Client{Jar: must(cookiejar.New(nil))}}, address)
 	}
 	token := must(ingest.ReadToken(path.Join(home.Home(), folder.IngestTokenFile)))
 	cfg.Dial = func(track string) (*ingest.Client, error) {
@@ -298,11 +302,12 @@ func hasTracks(n int) func(tracks.List) bool {
 
 // stranger is in a track's swarm, and keeps all that it is sent.
 type stranger struct {
-	track tracks.Track
-	mu    sync.Mutex
-	files map[string]stream.Segment
-	head  tracks.Head
-	twice []string
+	track  tracks.Track
+	folder string // before its files' names
+	mu     sync.Mutex
+	files  map[string]stream.Segment
+	head   tracks.Head
+	twice  []string
 }
 
 func joinSwarm(t *testing.T, track tracks.Track) *stranger {
@@ -350,7 +355,7 @@ func (s *stranger) missed(t *testing.T, p *packager, height, from, to int) (miss
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for n := from; n < to; n++ {
-		name, _ := s.track.Pattern.Name(p.name(height, n, 1), tracks.Whole)
+		name, _ := s.track.Pattern.Name(s.folder+p.name(height, n, 1), tracks.Whole)
 		if p.ranged {
 			name, _ = s.track.Pattern.Name(fmt.Sprint("all", height, ".mp4"), int64(n*fileLen))
 		}
@@ -370,6 +375,18 @@ func (s *stranger) missed(t *testing.T, p *packager, height, from, to int) (miss
 		t.Errorf("%v were signed twice", s.twice)
 	}
 	return missed
+}
+
+// joinBackup joins the swarm that a viewer of the backup's 360p finds, once that is not the main packager's.
+func joinBackup(t *testing.T, link streamlink.Link) *stranger {
+	var track tracks.Track
+	awaitList(t, link, func(l tracks.List) bool {
+		track, _, _ = l.Find("/live/backup/v360/seg1.m4s", tracks.Whole)
+		return track.Name == "360p-backup1"
+	})
+	s := joinSwarm(t, track)
+	s.folder = "backup/"
+	return s
 }
 
 // wantAll checks the next few files, from a moment on.

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +28,6 @@ const (
 type Session struct {
 	client  *Client
 	address *url.URL
-	web     *metered
 
 	mu   sync.Mutex
 	read map[string]reading // the last of each listing, by its name
@@ -42,16 +42,12 @@ type reading struct {
 // NewSession returns one that has yet to ask for anything. Its client should have cookies and connections of its own.
 func NewSession(c *Client, address *url.URL) *Session {
 	own := *cmp.Or(c.HTTP, http.DefaultClient)
-	web := &metered{RoundTripper: cmp.Or(own.Transport, http.DefaultTransport)}
-	own.Transport = web
-	return &Session{client: &Client{HTTP: &own}, address: address, web: web, read: map[string]reading{}}
+	own.Transport = metered{cmp.Or(own.Transport, http.DefaultTransport)}
+	return &Session{client: &Client{HTTP: &own}, address: address, read: map[string]reading{}}
 }
 
 // Address returns the one that it was given.
 func (s *Session) Address() url.URL { return *s.address }
-
-// HasCookies reports whether it has sent any.
-func (s *Session) HasCookies() bool { return s.web.cookies.Load() }
 
 // Listing is one rendition's list of files.
 type Listing struct {
@@ -61,17 +57,25 @@ type Listing struct {
 	routes []route // with any backups
 }
 
-// Backup returns it with so many of its addresses passed over. After the last comes the first.
-func (l Listing) Backup(n int) Listing {
-	l.routes = l.routes[n%len(l.routes):]
-	return l
+// Backup returns the listing at its n'th address after the first, if it has one.
+func (l Listing) Backup(n int) (Listing, bool) {
+	if n >= len(l.routes) {
+		return Listing{}, false
+	}
+	l.Name, l.routes = fmt.Sprint(l.Name, "-backup", n), l.routes[n:]
+	return l, true
+}
+
+// Folder returns the path of the one that it is in, with a slash at its end.
+func (l Listing) Folder() string {
+	folder, _ := path.Split(l.routes[0].address.Path)
+	return folder
 }
 
 // File is a segment, or a range of bytes that is one.
 type File struct {
 	Path   string // of its address, unescaped
-	Query  string
-	Offset int64 // or -1 if it is the whole
+	Offset int64  // or -1 if it is the whole
 	Length time.Duration
 	Cue
 	// Chained says that it is encrypted whole with AES-128, so that each of its blocks depends on all those before.
@@ -185,7 +189,7 @@ func hlsFiles(text []byte, r route, from provenance) (Files, error) {
 func fileOf(e entry, cue Cue) File {
 	f := File{Offset: -1, Length: e.length, Cue: cue, Chained: e.data.key != "", piece: e.data.piece, header: e.header.piece}
 	if address, err := url.Parse(e.data.address); err == nil {
-		f.Path, f.Query = address.Path, address.RawQuery
+		f.Path = address.Path
 	}
 	if e.data.length > 0 {
 		f.Offset = e.data.start
