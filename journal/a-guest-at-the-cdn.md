@@ -45,6 +45,12 @@ The origin still counts two copies of what it signs, which is smooth and costs n
 usually once a minute, and is kept in the plan so that every member has it. A file that is handed over, and is not seen to be signed
 within 5 s of its time, is added to those.
 
+## What is never counted
+
+Take two viewers whose last reports are the same, of which one then loads another file before its tab is closed or its line is cut. The origin
+receives the same from both, so it must be wrong about one. It counts neither, and the saving is low by at most one report's interval a viewer.
+One that leaves in good order could send a last report, and does not.
+
 ## Secrets
 
 We first meant to refuse a stream whose names need a part of the encoder's address. But many packagers put a channel's ID in both, and nothing

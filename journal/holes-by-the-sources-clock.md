@@ -23,6 +23,26 @@ The first version doubted two encoders of the test pattern too, which a siege sh
 
 Only playlists had named clocks, so two encoders of one UDP stream could never have been proved. A stream's clock is now named by a digest of each second's pictures.
 
+A clock's name was forgotten at each jump, so a take-over at an advert's edge had no proof. It now keeps the earlier digests, each with the ticks
+that lead back to its clock. To send the timeline's own times was no use, since each encoder's begins where it joined.
+
+## Stills, slips and pauses
+
+Timestamps alone do not tell a still from a loss, or a loss from a fall in the rate. So each is judged by what else is known.
+
+| the pictures have | it is a hole if |
+| --- | --- |
+| a gap of three or more, live | always |
+| a gap of one or two, live | the transport shows a loss there, or the rate is steady again within about a second |
+| any gap, in a film | packets or segments are missing there, pictures did not decode, or a long gap has no sound either |
+| no gap, but they paused | the source has no named clock, or that does not run on evenly through the pause and the next 3 s |
+
+To list every repeat would give a feed of 50 pictures a second on a clock of 60 ten holes a second. To take the lack of a `cut` for proof that a pause
+lost nothing would trust encoders that never send one. So each segment has a `place` box, of 60 bytes, which says where it begins. A device or the
+test pattern sends none, since its clock can stand still while the match goes on.
+
 ## What is left
 
-One or two lost pictures in a row are not listed, since a feed whose rate falls looks the same. A take-over exactly at an advert's edge is unproved. A packager that restarts within 1.5 s, in one undated playlist and with a new clock, loses video that nothing shows. A longer restart is told by its next two segments coming late, and is listed one segment after its place. To go by the first alone gave a false hole when an advert was slow to be stitched.
+A sender that drops every other picture before it muxes them sends the very bytes of one whose camera has halved its rate. A film from which
+pictures were taken, with its sound left, is the very file of one that was made with a still. Neither is listed, since one of each pair has lost nothing.
+Passthrough still lists a film's still, and cuts a long one short, since it has no key frame with which to begin a segment. A packager that restarts within 1.5 s, in one undated playlist and with a new clock, loses video that nothing shows. A longer restart is told by its next two segments coming late, and is listed one segment after its place. To go by the first alone gave a false hole when an advert was slow to be stitched.

@@ -18,6 +18,13 @@ Silence is the answer in any doubt, since a wrong track may be private. The firs
 - The same list with other IDs throughout, as from a spare sender, is taken in order.
 - A lone track with no language stands for the main one. If a track that was left out also had none, the tables of an advert and of that track alone can be the same to the byte. In a playlist, which is usually public and has adverts, it is taken for an advert. In a stream it is not.
 
+## An advert that could be talkback
+
+A sender has English on PID 257, and untagged talkback on 258, which is left out. It is restarted with one untagged track, which ffmpeg puts on 257.
+In one case that is an advert's sound. In another, the English has been unplugged and it is the talkback. Let the talkback be playing the advert's
+sound: the two streams are then the same to the byte, and come at the same times. The encoder does the same for both, so it either silences the
+advert or airs the talkback. The second cannot be taken back.
+
 ## HLS
 
 A relay could keep each label in the place where it first saw it, but two relays behind one cache would then disagree. So a track's number is a checksum of its label.

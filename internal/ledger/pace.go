@@ -1,12 +1,11 @@
 package ledger
 
 import (
-	"slices"
-	"strings"
 	"time"
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/network/sourceclock"
 )
 
 // pace follows one feed, to guess which moment of the match each of its segments shows, in case its [Source] does not say. That is mostly the moment
@@ -63,12 +62,8 @@ type Source struct {
 	Captured bool          `json:",omitzero"` // that is exact, since its encoder made or captured the picture
 }
 
-const (
-	ticksPerSecond = 90_000
-	tickBits       = 33
-	// furthestApart is how far two encoders of one source may be from each other. Beyond that, its clock has jumped, or is not the same.
-	furthestApart = 5 * time.Second
-)
+// furthestApart is how far two encoders of one source may be from each other. Beyond that, its clock has jumped, or is not the same.
+const furthestApart = 5 * time.Second
 
 // since returns how much later in the source one segment is than another, if that is known.
 func (s Source) since(other Source) (time.Duration, bool) {
@@ -78,10 +73,7 @@ func (s Source) since(other Source) (time.Duration, bool) {
 
 // offset returns the difference of their timestamps, and whether those are by one clock.
 func (s Source) offset(other Source) (time.Duration, bool) {
-	ticks := (s.Ticks - other.Ticks) << (64 - tickBits) >> (64 - tickBits)
-	d := time.Duration(ticks) * time.Second / ticksPerSecond
-	common := func(name string) bool { return name != "" && slices.Contains(strings.Split(other.Name, ","), name) }
-	return d, slices.ContainsFunc(strings.Split(s.Name, ","), common)
+	return sourceclock.Between(other.Ticks, other.Name, s.Ticks, s.Name)
 }
 
 // covers reports whether the broadcast has already had the moment that another feed's segment shows.

@@ -851,3 +851,4 @@ The design decisions are in [the journal](../README.md).
 | bug | what happened |
 | --- | --- |
 | [asis-backup](asis-backup.md) | A backup's files had the main packager's names, a watermark by address passed, and unsigned files were not counted. |
+| [feed-left](feed-left.md) | Late sound was silent, a still or a pause was a hole, a lost frame was not, and a take-over at an advert was unproved. |

@@ -11,7 +11,6 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 | --- | --- |
 | upgrades | A member that is rebuilt with 0.4 after the rest were upgraded would empty the list of servers (read only). |
 | channels | A channel that is off keeps its recordings when a majority is rebuilt, but returns as from a lost disk. A guessed name can be told from one that does not exist. |
-| the feed | An interstitial with a relative address is left out. Inputs that only ffmpeg opens have no timeline. A take-over at an advert's very edge is not proved. A still in a film, or a pause that lost no picture, is listed as a hole. Sound that is muxed 2.6 s behind is silent. |
 | figures | Newcomers who never had a ticket are not counted in a paywall's outage. The dashboard counts an as-is viewer twice for 20 s after a change of rendition. In a group, an earlier broadcast's last match has an untrue doubt. |
 | the door | A tracker of 0.5 beside an origin of 0.6, or the reverse, takes no visit by UDP, because their shared secret grew: the new part should have its own message. The violation of `explore --seed 61000284` is [hidden, and not mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
 | the loader | Its saving on real browsers was inconclusive on a loaded host: the CDN sent 3.5 to 70% of the bytes, against 8 to 22% for 0.5. `TestTheLoaderCarriesCMAF…` failed once after a pause of the host, untraced. A slate still fixes a rendition's share of the origin's upload. |
@@ -19,7 +18,7 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 
 ## Limits that have only an argument
 
-An order that a group's hung disks commit late, the false seal, an untagged advert beside an untagged track that was left out, one or two lost frames, and interlaced HEVC from a device.
+An order that a group's hung disks commit late, and the false seal.
 
 ## Not run since the mends
 

@@ -43,3 +43,26 @@ func TestATakeOverAtAnUnknownPointIsNoProof(t *testing.T) {
 		t.Errorf("got %+v", w.Result)
 	}
 }
+
+func TestAPauseIsAHoleUnlessTheSourcesClockShowsThatNothingWasLost(t *testing.T) {
+	t.Parallel()
+	const pause = "at 0:00:02, 2s is missing (the feed paused)"
+	for name, c := range map[string]struct {
+		seconds []int64 // of each segment, by the source's clock
+		want    []string
+	}{
+		"it follows on":       {[]int64{0, 1, 2, 3, 4}, nil},
+		"it has run on":       {[]int64{0, 1, 4, 5, 6}, []string{pause}},
+		"it jumps just after": {[]int64{0, 1, 2, 90, 91}, []string{pause}},
+	} {
+		a := broadcast(t, "vvppvvv", func(n int) [][]byte {
+			layers, place := theClip(n), timed.PlaceEvent(c.seconds[n-min(n/4, 1)*2]*timed.Second)
+			layers[0] = timed.Append(slices.Clone(layers[0]), []timed.Event{place}, slog.Default())
+			return layers
+		})
+		t.Run(name, func(t *testing.T) {
+			got, _ := write(t, a.choose(t, archive.Span{First: 1, Last: 5}), 1)
+			wantHoles(t, got, c.want...)
+		})
+	}
+}

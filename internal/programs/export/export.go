@@ -27,7 +27,7 @@ const latecomersWithin = 2 * time.Second
 // samples is about how many places in a match its size is judged by.
 const samples = 8
 
-// leastPause is the shortest that a report can show, since it gives tenths of a second.
+// leastPause is more than the rounding of due times.
 const leastPause = 50 * time.Millisecond
 
 // ErrEmpty says that there is nothing to write.
@@ -59,6 +59,8 @@ type Hole struct {
 	Length   time.Duration
 	Segments archive.Span // zero if they are unknown, or for a pause, which uses none
 	Cause    Cause
+
+	idle bool // it is a pause that has lost nothing, as far as has been read
 }
 
 func (h Hole) String() string {
@@ -68,7 +70,11 @@ func (h Hole) String() string {
 	} else if h.Segments.First == h.Segments.Last {
 		what = fmt.Sprintf("segment %d, ", h.Segments.First)
 	}
-	return fmt.Sprintf("at %s, %v is missing (%s%s)", Clock(h.At), h.Length.Round(100*time.Millisecond), what, h.Cause)
+	length := h.Length.Round(100 * time.Millisecond)
+	if h.Length < 100*time.Millisecond { // a frame or two
+		length = h.Length.Round(time.Millisecond)
+	}
+	return fmt.Sprintf("at %s, %v is missing (%s%s)", Clock(h.At), length, what, h.Cause)
 }
 
 // Clock writes a length as a player would, such as 1:02:03.
@@ -269,6 +275,7 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 			return Result{}, err
 		}
 	}
+	w.Holes = slices.DeleteFunc(w.Holes, func(h Hole) bool { return h.idle })
 	w.skipTo(s.want.Last+1, NotKept)
 	w.Holes = append(w.Holes, s.after(w.last, w.Length)...)
 	unproved, open := s.proof()
@@ -338,6 +345,7 @@ type writer struct {
 
 	playhead stream.Playhead
 	cut      time.Duration // within the last
+	place    *int64        // of that in its source, if it says
 
 	witnessed, skipped, restores archive.Spans // as in [archive.Catalogue]
 }
@@ -348,7 +356,9 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 		shown = joined(shown)
 	}
 	layer, playhead := w.playhead.Show(shown, layer)
+	listed := len(w.Holes)
 	w.join(seg)
+	w.excusePause(seg, listed)
 	w.last = seg.Manifest
 	if err := w.movie.AddWith(media.Layers(seg, layer), extras.Sounds(seg.Heading), seg.Annex); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)
@@ -369,7 +379,7 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 		return next.Due - last.Due - last.Length() - time.Duration(w.next-last.Seq-1)*w.length
 	}
 	allBut := func(why Cause) {
-		w.Holes, w.next = append(w.Holes, Hole{w.Length, max(rest(), 0), archive.Span{First: w.next, Last: next.Seq - 1}, why}), next.Seq
+		w.Holes, w.next = append(w.Holes, Hole{At: w.Length, Length: max(rest(), 0), Segments: archive.Span{First: w.next, Last: next.Seq - 1}, Cause: why}), next.Seq
 	}
 	if archive.AfterJump(next) {
 		if w.skipTo(w.witnessed.Within(archive.Span{First: w.next, Last: next.Seq - 1}).Last()+1, NotKept); w.next < next.Seq {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -132,12 +133,44 @@ func TestAFilmIsKnownByItsBytesAndNotByAMirrorsDate(t *testing.T) {
 	}
 }
 
+// whiteHEVC returns a second of it as fields, and as whole frames.
+func whiteHEVC(t *testing.T) (fields, whole []byte) {
+	hevc := func(filter, params string) []byte {
+		return mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=white:s=128x72:r=25:d=1"+filter, "-c:v", "libx265",
+			"-x265-params", "log-level=none:pools=1:keyint=10:open-gop=0"+params, "-f", "mpegts", "-")
+	}
+	return hevc(",setfield=tff,separatefields", ":interlace=tff"), hevc("", "")
+}
+
+func hasBars(f media.Frame) bool { return slices.Min(f.Picture[:128*72]) < 200 }
+
+// One ffmpeg has all of a file that it loops, as it has of a device.
+func TestInterlacedHEVCFillsTheFrameThoughOnlyFFmpegCanReadIt(t *testing.T) {
+	t.Parallel()
+	fields, _ := whiteHEVC(t)
+	c := config(written(t, "a.ts", fields))
+	c.Options = []string{"-stream_loop", "-1"}
+	if frames, _ := until(t, c, count(20)); slices.ContainsFunc(frames, hasBars) {
+		t.Error("it has bars")
+	}
+}
+
+// Known issue feed-fields (feed): Interlaced HEVC fills only half of the frame's height if it follows progressive HEVC, unless it is in MPEG-TS.
+
+func TestInterlacedHEVCFillsTheFrameAfterProgressiveInMatroska(t *testing.T) {
+	if known.Bug(t, "feed-fields", `has bars`) {
+		return
+	}
+	fields, whole := whiteHEVC(t)
+	film := mediatest.FFmpeg(t, slices.Concat(whole, fields), "-i", "-", "-c", "copy", "-f", "matroska", "-")
+	if slices.ContainsFunc(allFrames(t, config(written(t, "a.mkv", film))), hasBars) {
+		t.Error("it has bars")
+	}
+}
+
 func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
 	t.Parallel()
-	hevc := func(filter, params string) []byte {
-		return mediatest.FFmpeg(t, nil, "-f", "lavfi", "-i", "color=white:s=128x72:r=25:d=1"+filter, "-c:v", "libx265", "-x265-params", "log-level=none:pools=1:keyint=10:open-gop=0"+params, "-f", "mpegts", "-")
-	}
-	fields, whole := hevc(",setfield=tff,separatefields", ":interlace=tff"), hevc("", "")
+	fields, whole := whiteHEVC(t)
 	inMatroska := mediatest.FFmpeg(t, fields, "-i", "-", "-c", "copy", "-f", "matroska", "-")
 	inMP4 := filepath.Join(t.TempDir(), "a.mp4")
 	mediatest.FFmpeg(t, fields, "-i", "-", "-c", "copy", inMP4)
@@ -160,7 +193,7 @@ func TestInterlacedHEVCFillsTheFrame(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			frames := allFrames(t, c.Config)
 			// What comes before the first key picture may be grey.
-			barred := slices.IndexFunc(frames[max(len(frames)-c.least, 0):], func(f media.Frame) bool { return slices.Min(f.Picture[:128*72]) < 200 })
+			barred := slices.IndexFunc(frames[max(len(frames)-c.least, 0):], hasBars)
 			if barred >= 0 || len(frames) < c.least || len(frames) > c.most {
 				t.Errorf("of %d frames, number %d has bars", len(frames), barred)
 			}

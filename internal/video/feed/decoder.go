@@ -62,6 +62,8 @@ type run struct {
 	line         *timeline.Line
 	came         demux.Arrivals
 	outage       time.Duration // of that, as far as it has been told of
+	placed       int64         // the time of the last picture that was decoded
+	holding      atomic.Bool   // see [run.hold]
 	isRecording  bool          // though it may have no end
 	part         source.Part
 	isCut        atomic.Bool // to that, by [run.skips] and [run.place]
@@ -73,7 +75,7 @@ type run struct {
 
 type track struct {
 	coded   chan piece
-	ahead   []piece       // taken from that by [run.fieldHeight]
+	ahead   []piece       // taken from that by [run.fieldHeight] or [run.hold]
 	apart   bool          // it is a commentary with a reader of its own, which ends it
 	deafFor time.Duration // see [run.listen]
 	begun   atomic.Bool
@@ -139,7 +141,8 @@ func (r *run) decode(p *pacer) error {
 	case r.together():
 		start(demux.Picture, func() error {
 			defer close(r.tracks[demux.Sound].decoded)
-			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat(r.Args, r.pictureOptions("V:0", 0), r.soundOptions("a:0?")), nil, tell(r.Opening))
+			pictures := r.pictureOptions("V:0", r.storedFieldHeight())
+			return r.ffmpeg(r.ctx, demux.Sound, slices.Concat(r.Args, pictures, r.soundOptions("a:0?")), nil, tell(r.Opening))
 		})
 	default:
 		var listing sync.WaitGroup
@@ -284,9 +287,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 				prepared = new(ts.Joiner).Join
 			}
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
-				if kind == demux.Picture && r.Pace == source.Pushed && r.Clock.Since(p.came) > mostBehind {
+				if r.hold(ctx, kind, p) {
 					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
-					for len(t.coded) > 0 && p.coding == coding {
+					for len(t.ahead)+len(t.coded) > 0 && p.coding == coding {
 						p = t.take(ctx)
 					}
 				} else if _, err := to.Write(prepared(p.data)); err != nil {
@@ -428,6 +431,9 @@ func (r *run) list() (stream string, colours []string) {
 
 // storedFieldHeight is [run.fieldHeight] for an input that ffmpeg opens. It has that write the first picture, which it refuses unless that is HEVC.
 func (r *run) storedFieldHeight() int {
+	if r.together() && (r.source.Remote || slices.Contains(r.Args, "lavfi")) { // a sender may not call twice
+		return 0
+	}
 	var picture []byte
 	r.readOutput(nil, "-map 0:V:0 -c copy -frames:v 1 -f hevc", func(out io.Reader) { picture, _ = io.ReadAll(out) })
 	var seeker demux.FieldSeeker

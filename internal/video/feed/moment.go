@@ -19,8 +19,9 @@ const (
 
 // place gives a picture that has just been decoded its moment, and the timed data that is due by then. It reports whether it is wanted.
 func (r *run) place(b *block) bool {
+	b.damaged, r.placed = r.came.Lacks(r.placed, ticks(b.at)), ticks(b.at)
 	m, run, found := r.came.Take(ticks(b.at))
-	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.came.Run()-time.Since(r.opened) > mostAhead; {
+	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.isReadAhead(); {
 	case r.isRecording: // it is made only as it is played
 		m = media.Moment{}
 	case !found && r.Pace == source.Pushed: // only ffmpeg reads it
@@ -29,7 +30,6 @@ func (r *run) place(b *block) bool {
 		m.Made = r.opened
 	}
 	b.lost = r.newOutage(ticks(b.at))
-	m.Ticks, _ = r.line.Source(ticks(b.at))
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond
 	return r.reached

@@ -30,14 +30,14 @@ const (
 	leastJump = 10 * media.SampleRate
 	// leastLoss is the same for a playlist, whose segments expire. To wait out one that was missed would be to miss the next too.
 	leastLoss = media.SampleRate * 4 / 5
-	// mostLoss is the longest of those that is taken for lost video, in an input that only ffmpeg takes apart.
+	// mostLoss is the longest of those that is taken for lost video, in a film that only ffmpeg takes apart.
 	mostLoss = 300 * media.SampleRate
 	// mostPadding is how long a film's sound may outlast its pictures without being meant to.
 	mostPadding = media.SampleRate / 4
 )
 
 const (
-	// A picture that stands for up to steadyShowings frames is only a feed whose rate has changed.
+	// A picture that stands for up to steadyShowings frames may be only a feed whose rate has changed: see [timed.Slips].
 	steadyShowings = 3
 	// A long gap is told of in parts of gapPart, since the match or the feed may end before it does.
 	gapPart = 250 * time.Millisecond
@@ -53,6 +53,7 @@ type block struct {
 	leap           int64         // from the one before, if that is a leap that has been borne out
 	lost           time.Duration // before it, though its time does not show that
 	expected       bool
+	damaged        bool // the feed shows that pictures were lost just before it
 	mapped         bool // its time is on the timeline, which has no jumps
 }
 
@@ -92,7 +93,7 @@ type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
 	jump     int64         // leastJump or leastLoss
-	stored   bool          // it is a film, in which no picture came late. One that only ffmpeg takes apart may have stills.
+	stored   bool          // it is a film, in which no picture came late. It may have stills.
 	limits   ffmpeg.Clock  // by which patience runs out
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
@@ -103,7 +104,10 @@ type pacer struct {
 	next     int64         // the number of the next frame
 	waiting  []block
 	shown    []byte
-	showings int           // of that picture
+	showings int   // of that picture
+	shownAt  int64 // its time
+	isStill  bool  // it is a film's, and is meant to stay
+	slips    timed.Slips
 	stoodIn  int64         // frames of a gap, which no event has yet told of
 	skipped  time.Duration // of the source, since the last frame
 	clock    string        // as in its moment
@@ -164,7 +168,8 @@ func (p *pacer) closeJump() {
 	// Sound that is nearer may only have jumped a little after the pictures.
 	if p.cadence.Frames > 0 && len(p.waiting) > 0 && p.waiting[0].at-p.frameTime(p.next) > p.jump && !p.hasSound(p.jump/4, 3*p.jump/4) {
 		gap := p.waiting[0].at - p.frameTime(p.next)
-		if p.start += gap; p.waiting[0].mapped || gap <= mostLoss {
+		// A live feed with no timeline may have jumped. If it was away instead, that shows as a pause.
+		if p.start += gap; p.waiting[0].mapped || p.stored && gap <= mostLoss {
 			p.skipped += timeline.Duration(ticks(gap))
 		}
 	}
@@ -217,6 +222,7 @@ func (p *pacer) frame() {
 	for p.showings++; len(p.waiting) > 0 && p.lateness(p.waiting[0]) >= -leeway; {
 		b := p.waiting[0]
 		p.waiting[0], f.Events, f.Moment.Made, p.clock = block{}, append(f.Events, b.events...), b.moment.Made, b.moment.Clock
+		f.Events = append(f.Events, p.noteSlip(b)...)
 		p.shift, p.skipped = ticks(b.at)-b.moment.Ticks, p.skipped+b.lost
 		if p.waiting, p.shown, p.showings, f.Captions = p.waiting[1:], b.data, 1, append(f.Captions, b.captions...); p.lateness(b) <= leeway {
 			break
@@ -232,10 +238,37 @@ func (p *pacer) frame() {
 	if p.next++; p.clock != "" {
 		f.Moment.Clock, f.Moment.Ticks = p.clock, ticks(from)-p.shift
 	}
-	repeated := p.showings > steadyShowings && (!p.stored || len(p.waiting) > 0 && p.waiting[0].mapped)
+	repeated := p.isGap()
 	f.Events = append(f.Events, p.noteGap(repeated)...)
 	p.emit(f, repeated, silent)
 	p.skipped = 0
+}
+
+// noteSlip takes a picture that is about to be shown, and returns any event that tells of the loss of one or two.
+func (p *pacer) noteSlip(b block) []timed.Event {
+	var missing time.Duration
+	repeats, step := p.showings-2, float64(b.at-p.shownAt)*p.cadence.FPS()/media.SampleRate
+	if p.shownAt = b.at; repeats > 0 && repeats < steadyShowings && timed.IsSlip(step) && (!p.stored || b.damaged) {
+		missing = time.Duration(p.cadence.Ticks(int64(repeats), int64(time.Second)))
+	}
+	if lost := p.slips.Next(missing, b.damaged); lost > 0 {
+		return []timed.Event{timed.GapEvent(lost)}
+	}
+	return nil
+}
+
+// isGap reports whether the frame in hand stands in for one of many lost pictures. In a film, something must show that they were lost.
+func (p *pacer) isGap() bool {
+	if p.showings == steadyShowings+1 {
+		p.isStill = p.stored && (len(p.waiting) == 0 || !p.isDropout(p.waiting[0]))
+	}
+	return p.showings > steadyShowings && !p.isStill
+}
+
+// isDropout reports whether a film is damaged before its next picture, or its sound stops there too.
+func (p *pacer) isDropout(next block) bool {
+	middle := min((next.at-p.frameTime(p.next))/2, media.SampleRate)
+	return next.damaged || next.mapped && p.sound.begun && !p.hasSound(middle, middle+leastGap)
 }
 
 // noteGap counts the frames that stand in for lost pictures, and returns any event that tells of those before the next frame.

@@ -53,28 +53,66 @@ func TestPicturesAreDroppedOrRepeatedOnlyWhenTheyMustBe(t *testing.T) {
 	}
 }
 
-func TestTheFramesTellOfEveryPictureThatALiveFeedLost(t *testing.T) {
-	for stored, want := range map[bool]time.Duration{false: 1480 * time.Millisecond, true: 0} {
-		pictures := make(chan block, 100)
-		for slot := range int64(100) {
-			if slot != 15 && (slot < 20 || slot >= 57) { // one picture alone is no gap
-				pictures <- block{at: slot * media.SampleRate / 25, data: []byte{1}, rate: 50}
-			}
-		}
-		close(pictures)
-		var base []byte
-		p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, stored: stored, emit: func(f media.Frame, _, _ bool) {
-			base = timed.Append(base, f.Events, slog.Default())
-		}}
-		p.play(t.Context(), pictures, nil)
-		var told time.Duration
-		for _, gap := range timed.Gaps(base) {
-			told += gap.Length
-		}
-		if told != want || len(timed.Events(base)) > 0 {
-			t.Errorf("stored %t: they tell of %v, not %v, and give players %v", stored, told, want, timed.Events(base))
+// told returns how much the frames say is missing, of a hundred pictures of which some are left out.
+func told(t *testing.T, stored bool, isLeftOut func(slot int64) bool, like block) (missing time.Duration) {
+	pictures := make(chan block, 100)
+	for slot := range int64(100) {
+		if like.at, like.data, like.rate = slot*media.SampleRate/25, []byte{1}, 50; !isLeftOut(slot) {
+			pictures <- like
 		}
 	}
+	close(pictures)
+	var base []byte
+	p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, stored: stored, emit: func(f media.Frame, _, _ bool) {
+		base = timed.Append(base, f.Events, slog.Default())
+	}}
+	p.play(t.Context(), pictures, nil)
+	for _, gap := range timed.Gaps(base) {
+		missing += gap.Length
+	}
+	if len(timed.Events(base)) > 0 {
+		t.Errorf("players are given %v", timed.Events(base))
+	}
+	return missing
+}
+
+func TestTheFramesTellOfEveryPictureThatAFeedLost(t *testing.T) {
+	long := func(n int64) bool { return n >= 20 && n < 57 }
+	few := func(n int64) bool { return n == 15 || n == 17 || n == 60 || n == 61 }
+	halved := func(n int64) bool { return n > 20 && n < 80 && n%2 == 1 }
+	for name, c := range map[string]struct {
+		stored, damaged bool
+		isLeftOut       func(int64) bool
+		frames          time.Duration
+	}{
+		"many, live":              {isLeftOut: long, frames: 37},
+		"one or two, live":        {isLeftOut: few, frames: 4},
+		"a rate that falls":       {isLeftOut: halved},
+		"the same, by damage":     {isLeftOut: halved, damaged: true, frames: 30},
+		"a film's still":          {isLeftOut: long, stored: true},
+		"a film's short ones":     {isLeftOut: few, stored: true},
+		"many of a damaged film":  {isLeftOut: long, stored: true, damaged: true, frames: 37},
+		"a few of a damaged film": {isLeftOut: few, stored: true, damaged: true, frames: 4},
+	} {
+		if got := told(t, c.stored, c.isLeftOut, block{damaged: c.damaged, mapped: true}); got != c.frames*40*time.Millisecond {
+			t.Errorf("%s: they tell of %v", name, got)
+		}
+	}
+}
+
+func TestAJumpInALiveFeedWithNoTimelineIsNoHole(t *testing.T) {
+	pictures := make(chan block, 40)
+	for n := range int64(40) {
+		pictures <- block{at: (n + n/20*2500) * media.SampleRate / 25, data: []byte{1}, rate: 50}
+	}
+	close(pictures)
+	p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump}
+	p.emit = func(f media.Frame, _, _ bool) {
+		if p.skipped > 0 || len(f.Events) > 0 {
+			t.Errorf("%v is said to be missing, with %v", p.skipped, f.Events)
+		}
+	}
+	p.play(t.Context(), pictures, nil)
 }
 
 func TestALongWaitForAPictureIsKeptOnlyIfSoundFillsIt(t *testing.T) {

@@ -3,11 +3,10 @@ package media
 import (
 	"bytes"
 	"math"
-	"slices"
-	"strings"
 	"time"
 
 	"layermesh/internal/network/extras"
+	"layermesh/internal/network/sourceclock"
 	"layermesh/internal/video/timed"
 )
 
@@ -48,7 +47,7 @@ type Frame struct {
 // Moment says which part of a live feed a picture is. A film's pictures have the zero one.
 type Moment struct {
 	Made time.Time // at the latest
-	// Clock names the source's, if that is known, by digests of its latest bytes with commas between. Encoders with one in common share it.
+	// Clock names the source's, if that is known, as [sourceclock] has it.
 	Clock string
 	// Captured says that Made is exact, since the picture is of a device or a pattern on this machine.
 	Captured bool
@@ -57,10 +56,8 @@ type Moment struct {
 
 // After returns how much later in a live feed one moment is than another, and whether the source's own clock says so.
 func (m Moment) After(other Moment) (d time.Duration, exact bool) {
-	for name := range strings.SplitSeq(m.Clock, ",") {
-		if name != "" && slices.Contains(strings.Split(other.Clock, ","), name) {
-			return time.Duration(timed.Since(other.Ticks, m.Ticks)) * time.Second / timed.Second, true
-		}
+	if d, shared := sourceclock.Between(other.Ticks, other.Clock, m.Ticks, m.Clock); shared {
+		return d, true
 	}
 	return m.Made.Sub(other.Made), false
 }

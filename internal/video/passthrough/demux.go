@@ -2,6 +2,7 @@ package passthrough
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -32,6 +33,7 @@ type picture struct {
 	data           []byte       // as MP4 holds it
 	sets           *codecs.H264 // if it is a key frame, which only an IDR picture is
 	broken         bool         // it follows a gap, or is from another source than the last
+	damaged        bool         // the source shows that some were lost near it
 	moment         media.Moment
 }
 
@@ -70,6 +72,7 @@ type piece struct {
 // demuxer reads the segments of one playlist.
 type demuxer struct {
 	cues     timed.Queue
+	came     demux.Arrivals
 	sets     [][]byte // the latest parameter sets
 	segments *demux.Segments
 	choose   func([]demux.Track) int
@@ -99,7 +102,7 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	var fragments [2]*demux.Coding
 	d.video.begin(s.Break)
 	d.sound.begin(s.Break)
-	d.segments.Read(s, demux.Sink{Cues: &d.cues, Choose: d.list, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
+	d.segments.Read(s, demux.Sink{Cues: &d.cues, Came: &d.came, Choose: d.list, Put: func(kind demux.Kind, coding *demux.Coding, packets []byte) {
 		switch {
 		case coding.Format != "mpegts":
 			fragments[kind] = coding
@@ -125,12 +128,19 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 	default:
 		err = d.readPictures(&p)
 	}
-	for i, pic := range p.pictures {
-		if rest := duration(timed.Since(pic.decoded, p.pictures[len(p.pictures)-1].decoded)); !s.Made.IsZero() {
-			p.pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: s.Clock}
+	d.date(p.pictures, s)
+	return p, err
+}
+
+// date gives a segment's pictures their moments, and says which follow a loss.
+func (d *demuxer) date(pictures []picture, s playlist.Segment) {
+	for i, pic := range pictures {
+		pictures[i].damaged = d.came.Lacks(pic.decoded, pic.decoded)
+		m, _, _ := d.came.Take(pic.decoded)
+		if rest := duration(timed.Since(pic.decoded, pictures[len(pictures)-1].decoded)); !s.Made.IsZero() {
+			pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: cmp.Or(m.Clock, s.Clock)}
 		}
 	}
-	return p, err
 }
 
 // list takes the sound tracks that a segment has, and returns the one that is wanted, if that is AAC.

@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 )
 
 // packager is a web server that publishes a finished ladder, with sound apart, as if it were live.
@@ -158,6 +159,20 @@ func TestALiveLadder(t *testing.T) {
 			t.Error(got, "pictures", b.log)
 		}
 	})
+}
+
+func TestALiveLadderTellsOfOneLostPicture(t *testing.T) {
+	t.Parallel()
+	video := `-vf select=not(eq(n\,110)) -fps_mode passthrough -force_key_frames expr:gte(t,2*n_forced)`
+	master := recipe{video: video, hls: "-hls_time 2", apart: true}.make(t)
+	b, _ := packager{length: 2 * time.Second}.air(t, master)
+	var gaps []timed.Gap
+	for _, layers := range b.segments {
+		gaps = append(gaps, timed.Gaps(layers[0])...)
+	}
+	if len(gaps) != 1 || gaps[0].Length != 40*ms {
+		t.Errorf("it tells of %v", gaps)
+	}
 }
 
 // splice returns a ladder that is some others in turn, with discontinuities between.

@@ -22,6 +22,7 @@ import (
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/mp4time"
 	"layermesh/internal/video/playlist"
+	"layermesh/internal/video/timed"
 	"layermesh/internal/video/timeline"
 )
 
@@ -72,6 +73,7 @@ type Ladder struct {
 	stop       context.CancelFunc
 	line       *timeline.Line // which the base makes
 	moment     media.Moment
+	slips      timed.Slips
 	zero       int64 // when the first segment began,
 	from, to   int64 // and the times of the one that is being emitted
 	reader     *playlist.Ladder

@@ -24,7 +24,7 @@ const (
 	mostMisfits = 5
 	// mostHeld bounds the pictures or packets that are read in search of a time.
 	mostHeld = 4096
-	// A picture that stands for up to steadyShowings frames is only a source whose rate has changed.
+	// A picture that stands for up to steadyShowings frames may be only a source whose rate has changed: see [timed.Slips].
 	steadyShowings = 3
 	// A stall may leave a live source a segment and mostSpare further behind than it was joined.
 	mostSpare = 3 * second
@@ -233,7 +233,7 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 		return late
 	}
 	var below []byte
-	gaps := gapsIn(base.pictures[:n], at, base.frame)
+	gaps := l.gapsIn(base.pictures[:n], at)
 	for j, r := range l.renditions {
 		end := at.to
 		if j > 0 {
@@ -267,20 +267,38 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 }
 
 // gapsIn returns the events that tell of any pictures that a slot lacks, so that the one before is held.
-func gapsIn(pictures []picture, at slot, frame int64) (events []timed.Event) {
+func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
+	base, damaged := l.renditions[0], slices.ContainsFunc(pictures, func(p picture) bool { return p.damaged })
 	times := []int64{at.to}
 	for _, p := range pictures {
 		times = append(times, p.shown)
 	}
 	slices.Sort(times)
+	frame := usualStep(times, base.frame)
 	for i := 1; i < len(times); i++ {
+		var lost, slip time.Duration
 		if step := times[i] - times[i-1]; step > steadyShowings*frame+frame/2 {
-			e := timed.GapEvent(duration(step - frame))
+			lost = duration(step - frame)
+		} else if timed.IsSlip(float64(step)/float64(frame)) && (base.live || damaged) {
+			slip = duration(step - frame)
+		}
+		if lost += l.slips.Next(slip, damaged); lost > 0 {
+			e := timed.GapEvent(lost)
 			e.At = duration(times[i] - at.from)
 			events = append(events, e)
 		}
 	}
 	return events
+}
+
+// usualStep returns the median between some times, which a lost picture does not lengthen, if that is shorter than a mean.
+func usualStep(times []int64, mean int64) int64 {
+	var steps []int64
+	for i := 1; i < len(times); i++ {
+		steps = append(steps, times[i]-times[i-1])
+	}
+	slices.Sort(steps)
+	return min(max(steps[len(steps)/2], 1), mean)
 }
 
 // seek moves a rendition on to the key frame at which a slot begins. It returns how many of its pictures are the slot's, if any, and when they end.

@@ -3,6 +3,8 @@ package playlist
 import (
 	"fmt"
 	"testing"
+
+	"layermesh/internal/lab/known"
 )
 
 func TestABreakEndsWhereItsLastTagSays(t *testing.T) {
@@ -29,5 +31,18 @@ func TestAnInterstitialKeepsOnlyAnAddressThatIsPublic(t *testing.T) {
 		if l, _ := parseList(d, list{}); (l.ranges[0].Get("X-ASSET-URI") == address) != kept {
 			t.Errorf("with %s, it has %s", address, l.ranges[0].Attributes)
 		}
+	}
+}
+
+// Known issue feed-interstitial (feed): An interstitial with a relative address does not play, since resolving that would publish the feed's own.
+
+func TestAnInterstitialWithARelativeAddressIsCarried(t *testing.T) {
+	if known.Bug(t, "feed-interstitial", `has no address`) {
+		return
+	}
+	base, _ := Address("http://packager/live/list")
+	d, _ := readDocument([]byte("#EXTM3U\n#EXT-X-DATERANGE:ID=\"a\",X-ASSET-URI=\"ads/a.m3u8\"\n#EXTINF:1,\na\n"), base, base, nil)
+	if l, _ := parseList(d, list{}); l.ranges[0].Get("X-ASSET-URI") == "" {
+		t.Error("it has no address")
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"layermesh/internal/lab/bubble"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/feed/source"
 )
 
@@ -503,6 +504,21 @@ func another(first, backup listing) stream {
 	return stream{master: master("BANDWIDTH=1 a/v/list.m3u8", "BANDWIDTH=1 b/w/list.m3u8"), seen: "v 3-14, w 15-35", said: "its backup", serve: func(r request) any {
 		return cmp.Or(failing(func(request) any { return 404 })(r), when(r.isList() && r.isUnder("a"), r.list(first)), when(r.isList(), r.list(backup)))
 	}}
+}
+
+// Known issue feed-undated-backup (feed): A change to a second encoder's backup playlist, with no `EXT-X-PROGRAM-DATE-TIME`, can repeat or
+// lose a segment or two.
+
+func TestAnUndatedBackupThatNumbersOneOnLosesNothing(t *testing.T) {
+	if known.Bug(t, "feed-undated-backup", `seen:`) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		s := &site{stream: another(listing{offset: 700}, listing{offset: 701})}
+		if s.play(t, (*site).pass); s.runs("seen") != s.seen {
+			t.Errorf("seen: %q", s.runs("seen"))
+		}
+	})
 }
 
 var backups = map[string]stream{

@@ -8,8 +8,8 @@ import (
 	"github.com/abema/go-mp4"
 )
 
-// These kinds tell of pictures that were not broadcast. They are for the record, so [Events] leaves them out.
-const gap, cut Kind = "gap", "cut"
+// These kinds tell which pictures were not broadcast. They are for the record, so [Events] leaves them out.
+const gap, cut, place Kind = "gap", "cut", "place"
 
 // LeastCut is the shortest that is told of. It is more than a frame, by which two cuts of one source may differ.
 const LeastCut = 50 * time.Millisecond
@@ -34,7 +34,7 @@ func lengthEvent(kind Kind, length time.Duration) Event {
 // Gaps returns those that a base tells of.
 func Gaps(base []byte) (gaps []Gap) {
 	eachBox(base, func(kind Kind, box *mp4.Emsg) {
-		if kind.isRecord() && len(box.MessageData) == 4 {
+		if (kind == gap || kind == cut) && len(box.MessageData) == 4 {
 			length := time.Duration(binary.BigEndian.Uint32(box.MessageData)) * time.Millisecond
 			gaps = append(gaps, Gap{End: delta(box), Length: length, Cut: kind == cut})
 		}
@@ -42,4 +42,51 @@ func Gaps(base []byte) (gaps []Gap) {
 	return gaps
 }
 
-func (k Kind) isRecord() bool { return k == gap || k == cut }
+func (k Kind) isRecord() bool { return k == gap || k == cut || k == place }
+
+// PlaceEvent returns the event for a segment whose first picture has a time on its source's own clock.
+func PlaceEvent(ticks int64) Event {
+	return Event{Kind: place, Data: binary.BigEndian.AppendUint64(nil, uint64(ticks&(Wrap-1)))}
+}
+
+// Place returns that time, if a base tells of it.
+func Place(base []byte) (ticks int64, found bool) {
+	eachBox(base, func(kind Kind, box *mp4.Emsg) {
+		if kind == place && len(box.MessageData) == 8 {
+			ticks, found = int64(binary.BigEndian.Uint64(box.MessageData)), true
+		}
+	})
+	return ticks, found
+}
+
+const (
+	// A feed is steady after steadyPictures have come on time.
+	steadyPictures = 8
+	// One that is unsteady for longestSlip pictures has changed its rate, as from fields to frames.
+	longestSlip = 25
+)
+
+// Slips tells the loss of a picture or two from a fall in a feed's rate, by whether it is soon steady again. Its zero value is ready.
+type Slips struct {
+	steady, unsteady int // pictures in a row
+	missing          time.Duration
+}
+
+// IsSlip reports whether a step between two pictures, in frames, is more than jitter.
+func IsSlip(frames float64) bool { return frames >= 1.6 }
+
+// Next takes how much is missing before a picture, and whether that is known to have been lost. It returns what is now to be told of.
+func (s *Slips) Next(missing time.Duration, sure bool) (lost time.Duration) {
+	if s.steady++; sure {
+		lost = missing
+	} else if missing > 0 {
+		s.steady, s.unsteady, s.missing = 0, s.unsteady+min(s.steady, steadyPictures), s.missing+missing
+	}
+	if s.steady == steadyPictures {
+		if s.unsteady <= steadyPictures+longestSlip {
+			lost += s.missing
+		}
+		s.unsteady, s.missing = 0, 0
+	}
+	return lost
+}

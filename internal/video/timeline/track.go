@@ -34,6 +34,7 @@ type Track struct {
 	last, step    int64
 	lead          int64 // over the picture that came just before it
 	seen          int64 // the latest picture, when it last came
+	lag           lag
 
 	seam     Seam
 	starts   bool  // the next time is its segment's first
@@ -167,7 +168,7 @@ func (t *Track) look(next int64) (now int64, s stretch, agreed int64) {
 		agreed += 2 * t.seam.Length
 	}
 	if !t.apart {
-		l.heard = max(l.heard, next)
+		l.heard, l.lag = max(l.heard, next), max(l.lag, t.lag.note(next, l.now))
 	}
 	return l.now, s, agreed
 }

@@ -15,6 +15,7 @@ var topics = []topic{
 	{"quality", "Quality and delay", ""},
 	{"time", "A viewer's time", ""},
 	{"origin", "The origin and its tools", ""},
+	{"feed", "The feed", ""},
 	{"loader", "The loader", ""},
 	{"players", "Players", ""},
 	{"sites", "Sites and providers", ""},

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"layermesh/internal/lab/known"
 )
 
 func TestThoseWhoAreLeftOutAskNoMoreOftenHoweverManyTheyAre(t *testing.T) {
@@ -25,4 +27,20 @@ func TestThoseWhoAreLeftOutAskNoMoreOftenHoweverManyTheyAre(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Known issue asis-slow-rollout (loader): Unless `cdn` is set, viewers who are left out take 20 s for each 1,000 of them to hear that the
+// rollout has risen, or of a new mesh.
+
+func TestALargeAudienceHearsOfTheRolloutWithinAMinute(t *testing.T) {
+	if known.Bug(t, "asis-slow-rollout", `asks again after`) {
+		return
+	}
+	var book turns
+	for range 10_000 {
+		book.book(1)
+	}
+	if wait := book.book(1); wait > time.Minute {
+		t.Errorf("the last of 10,000 asks again after %v", wait.Round(time.Second))
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"layermesh/internal/network/sourceclock"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
@@ -19,6 +20,8 @@ const (
 	leastOutage = 250 * time.Millisecond
 	// The clock has jumped if it goes on by over longestStep ticks, or back by more than a picture can be reordered.
 	longestStep, reordering = 10 * timed.Second, timed.Second / 4
+	// Up to mostReordered pictures are decoded between two that are shown in turn.
+	mostReordered = 4
 )
 
 // Arrivals dates a feed's pictures. Each was made before it came, and as long before any later one came as their timestamps are apart.
@@ -29,7 +32,9 @@ type Arrivals struct {
 	quickest []arrival     // those that came sooner after being made than any since
 	step     time.Duration // the last that was no jump
 	listed   time.Time     // if they come from a playlist
-	clock    string
+	digests  string        // of the latest segments
+	names    sourceclock.Namer
+	damaged  bool // since the last picture
 	outage   time.Duration
 	isListed bool
 	namer    namer // unless they do
@@ -41,14 +46,42 @@ type arrival struct {
 	began      time.Time     // the latest at which that run can have begun
 	clock      string
 	shift      int64
+	damaged    bool          // some of the feed was lost just before it
 	outage     time.Duration // see [Arrivals.Outage]
 }
 
 // From says that the pictures which follow are a segment's.
 func (a *Arrivals) From(s playlist.Segment) {
 	if a != nil {
-		a.listed, a.clock, a.isListed = s.Made, s.Clock, true
+		a.listed, a.digests, a.isListed = s.Made, s.Clock, true
+		a.damaged = a.damaged || s.Lost > 0
 	}
+}
+
+// Damage says that some of the pictures' bytes have been lost here.
+func (a *Arrivals) Damage() {
+	if a != nil {
+		a.damaged = true
+	}
+}
+
+// Lacks reports whether there were pictures between two that have been decoded in turn, as far as the feed shows. The later must not have been taken.
+func (a *Arrivals) Lacks(from, to int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	between := 0
+	for _, p := range a.pictures {
+		after, before := timed.Since(from, p.at), timed.Since(p.at, to)
+		if before < -reordering {
+			break
+		} else if after > 0 && before > 0 {
+			between++
+		}
+		if p.damaged && after >= -reordering || between > mostReordered {
+			return true
+		}
+	}
+	return false
 }
 
 // Digest takes some of the bytes of the picture that was last noted.
@@ -67,10 +100,11 @@ func (a *Arrivals) Note(own, shift int64) {
 	defer a.mu.Unlock()
 	if !a.isListed {
 		a.namer.picture(own, shift)
-		a.clock = a.namer.name
+		a.digests = a.namer.name
 	}
 	at := own + shift
-	next, n := arrival{at: at, clock: a.clock, shift: shift}, len(a.pictures)
+	next, n := arrival{at: at, clock: a.names.Name(a.digests, shift), shift: shift, damaged: a.damaged}, len(a.pictures)
+	a.damaged = false
 	if n > 0 {
 		last := a.pictures[n-1]
 		if step := timed.Since(last.at, at); step >= -2*reordering && step <= longestStep {
@@ -123,7 +157,7 @@ func (a *Arrivals) Take(at int64) (m media.Moment, run time.Duration, found bool
 	p := a.pictures[i]
 	a.outage = max(a.outage, p.outage)
 	quickest := a.quickest[sort.Search(len(a.quickest), func(i int) bool { return a.quickest[i].number >= p.number })]
-	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock}, p.run + p.until(at), true
+	return media.Moment{Made: quickest.began.Add(p.run + p.until(at)), Clock: p.clock, Ticks: at - p.shift}, p.run + p.until(at), true
 }
 
 // Run returns how much of the feed has been read.

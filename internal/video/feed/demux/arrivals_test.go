@@ -30,7 +30,7 @@ func TestABacklogKeepsItsAge(t *testing.T) {
 	})
 }
 
-func TestTwoReadersOfOneStreamShareAClockUntilItJumps(t *testing.T) {
+func TestTwoReadersOfOneStreamShareAClockThroughItsJumps(t *testing.T) {
 	read := func(content byte, from, to, jump int64) media.Moment {
 		var a Arrivals
 		var at int64
@@ -43,9 +43,9 @@ func TestTwoReadersOfOneStreamShareAClockUntilItJumps(t *testing.T) {
 		m, _, _ := a.Take(at)
 		return m
 	}
-	for other, want := range map[media.Moment]bool{read(1, 60, 300, 999): true, read(2, 60, 300, 999): false, read(1, 60, 300, 210): false} {
-		if _, shared := other.After(read(1, 0, 200, 999)); shared != want {
-			t.Errorf("the clock %q is shared: %t", other.Clock, shared)
+	for other, want := range map[media.Moment]bool{read(1, 60, 300, 999): true, read(2, 60, 300, 999): false, read(1, 60, 300, 210): true} {
+		if d, shared := other.After(read(1, 0, 200, 999)); shared != want || shared && d != 4*time.Second {
+			t.Errorf("the clock %q is shared: %t, and %v later", other.Clock, shared, d)
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (s *Segments) place(kind Kind, track mp4time.Track, offset, from, until int
 			shift = s.sound.Shift(shown+offset, 0, func() {})
 		default:
 			shift = s.picture(decoded+offset, shown+offset, i == 0, func() {})
-			to.Came.Note(decoded, offset+shift)
+			to.Came.Note(decoded+offset, shift)
 		}
 		if !found {
 			first, found = shift, true

@@ -63,6 +63,8 @@ type transport struct {
 	shaper     shaper
 	shift      int64
 	main       voice
+	counter    byte // of the pictures' last packet
+	counted    bool // that was in this segment
 }
 
 type tsTrack struct {
@@ -76,7 +78,7 @@ type tsTrack struct {
 
 // begin comes before each segment of a playlist.
 func (t *transport) begin(offset int64) {
-	t.offset, t.main.offset = offset, offset
+	t.offset, t.main.offset, t.counted = offset, offset, false
 	for _, s := range t.asides {
 		s.aside.offset = offset
 		s.aside.track.Begin(t.clocks.seam)
@@ -135,6 +137,7 @@ func (t *transport) addPicture(s *tsTrack, p ts.Packet, packet []byte) {
 		t.gather()
 		t.shaper.open = true
 	}
+	t.count(p)
 	stamp, data := s.pes.Add(p)
 	if stamp != nil {
 		t.timePicture(stamp.Decoded, stamp.Shown, p.Key)
@@ -142,6 +145,16 @@ func (t *transport) addPicture(s *tsTrack, p ts.Packet, packet []byte) {
 	if t.to.Came.Digest(data); t.shaper.add(packet, data) {
 		t.gather()
 	}
+}
+
+// count finds whether any packets of the pictures are missing before one.
+func (t *transport) count(p ts.Packet) {
+	if len(p.Payload) == 0 {
+		return
+	} else if t.counted && !p.Afresh && p.Count != (t.counter+1)&0xf {
+		t.to.Came.Damage()
+	}
+	t.counter, t.counted = p.Count, true
 }
 
 // gather takes whatever has been held back of the pictures, for another decoder if their shape has changed.
@@ -165,7 +178,7 @@ func (t *transport) timePicture(decoded, shown int64, isKey bool) {
 		t.to.Cues.Shift(t.shift)
 		t.to.Cues.Read(decoded, shown, 0)
 	}
-	t.to.Came.Note(decoded, t.shift)
+	t.to.Came.Note(decoded+t.offset, t.shift-t.offset)
 	for _, s := range t.asides {
 		s.aside.track.Look()
 	}
