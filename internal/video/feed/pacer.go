@@ -39,6 +39,8 @@ const (
 const (
 	// A picture that stands for up to steadyShowings frames may be only a feed whose rate has changed: see [timed.Slips].
 	steadyShowings = 3
+	// A whole frame among fields lasts for two of those, so it takes over mostFields to show a loss.
+	mostFields = 2.5
 	// A long gap is told of in parts of gapPart, since the match or the feed may end before it does.
 	gapPart = 250 * time.Millisecond
 )
@@ -247,8 +249,9 @@ func (p *pacer) frame() {
 // noteSlip takes a picture that is about to be shown, and returns any event that tells of the loss of one or two.
 func (p *pacer) noteSlip(b block) []timed.Event {
 	var missing time.Duration
-	repeats, step := p.showings-2, float64(b.at-p.shownAt)*p.cadence.FPS()/media.SampleRate
-	if p.shownAt = b.at; repeats > 0 && repeats < steadyShowings && timed.IsSlip(step) && (!p.stored || b.damaged) {
+	repeats, seconds := p.showings-2, float64(b.at-p.shownAt)/media.SampleRate
+	isSlip := timed.IsSlip(seconds*p.cadence.FPS()) && seconds*b.rate > mostFields
+	if p.shownAt = b.at; repeats > 0 && repeats < steadyShowings && isSlip && (!p.stored || b.damaged) {
 		missing = time.Duration(p.cadence.Ticks(int64(repeats), int64(time.Second)))
 	}
 	if lost := p.slips.Next(missing, b.damaged); lost > 0 {

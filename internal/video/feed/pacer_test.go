@@ -184,3 +184,19 @@ func TestSoundThatGoesBackFurtherThanItsPicturesIsHeardWithThem(t *testing.T) {
 		t.Errorf("of %d frames, %d are silent", p.next, silences)
 	}
 }
+
+func TestAWholeFrameAmongFieldsIsNoLoss(t *testing.T) {
+	pictures := make(chan block, 60)
+	for n := range int64(60) {
+		if n != 31 {
+			pictures <- block{at: n * media.SampleRate / 50, data: []byte{1}, rate: 50}
+		}
+	}
+	close(pictures)
+	p := pacer{segment: time.Second, mostFPS: MostFPS, jump: leastJump, emit: func(f media.Frame, _, _ bool) {
+		if len(f.Events) > 0 {
+			t.Errorf("a frame tells of %v", f.Events)
+		}
+	}}
+	p.play(t.Context(), pictures, nil)
+}

@@ -274,13 +274,13 @@ func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
 		times = append(times, p.shown)
 	}
 	slices.Sort(times)
-	frame := usualStep(times, base.frame)
+	usual := usualStep(times)
 	for i := 1; i < len(times); i++ {
 		var lost, slip time.Duration
-		if step := times[i] - times[i-1]; step > steadyShowings*frame+frame/2 {
-			lost = duration(step - frame)
-		} else if timed.IsSlip(float64(step)/float64(frame)) && (base.live || damaged) {
-			slip = duration(step - frame)
+		if step := times[i] - times[i-1]; step > steadyShowings*base.frame+base.frame/2 {
+			lost = duration(step - base.frame)
+		} else if timed.IsSlip(float64(step)/float64(usual)) && (base.live || damaged) {
+			slip = duration(step - usual)
 		}
 		if lost += l.slips.Next(slip, damaged); lost > 0 {
 			e := timed.GapEvent(lost)
@@ -291,14 +291,14 @@ func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
 	return events
 }
 
-// usualStep returns the median between some times, which a lost picture does not lengthen, if that is shorter than a mean.
-func usualStep(times []int64, mean int64) int64 {
+// usualStep returns the median between some times, which a lost picture does not lengthen.
+func usualStep(times []int64) int64 {
 	var steps []int64
 	for i := 1; i < len(times); i++ {
 		steps = append(steps, times[i]-times[i-1])
 	}
 	slices.Sort(steps)
-	return min(max(steps[len(steps)/2], 1), mean)
+	return max(steps[len(steps)/2], 1)
 }
 
 // seek moves a rendition on to the key frame at which a slot begins. It returns how many of its pictures are the slot's, if any, and when they end.
