@@ -14,7 +14,8 @@
 
 To have the pacer wait longer for sound was set aside: when that sound stopped, the pictures would come in a rush, and a second would be dropped.
 
-**Cost.** A feed with late sound is that much further behind until it next connects, and pauses once as the lag is found. A lost frame is listed
+**Cost.** A feed with late sound is that much further behind until it next connects, and pauses once as the lag is found. With `low_delay`,
+that pause is taken for a stall: with a lag of 2.6 s, 2.4 s of pictures were dropped, and listed as a hole of 4.8 s. A lost frame is listed
 eight frames after its place. Each base has 60 bytes more, and a device opens later by one probe.
 
 **Still open:** the first seconds of late sound, a timeline for what only ffmpeg opens, and an interstitial with a relative address. Resolving that would give

@@ -319,6 +319,21 @@ func TestAnEncoderThatAloneLosesTheMainPackagerSignsNoOtherBytesUnderItsNames(t 
 	}
 }
 
+// Known issue asis-backup (loader): A viewer that goes to a backup packager while the encoder has the main one may find other bytes under
+// the same names, and then leaves the mesh.
+
+func TestAViewerOfTheBackupIsNotSentToTheMainPackagersSwarm(t *testing.T) {
+	if known.Bug(t, "asis-backup", `is sent to`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		r, _ := carrying(t, packaging{heights: []int{360}, backup: true})
+		if track, _, _ := awaitList(t, r.Link(), hasTracks(1)).Find("/live/backup/v360/seg1.m4s", tracks.Whole); track.Name == "360p" {
+			t.Errorf("it is sent to %s", track.Name)
+		}
+	})
+}
+
 func TestFilesThatTheOriginDoesNotSignAreCounted(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		c := &cache{}

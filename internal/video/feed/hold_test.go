@@ -74,7 +74,7 @@ func TestPicturesAreHeldBackForSoundThatIsMuxedBehindThem(t *testing.T) {
 }
 
 // Known issue feed-late-sound (feed): If a live stream's sound is muxed over 2 s behind, it is silent for that long and a second more
-// whenever it connects. If that is over 8 s, it stays silent.
+// whenever it connects, and with `low_delay` loses that much video. If that is over 8 s, it stays silent.
 
 func TestTheFirstPicturesAreHeldBackForTheirSoundToo(t *testing.T) {
 	if known.Bug(t, "feed-late-sound", `its sound comes`) {

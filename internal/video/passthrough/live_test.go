@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"layermesh/internal/lab/bubble"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
@@ -172,6 +173,19 @@ func TestALiveLadderTellsOfOneLostPicture(t *testing.T) {
 	}
 	if len(gaps) != 1 || gaps[0].Length != 40*ms {
 		t.Errorf("it tells of %v", gaps)
+	}
+}
+
+// Known issue feed-passed-still (feed): With `--passthrough`, a film's still is listed as a hole, and a long one is cut short with its sound.
+
+func TestAFilmsStillIsPassedThroughWhole(t *testing.T) {
+	if known.Bug(t, "feed-passed-still", `segments of 6`) {
+		return
+	}
+	video := `-vf select=not(between(t\,4\,7.99)) -fps_mode passthrough -g 50`
+	b := pass(t, Config{Input: recipe{video: video, hls: "-hls_time 2", apart: true}.make(t), Segment: 2 * time.Second})
+	if len(b.segments) != 6 {
+		t.Errorf("it has %d segments of 6: %v", len(b.segments), b.err)
 	}
 }
 
