@@ -691,7 +691,7 @@ The design decisions are in [the journal](../README.md).
 | [settings-rolled-back](settings-rolled-back.md) | Settings that were rolled back with mv were ignored for good |
 | [broadcast-deleted](broadcast-deleted.md) | Deleting the last broadcast brought back an earlier one's decisions |
 | [channel-old-member](channel-old-member.md) | In a rolling upgrade, a command at a member of 0.5 was undone |
-| [upgrade-tail](upgrade-tail.md) | A match that ended beside a member of 0.4 lost its last segment (open) |
+| [upgrade-tail](upgrade-tail.md) | A match that ended beside a member of 0.4 lost its last segment |
 
 ## The loader
 
@@ -852,3 +852,9 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [asis-backup](asis-backup.md) | A backup's files had the main packager's names, a watermark by address passed, and unsigned files were not counted. |
 | [feed-left](feed-left.md) | Late sound was silent, a still or a pause was a hole, a lost frame was not, and a take-over at an advert was unproved. |
+## What was left in the origin
+
+| bug | in short |
+| --- | --- |
+| [upgrade-secret](upgrade-secret.md) | A tracker and an origin of different releases took no visit by UDP. |
+| [upgrade-late-member](upgrade-late-member.md) | A member rebuilt with 0.4 emptied the list of servers. |
