@@ -1,12 +1,15 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/programme"
 )
@@ -117,16 +120,15 @@ func TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone(t *testing.T)
 		w.encoders[0].stopped = true
 		w.run(20 * sec)
 		leader := w.leader()
-		for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.job != nil }) {
-			w.run(ms)
+		if members == 1 {
+			w.hangDisks(40 * sec)
 		}
-		for _, n := range w.nodes {
-			n.drag = 40 * sec
-		}
+		w.hangOnOrders(40 * sec)
 		if leader.ask(w.fixture("final")) == nil {
 			t.Fatal("the disk has not hung")
 		}
 		w.run(15 * sec)
+		w.tap = nil
 		shown := false
 		for _, n := range w.nodes {
 			shown, n.drag = n.shownAsNotDone() || shown, 0
@@ -140,5 +142,61 @@ func TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone(t *testing.T)
 		if notDone := w.leader().shownAsNotDone(); !notDone && (shown || members == 1) {
 			t.Errorf("with %d members, it was carried out late, and was shown as not done: %v", members, shown)
 		}
+	}
+}
+
+// orderAsDisksHang gives one to a group whose disks hang, at once or else on its own entry, and reports whether it is done in the end.
+func orderAsDisksHang(t *testing.T, atOnce bool) (done bool) {
+	w := onAir(1, 3)
+	w.encoders[0].stopped = true
+	w.run(20 * sec)
+	if atOnce {
+		w.hangDisks(40 * sec)
+	}
+	w.hangOnOrders(40 * sec)
+	if w.leader().ask(w.fixture("final")) == nil {
+		t.Fatal("the disks have not hung")
+	}
+	w.tap = nil
+	for _, n := range w.nodes {
+		n.drag = 0
+	}
+	w.run(60 * sec)
+	return !w.leader().shownAsNotDone()
+}
+
+// hangOnOrders has the disks' saves take so long, from when the leader sends out an order's entry.
+func (w *world) hangOnOrders(d time.Duration) {
+	w.tap = func(_, _ string, message []byte) bool {
+		for _, n := range w.nodes {
+			if ledger.IsRafts(message) && bytes.Contains(message, []byte(`"Order"`)) {
+				n.drag = d
+			}
+		}
+		return false
+	}
+}
+
+func TestAnOrderIsNotCarriedOutLateByAGroupWhoseDisksHadHung(t *testing.T) {
+	if orderAsDisksHang(t, true) {
+		t.Error("it was carried out late")
+	}
+}
+
+// Known issue orders-late (origin): If most of a group's disks begin to hang just as an order is saved, the command fails,
+// but the order takes effect when they return. Reads are refused meanwhile.
+func TestAnOrderThatNoDiskOfAGroupSavedInTimeIsNotCarriedOut(t *testing.T) {
+	if !known.Bug(t, "orders-late", `carried out late`) && orderAsDisksHang(t, false) {
+		t.Error("it was carried out late")
+	}
+}
+
+// hangDisks has each member's next save take so long.
+func (w *world) hangDisks(d time.Duration) {
+	for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.job != nil }) {
+		w.run(ms)
+	}
+	for _, n := range w.nodes {
+		n.drag = d
 	}
 }

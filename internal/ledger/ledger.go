@@ -36,6 +36,7 @@ type Ledger struct {
 	shown       evidence  // the furthest that the log could not account for, when it was shown
 	nextShowing mesh.Time // of that to the leader
 	firstMade   uint32    // the first number that was given since the start, or the last jump
+	probed      Once      // the last order for which [Ledger.probe] has made an entry
 	reused      uint32    // one that has been found, since the start, to have been signed twice
 	rival       bool
 }

@@ -23,6 +23,15 @@ func (b *book) hasUndecidedOrder() bool {
 	return slices.ContainsFunc(b.Pages[b.at-b.BaseIndex:], page.isOrder)
 }
 
+// probe returns an empty entry in place of an order's, the first time. So a group whose disks have hung already never logs the order.
+func (l *Ledger) probe(e *entry) *entry {
+	if l.member.alone() || !(page{Entry: e}).isOrder() || e.Once == l.probed {
+		return e
+	}
+	l.probed = e.Once
+	return &entry{}
+}
+
 // withdrawOverdue empties an entry whose time is over, as the save that had it ends. Nothing is committed until that has been saved too.
 func (m *member) withdrawOverdue(now mesh.Time) {
 	b := m.book
