@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -27,6 +28,7 @@ import (
 	"layermesh/internal/programs/origin/library"
 	"layermesh/internal/programs/origin/settings"
 	"layermesh/internal/programs/origin/tally"
+	"layermesh/internal/programs/summary"
 	"layermesh/internal/video/clip"
 )
 
@@ -314,10 +316,15 @@ func (s *season) checkSummary(id uint32) {
 		s.t.Fatalf("match %d had %.2f minutes, and now has %.2f with no doubts", id, s.minutes[id], got.Minutes)
 	} else if len(got.Doubts) == 0 {
 		s.claims++
-	} else if !s.restored {
+	} else if !s.restored && !awaitsLastReports(got) {
 		s.t.Fatalf("with no restore, match %d has the doubts %q", id, got.Doubts)
 	}
 	s.minutes[id] = max(s.minutes[id], got.Minutes)
+}
+
+// awaitsLastReports reports whether a match has only just left the screens, and its summary's one doubt says so.
+func awaitsLastReports(s summary.Summary) bool {
+	return !s.Live && time.Since(s.End) < 20*time.Second && len(s.Doubts) == 1 && strings.Contains(s.Doubts[0], "have yet to report")
 }
 
 // nowhere is a file that keeps nothing.
