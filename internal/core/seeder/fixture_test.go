@@ -29,7 +29,11 @@ type fixture struct {
 
 // newFixture returns an origin with the upload for so many copies of the stream.
 func newFixture(t testing.TB, copies float64) *fixture {
-	s := &fixture{Scene: script.NewScene(t), show: script.Final(), children: map[mesh.Addr]float64{}, sources: map[mesh.Addr]mesh.Source{}}
+	return newFixtureOf(t, script.Final(), copies)
+}
+
+func newFixtureOf(t testing.TB, show *script.Broadcast, copies float64) *fixture {
+	s := &fixture{Scene: script.NewScene(t), show: show, children: map[mesh.Addr]float64{}, sources: map[mesh.Addr]mesh.Source{}}
 	s.upload, s.next = copies*s.show.Format.Rate(stream.MaxLayers), s.show.First
 	s.Seeder = seeder.NewSeeder(s.Now, seeder.Config{
 		Stream: s.show.Identity, Format: s.show.Format, Upload: s.upload,
