@@ -94,7 +94,7 @@ func TestAPageWhoseScriptsBreakOffFetchesThemAgain(t *testing.T) {
 			link, b := o.link, newTab(t)
 			link.Page = server.URL
 			b.before(`window.expected = (e) => e.target.matches?.("link, script") || e.error instanceof SyntaxError`)
-			eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
+			b.goTo(link.String())
 			eventually(t, "a request", func() bool { return asked.Load() > 0 })
 			b.until(`document.querySelector("layermesh-player")?.hasAttribute("src")`)
 			close(begun)
@@ -113,9 +113,7 @@ func openFrom(t *testing.T, o *origin, module http.HandlerFunc) tab {
 	page, fields, _ := strings.Cut(o.link.String(), "#")
 	b := newTab(t)
 	b.before(`window.expected = (e) => e.target.rel == "preload"`)
-	// Navigate would wait for the page to load, which the file holds up.
-	eval[any](b, fmt.Sprintf("location = %q", server.URL+"/#"+fields+"&tracker="+strings.TrimSuffix(page, "/")))
-	time.Sleep(time.Second)
+	b.goTo(server.URL + "/#" + fields + "&tracker=" + strings.TrimSuffix(page, "/"))
 	return b
 }
 

@@ -135,7 +135,9 @@ func TestGroupsAreReplayedAsTheyWereShownFromAnyPlace(t *testing.T) {
 	b := rewinder(newLoneTab(t), o.link)
 	b.until("reported.filter((s) => s.layers == 4).length > 8")
 	for parity := range 2 {
-		eval[any](b, fmt.Sprintf(`replayed.length = 0; player.behind = 3.5 + (handed.at(-1).Seq + %d) %% 2, 0`, parity))
+		// A busy computer may have been given less of some, and would rightly replay less.
+		b.until(fmt.Sprintf(`handed.slice(-8).every((s) => s.Layers == 4) &&
+			(replayed.length = 0, player.behind = 3.5 + (handed.at(-1).Seq + %d) %% 2)`, parity))
 		b.until("replayed.length >= 3")
 		b.insist("replayed.every((s, i) => s.layers == 4 && s.seq == replayed[0].seq + i)", "!warned.length")
 		eval[any](b, "reported.length = 0; player.behind = 0, 0")

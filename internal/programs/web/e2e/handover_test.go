@@ -40,7 +40,7 @@ func (b tab) openWithout(o *origin, path string) (release func()) {
 	link := o.link
 	link.Page = server.URL
 	b.before("{" + framesProbe + "}")
-	eval[any](b, fmt.Sprintf("location = %q", link)) // Navigate would wait for the page to load
+	b.goTo(link.String())
 	return func() { close(released) }
 }
 
@@ -125,7 +125,7 @@ func wantEarlyPipes(t *testing.T, script, opened, claim string, begin func(tab) 
 		defer b.close()
 		b.before(script + notingStart)
 		release := begin(b)
-		b.until(fmt.Sprintf("%s || location.host && performance.now() > %d", opened, 2*earlyLife))
+		b.until(fmt.Sprintf("%s || performance.now() > %d", opened, 2*earlyLife))
 		release()
 		b.watch(1)
 		if eval[float64](b, "peerBegan") < earlyLife/2 {

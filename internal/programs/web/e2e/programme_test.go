@@ -62,7 +62,7 @@ func TestAMatchIsRunFromTheDashboardAndWatchedAtTheBareAddress(t *testing.T) {
 	desk.untilVerdict("idle", "No match is live")
 	o.playClip()
 
-	fan := overhear(t, o.link.Trackers[0], `window.endings = 0; addEventListener("ended", (e) => e.target == player && endings++, true);`)
+	fan := newLoneTab(t).agreed().overhear(o.link.Trackers[0], `window.endings = 0; addEventListener("ended", (e) => e.target == player && endings++, true);`)
 	const counted = `player.shadowRoot.getElementById("countdown").textContent.split(":").reduce((m, s) => 60 * m + +s)`
 	fan.until(fmt.Sprintf(`heading?.textContent == %q && Math.abs(%s - (%d - Date.now() / 1000)) < 3`, unruly, counted, kickOff.Unix()))
 	fan.photographBoth("scheduled")

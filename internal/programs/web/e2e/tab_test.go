@@ -167,6 +167,21 @@ func (b tab) until(claim string) {
 	b.await(claim, func(view) bool { return eval[bool](b, "Boolean("+claim+")") })
 }
 
+// untilLoaded waits for a script to be true in a page that may be replaced meanwhile.
+func (b tab) untilLoaded(claim string) {
+	eventually(b, claim, func() bool {
+		is, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+claim+")"))
+		return is
+	})
+}
+
+// goTo sends a blank tab to an address, and returns once it is there. Navigate would wait for the page to load as well.
+func (b tab) goTo(address string) {
+	b.Helper()
+	eval[any](b, fmt.Sprintf("location = %q", address))
+	b.untilLoaded("location.host")
+}
+
 // insist checks that scripts are true now.
 func (b tab) insist(claims ...string) {
 	b.Helper()

@@ -87,14 +87,6 @@ func TestAnOldPageReloadsItselfOnceThereIsANewOne(t *testing.T) {
 	}
 }
 
-// untilLoaded waits for a script to be true in a page that may be replaced meanwhile.
-func (b tab) untilLoaded(claim string) {
-	eventually(b, claim, func() bool {
-		is, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+claim+")"))
-		return is
-	})
-}
-
 func TestAPageWhoseHostsDisagreeReloadsOnlyOnce(t *testing.T) {
 	t.Parallel()
 	o, stale, fresh := startOrigin(t, small, 2, "PAGE="), new(oldHost), new(oldHost)
