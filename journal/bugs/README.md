@@ -783,6 +783,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-11](busy-11.md) | A page threw away a good visit on its first guess at the download. |
 | [busy-10](busy-10.md) | More tests measured the machine. |
 | [busy-9](busy-9.md) | A UDP port was still bound after it had been closed. |
 | [busy-8](busy-8.md) | A hidden tab's first visit kept the page's slowed timers. |

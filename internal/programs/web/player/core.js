@@ -61,9 +61,11 @@ async function fetchModule() {
 const BEFORE_LOOKING = 150;
 // Handshakes begin once the rest should take under NEAR ms. They need about 900, and a download is far slower at first than later.
 const NEAR = 2500;
+// nearing returns this to be called with the next estimate too.
+export const AGAIN = 1;
 
 // compile calls nearing once the rest should soon have come, since a tracker will not wait for all of a slow download. ../pack defines MODULE_FILE and MODULE_BYTES.
-/** @param {((rest: number) => void) | null} nearing */
+/** @param {((rest: number) => unknown) | null} nearing */
 async function compile(nearing) {
   const file = await fetchModule(), began = performance.now() - BEFORE_LOOKING;
   let come = 0, received = 0;
@@ -80,7 +82,7 @@ async function compile(nearing) {
     transform(chunk, out) {
       come += chunk.length;
       const rest = ((performance.now() - began) * (MODULE_BYTES - come)) / come;
-      if (nearing && rest < NEAR) nearing = (nearing(rest), null);
+      if (rest < NEAR && nearing?.(rest) !== AGAIN) nearing = null;
       out.enqueue(chunk);
     },
   });
@@ -104,7 +106,7 @@ let compiled = null;
 const FIRST_WAIT = 1000, LONGEST_WAIT = 15000;
 
 /**
- * @param {(rest: number) => void} nearing
+ * @param {(rest: number) => unknown} nearing
  * @param {Owner} player
  * @param {AbortSignal} signal
  */

@@ -140,6 +140,11 @@ export class Handshakes {
     return performance.now() - this.#began + ms < FRESH;
   }
 
+  // The first estimates of a download are far too long. Until half of its time has gone, waiting for a better one leaves time to begin afresh.
+  get isYoung() {
+    return this.lasts(FRESH / 2);
+  }
+
   /** @param {string[]} ice */
   #dial(ice) {
     let sdp = "", gathered = () => {};
