@@ -65,8 +65,8 @@ be guessed faster from its hash. Notes have no file's name, and no text from the
 other that is made from a time or a path. So where a CDN could tell viewers apart, by an address, a header or a cookie, each file's ETag must
 contain the start of its MD5, SHA-1, SHA-256 or SHA-512, or the operator must give `--same-for-all`.
 
-That was at first asked only of streams that seemed to have tokens. But every CDN has a viewer's IP address, and the encoder's two viewers share
-one, so nothing that it can see rules a watermark out. It is now asked of every stream, and the guesses at what a token looks like are gone.
+A path counts as a token if it has a UUID or a random word, even if that is only a channel's ID. A CDN that goes by IP addresses alone is
+[not seen to have tokens](bugs/asis-address.md).
 
 ## Backups
 

@@ -27,9 +27,9 @@ type asIsFlags struct {
 
 	Second        string `placeholder:"URL" help:"With --as-is, the same stream's address for another viewer, with a token of its own. What differs between the two is not shared."`
 	SecondHeaders string `placeholder:"TEXT" help:"That viewer's headers, such as 'Cookie: token=...', in place of any -headers and -cookies."`
-	// SameForAll shares a stream whatever its ETags are. It is off because a watermark could then reach the wrong viewer.
+	// SameForAll shares a stream with tokens whatever its ETags are. It is off because a watermark could then reach the wrong viewer.
 	// Turn it on if you have none. See journal/the-lock.md.
-	SameForAll bool `help:"With --as-is, your word that all viewers get the same bytes for each file. It is needed unless each ETag is a hash of its file."`
+	SameForAll bool `help:"With --as-is, your word that all viewers get the same bytes for each file. Where they have tokens, it is needed unless each ETag is a hash of its file."`
 }
 
 func (c *encodeCmd) carryAsIs(ctx context.Context, log *slog.Logger) (err error) {

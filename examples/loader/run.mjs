@@ -44,7 +44,7 @@ while (!existsSync(join(folder, "cdn", "1", "live.m3u8"))) await setTimeout(200)
 // These two are new. The origin's upload is small, so that even two tabs feed each other.
 const data = join(folder, "origin"), admin = ["--origin", `http://${ADMIN}`, "--token-file", join(data, "ingest.token")];
 await once(createInterface(run(layermesh, "origin", "--data", data, "--listen", ORIGIN, "--admin", ADMIN, "--upload-mbps", "4")), "line");
-run(layermesh, "encode", `http://${SITE}/cdn/master.m3u8`, "--as-is", "--same-for-all", "--receipts", join(folder, "receipts"), ...admin);
+run(layermesh, "encode", `http://${SITE}/cdn/master.m3u8`, "--as-is", "--receipts", join(folder, "receipts"), ...admin);
 
 console.log(`
 Open http://${SITE}/ in two or three windows, and agree to share in each.

@@ -851,7 +851,8 @@ The design decisions are in [the journal](../README.md).
 
 | bug | what happened |
 | --- | --- |
-| [asis-backup](asis-backup.md) | A backup's files had the main packager's names, a watermark by address passed, and unsigned files were not counted. |
+| [asis-backup](asis-backup.md) | A backup's files had the main packager's names, and unsigned files were not counted. |
+| [asis-address](asis-address.md) | A watermark that goes by a viewer's address alone passes. Open. |
 | [feed-left](feed-left.md) | Late sound was silent, a still or a pause was a hole, a lost frame was not, and a take-over at an advert was unproved. |
 ## What was left in the origin
 

@@ -5,10 +5,9 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | Only the encoder lost the main packager, for 25 s. A viewer that was still on it found other bytes, and left the mesh for good. | A rendition's names did not say whose its files were. | [A backup is a track of its own](../a-guest-at-the-cdn.md#backups). | `TestAnEncoderThatAloneLosesTheMainPackagerSignsNoOtherBytesUnderItsNames` |
-| A stream with no tokens was shared under nginx's ETags, though a CDN can choose a watermark by a viewer's address. | Only what looked like a token counted. | [Every stream needs a hash](../a-guest-at-the-cdn.md#watermarks), or `--same-for-all`. | `TestAStreamWithNoTokensNeedsAHashInItsETagsToo` |
 | Files that the origin did not sign were left out of what the encoder took, so the saving was too high. | A file was taken for counted once it was queued. | Only an answer that it is signed does that. | `TestFilesThatTheOriginDoesNotSignAreCounted` |
 | A check left a 404 in a cache that ignores queries. | Only the query kept it out. | It says `no-store` too. [Other caches are still spoiled](asis-early.md). | `TestTheEncoderLeavesNo404InACache` |
 
 The first version of the first fix told a backup at the same paths from the main one by the digits of its files' numbers. Its test found that.
 
-**Cost.** A public stream behind nginx needs `--same-for-all`. A backup's swarm is new, so its viewers use the CDN while they join it.
+**Cost.** A backup's swarm is new, so its viewers use the CDN while they join it.

@@ -99,7 +99,7 @@ func startLayermesh(t *testing.T, origin []string, cdn *ownCDN) func(int) map[st
 	b := broadcast{t: t, env: []string{"LAYERMESH_ORIGIN_ICE=" + stunServer}, command: slices.Concat(origin,
 		[]string{program, "origin", "--data", t.TempDir(), "--listen", originIP + ":8080", "--upload-mbps", fmt.Sprint(*copies * float64(kbps) / 1000)})}
 	b.start()
-	b.encode(origin, cdn.master, "--as-is", "--same-for-all")
+	b.encode(origin, cdn.master, "--as-is")
 	settings := map[string]any{"link": b.link, "script": hostPage(t) + "/" + web.LoaderScript}
 	return func(int) map[string]any { return map[string]any{"layermesh": settings} }
 }

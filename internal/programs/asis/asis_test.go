@@ -45,6 +45,31 @@ func TestANameIsHiddenOnlyIfItMayHaveASecret(t *testing.T) {
 	}
 }
 
+func TestAnyWayOfTellingViewersApartCountsAsAToken(t *testing.T) {
+	const open = "https://cdn.example/live/a.m3u8"
+	plain := playlist.File{Path: "/live/1.ts"}
+	if reading(t, open).hasTokens(plain, plain) {
+		t.Error("an open stream has tokens")
+	}
+	for _, folder := range []string{"championship", "WorldCupFinal2027", "tidewatersports/720p5000kbps"} {
+		if named := (playlist.File{Path: "/" + folder + "/live1799060126919.ts"}); reading(t, open).hasTokens(named, named) {
+			t.Errorf("%s is taken for a token", folder)
+		}
+	}
+	signed, asked := playlist.File{Path: "/9f86d081884c7d65/1.ts"}, playlist.File{Path: plain.Path, Query: "t=1"}
+	for name, has := range map[string]bool{
+		"the address":    reading(t, open+"?t=1").hasTokens(plain, plain),
+		"a header":       reading(t, open, "X-Key: 1").hasTokens(plain, plain),
+		"a file's query": reading(t, open).hasTokens(asked, asked),
+		"a file's path":  reading(t, open).hasTokens(signed, signed),
+		"two paths":      reading(t, open).hasTokens(plain, playlist.File{Path: "/2/live/1.ts"}),
+	} {
+		if !has {
+			t.Errorf("%s does not count", name)
+		}
+	}
+}
+
 func TestAnETagFollowsTheContentOnlyIfItHasItsDigest(t *testing.T) {
 	data := []byte("a file")
 	sum := sha1.Sum(data)

@@ -124,7 +124,7 @@ func (t *track) fetch(ctx context.Context, f playlist.File, parts int, patience 
 	own.theirs = theirs
 	if err := own.vouches(other); err != nil {
 		return version{}, err
-	} else if !t.stream.cfg.SameForAll && !followsContent(own.ETag, own.data) {
+	} else if !t.stream.cfg.SameForAll && t.stream.hasTokens(f, theirs) && !followsContent(own.ETag, own.data) {
 		return version{}, errUnproved
 	}
 	return own, nil

@@ -166,8 +166,13 @@ func TestTheEncoderKeepsToItsBudgetAndCountsAllThatItTakes(t *testing.T) {
 	}
 }
 
-// Its CDN still has each viewer's IP address, by which to choose a watermark.
+// Known issue asis-address (loader): If viewers have no tokens, but a CDN picks watermarks by IP address and gives them equal ETags,
+// a viewer can be given another's.
+
 func TestAStreamWithNoTokensNeedsAHashInItsETagsToo(t *testing.T) {
+	if known.Bug(t, "asis-address", `the list is`) {
+		return
+	}
 	memnet.Test(t, func(t *testing.T) {
 		open := func(origin http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

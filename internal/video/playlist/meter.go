@@ -23,13 +23,19 @@ func (m *Meter) Context(ctx context.Context) context.Context {
 }
 
 // metered is a session's transport. It asks for the encodings that a browser does.
-type metered struct{ http.RoundTripper }
+type metered struct {
+	http.RoundTripper
+	cookies atomic.Bool // it has sent one
+}
 
-func (t metered) RoundTrip(r *http.Request) (*http.Response, error) {
+func (t *metered) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Accept-Encoding", "gzip")
 	if r.Header.Get("Range") != "" {
 		r.Header.Set("Accept-Encoding", "identity")
+	}
+	if r.Header.Get("Cookie") != "" {
+		t.cookies.Store(true)
 	}
 	if r.URL.Query().Has(CheckParameter) { // in case a cache ignores that (RFC 9111, 5.2.1.5)
 		r.Header.Set("Cache-Control", "no-store")

@@ -28,6 +28,7 @@ const (
 type Session struct {
 	client  *Client
 	address *url.URL
+	web     *metered
 
 	mu   sync.Mutex
 	read map[string]reading // the last of each listing, by its name
@@ -42,12 +43,16 @@ type reading struct {
 // NewSession returns one that has yet to ask for anything. Its client should have cookies and connections of its own.
 func NewSession(c *Client, address *url.URL) *Session {
 	own := *cmp.Or(c.HTTP, http.DefaultClient)
-	own.Transport = metered{cmp.Or(own.Transport, http.DefaultTransport)}
-	return &Session{client: &Client{HTTP: &own}, address: address, read: map[string]reading{}}
+	web := &metered{RoundTripper: cmp.Or(own.Transport, http.DefaultTransport)}
+	own.Transport = web
+	return &Session{client: &Client{HTTP: &own}, address: address, web: web, read: map[string]reading{}}
 }
 
 // Address returns the one that it was given.
 func (s *Session) Address() url.URL { return *s.address }
+
+// HasCookies reports whether it has sent any.
+func (s *Session) HasCookies() bool { return s.web.cookies.Load() }
 
 // Listing is one rendition's list of files.
 type Listing struct {
@@ -75,7 +80,8 @@ func (l Listing) Folder() string {
 // File is a segment, or a range of bytes that is one.
 type File struct {
 	Path   string // of its address, unescaped
-	Offset int64  // or -1 if it is the whole
+	Query  string
+	Offset int64 // or -1 if it is the whole
 	Length time.Duration
 	Cue
 	// Chained says that it is encrypted whole with AES-128, so that each of its blocks depends on all those before.
@@ -189,7 +195,7 @@ func hlsFiles(text []byte, r route, from provenance) (Files, error) {
 func fileOf(e entry, cue Cue) File {
 	f := File{Offset: -1, Length: e.length, Cue: cue, Chained: e.data.key != "", piece: e.data.piece, header: e.header.piece}
 	if address, err := url.Parse(e.data.address); err == nil {
-		f.Path = address.Path
+		f.Path, f.Query = address.Path, address.RawQuery
 	}
 	if e.data.length > 0 {
 		f.Offset = e.data.start

@@ -13,4 +13,4 @@ encoders:
   secret: feed
   servers:
     - { args: [--listen, "srt://0.0.0.0:9000", --size, 320x180, --preset, ultrafast], port: 9000, protocol: UDP, ip: 203.0.113.31 }
-    - { args: ["http://packager.example.org:8000/master.m3u8", --as-is, --same-for-all, --channel, own] }
+    - { args: ["http://packager.example.org:8000/master.m3u8", --as-is, --channel, own] }
