@@ -30,3 +30,4 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [release-0.4](release-0.4.md) | real | that release's failovers, first pictures and exports |
 | [release-0.5](release-0.5.md) | simulated and emulated | that release at 200,000 viewers, and against release 0.4 and the baseline |
 | [leads-for-0.6](leads-for-0.6.md) | real | what independent tests of 0.6 found, and what is open or has not been run |
+| [extra-time](extra-time.md) | simulated | where the time goes with 300,000 viewers three seconds behind live, and what the quicker design gains |
