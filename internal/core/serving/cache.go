@@ -17,6 +17,7 @@ import (
 type Cache struct {
 	slots    []Slot // a ring, indexed by segment number
 	last     uint32 // the number of newest
+	places   int    // that count back from there to the oldest segment held
 	newest   *stream.Manifest
 	gains    int        // pieces, ever
 	arrivals []wire.Ref // the latest of them, until the server has looked for standing requests
@@ -78,6 +79,8 @@ func (s *Cache) Open(m *stream.Manifest) *Slot {
 	pieces := append(s.spare[:0], make([][]byte, m.Pieces())...)
 	*slot, s.spare = Slot{held: true, seq: m.Seq, cache: s, Segment: stream.Segment{Manifest: m, Pieces: pieces}}, nil
 	slot.Put(stream.ManifestPiece, m.Raw)
+	s.places = len(s.slots)
+	s.trim()
 	return slot
 }
 
@@ -87,13 +90,21 @@ func (s *Cache) Drop(seq uint32) {
 		clear(slot.Pieces)
 		s.spare = slot.Pieces
 		slot.held, slot.Segment = false, stream.Segment{}
+		s.trim()
+	}
+}
+
+// trim spares [Cache.All] the empty places before the oldest segment, which are commonly half of the ring.
+func (s *Cache) trim() {
+	for s.places > 0 && s.Slot(s.last-uint32(s.places-1)) == nil {
+		s.places--
 	}
 }
 
 // All yields the segments held, oldest first.
 func (s *Cache) All() iter.Seq[*Slot] {
 	return func(yield func(*Slot) bool) {
-		for back := len(s.slots) - 1; back >= 0; back-- {
+		for back := s.places - 1; back >= 0; back-- {
 			if slot := s.Slot(s.last - uint32(back)); slot != nil && !yield(slot) {
 				return
 			}
