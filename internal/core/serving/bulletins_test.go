@@ -79,3 +79,13 @@ func TestTheLongestBulletinTakesLittleOfAnUplink(t *testing.T) {
 		t.Errorf("%d copies took %.3f of the uplink", sent, share)
 	}
 }
+
+func TestAChildThatComesAfterAllHaveHadABulletinIsSentIt(t *testing.T) {
+	s := newFixture(t, mesh.Mbps, ann)
+	s.Bulletins.Post(s.show.Identity, s.bulletin(stream.Servers, 1, 300))
+	s.advertise(3*time.Second, ann)
+	s.Adopt(s.Now, bob, wire.Subscribe{Aim: 1})
+	if got := s.advertise(3*time.Second, ann, bob); [2]int(got) != [2]int{0, 1} {
+		t.Errorf("the old child and the new were sent %v", got)
+	}
+}
