@@ -35,7 +35,8 @@ func TestTheDemosGroupOutlivesItsLeader(t *testing.T) {
 		t.Fatalf("it never said %s", pattern)
 		return nil
 	}
-	said := bufio.NewScanner(screen)
+	var transcript strings.Builder
+	said := bufio.NewScanner(io.TeeReader(screen, &transcript))
 	link, dashboard, first := await(said, `http.*#key=.*`)[0], await(said, `^ +(http://[0-9.:]+/)$`)[1], await(said, `(Member \d) leads`)[1]
 
 	viewer := program(t, "watch", link, "--json", "--quiet")
@@ -58,7 +59,9 @@ func TestTheDemosGroupOutlivesItsLeader(t *testing.T) {
 	if status := await(seen, `.*"played":1[2-9].*`)[0]; !strings.Contains(status, `"skipped":0`) {
 		t.Errorf("the viewer says %s", status)
 	}
-	await(said, first+" is back")
+	if back := first + " is back"; !strings.Contains(transcript.String(), back) { // which it may be before another is seen to lead
+		await(said, back)
+	}
 	demo.Cancel()
 	if demo.Wait() != nil {
 		t.Errorf("the demo ended with %v", demo.ProcessState)

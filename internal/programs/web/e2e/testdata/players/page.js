@@ -105,8 +105,12 @@ mesh?.addEventListener("state", () => seen.States.push(mesh.state));
 // On a busy computer, any player may run dry just after its first picture. Until it has had 2 s in hand, the loader only passes its requests on.
 let underWay = false;
 video.addEventListener("timeupdate", () => (underWay ||= video.played.length > 0 && (inHand() >= 2 || Boolean(fetchedAt("/tracks|/link")))));
+// After a seek to what it does not hold, a player has less than a segment, and may be told of its wait only once the seek is over.
+let sought = NaN;
+video.addEventListener("seeking", () => (sought = video.currentTime));
+const isSeeking = () => video.seeking || Math.abs(video.currentTime - sought) < 1;
 // It may also wait for its decoder. That is a stall only if there is nothing left to decode.
-video.addEventListener("waiting", () => underWay && !video.seeking && inHand() < 0.5 &&
+video.addEventListener("waiting", () => underWay && !isSeeking() && inHand() < 0.5 &&
   seen.Stalls.push(`at ${video.currentTime}, after ${seen.Files.at(-1)?.URL}, and these seconds, with what it had: ${course.slice(-12).join(", ")}`));
 let dryAt = 0, dryMs = 0;
 video.addEventListener("waiting", () => underWay && inHand() < 0.5 && (dryAt ||= performance.now()));
