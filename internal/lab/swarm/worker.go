@@ -8,7 +8,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/lab/emulate"
-	"layermesh/internal/lab/footprint"
 	"layermesh/internal/lab/link"
 )
 
@@ -34,11 +33,9 @@ type worker struct {
 	// mu is held for a round. Whoever takes it may touch the nodes.
 	mu       sync.Mutex
 	nodes    []emulate.Node
-	wakes    []mesh.Time           // by node; close together, since each round reads them all
-	memory   []footprint.Footprint // by node
-	mail     [][]link.Packet       // by node: those that have yet to arrive, in the order posted
+	wakes    []mesh.Time     // by node; close together, since each round reads them all
+	mail     [][]link.Packet // by node: those that have yet to arrive, in the order posted
 	spare    []delivery
-	surveyor *footprint.Surveyor
 	timerLag histogram
 }
 
@@ -48,15 +45,12 @@ type delivery struct {
 	node int
 }
 
-func newWorker(now func() time.Duration) *worker {
-	return &worker{now: now, surveyor: footprint.NewSurveyor()}
-}
+func newWorker(now func() time.Duration) *worker { return &worker{now: now} }
 
 // add takes on a node, and returns its number. The caller holds mu, or the
 // worker is not yet running.
 func (w *worker) add(n emulate.Node) int {
 	w.nodes, w.wakes, w.mail = append(w.nodes, n), append(w.wakes, n.NextWake()), append(w.mail, nil)
-	w.memory = append(w.memory, footprint.Footprint{})
 	return len(w.nodes) - 1
 }
 
@@ -111,7 +105,6 @@ func (w *worker) sortInbox() {
 // visit does all that is due for one node while it is in the cache, so a worker
 // that falls behind gets cheaper. No packet is ever early.
 func (w *worker) visit(now mesh.Time, i int) {
-	w.memory[i].Prefetch()
 	n, mail, waiting := w.nodes[i], w.mail[i], 0
 	for j := range mail {
 		if mail[j].At <= now {
@@ -130,7 +123,6 @@ func (w *worker) visit(now mesh.Time, i int) {
 		n.Wake(now)
 	}
 	w.wakes[i] = n.NextWake()
-	w.surveyor.Update(n, &w.memory[i])
 }
 
 // every calls f at a steady pace, skipping the turns that it is too slow for.
