@@ -44,6 +44,8 @@ and libraries the rest.
 | that, and read only the link and its arrivals before each visit | 3% faster; dropped |
 | huge pages, by advising a heap's worth of memory and freeing it | 10% faster; kept (`sim.Prepare`) |
 
+Reading ahead [paid later](a-viewers-cpu.md), once a visit had more to do.
+
 A viewer takes about 50 kB, packets in flight included (`GODEBUG=gctrace=1`, 5,000 viewers). One who has left keeps only its line.
 
 ## Real bytes, hashed once
