@@ -29,7 +29,7 @@ A visit waits for about a hundred lines of memory. Here a dependent load takes 3
 
 **The swarm.** The baseline chose its requests on a tick of 100 ms. A viewer now [acts on news](acting-on-news.md), in 46 rounds a second. Each lists 10 to 20 wants and describes 16 parents, to
 make one request, and a quarter make none. With 300 viewers, rounds took 6.7 s of 28.2, where the baseline's took 1.0 of 20.4. That is three quarters of the loss. Most of the rest is serving, which now goes by slices.
-With `newsGap` at 100 ms, the simulated cup takes 13 to 17% less CPU, and plays 4% less video (one seed). So the CPU buys something.
+With `newsGap` at 100 ms, the simulated cup takes 13 to 16% less CPU, and plays 4% less video (one seed). So the CPU buys something.
 
 ## What each change gained
 
@@ -40,12 +40,12 @@ With `newsGap` at 100 ms, the simulated cup takes 13 to 17% less CPU, and plays 
 | scans that stop early, changed lanes as a set, a block's slices allocated once, a dropped segment's list used again, the tracer's journeys by segment | 2% together |
 | passing over a cache's empty places, and a full parent's arithmetic | 1.5% |
 | prefetching 790 lines in place of 1,175 | none on one core; kept to spare the bandwidth of 32 |
-| prefetching a visit's packets | 1% with shards of 750 viewers, which is within the noise |
+| prefetching a visit's packets | 1% with shards of 1,100 viewers, which is within the noise |
 
 | all together, CPU seconds | 0.4 | 0.5 | now |
 | --- | --- | --- | --- |
 | the cup, 800 viewers, twice, before the last 1.5% | 28.7, 30.6 | 33.4, 35.1 | 27.3, 28.7 |
-| the cup cut to 16 s, 8,000 viewers, side by side on three cores each | | 175 | 126 |
+| the cup cut to 16 s, 8,000 viewers, on three cores each, with 118 frames a viewer-second in both | | 175 | 126 |
 
 Records were the same, byte for byte, before and after each step, in cut-down runs of `rtc-cup-final`, `rtc-extra-time`, `rtc-loader`, `hostile`, `rtc-office` and `rtc-tight-two-seconds`,
 and over all the steps in 6 s of the cup with 8,000 viewers.
