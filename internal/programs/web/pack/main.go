@@ -27,7 +27,7 @@ var notInlined = []string{
 	"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/...", "layermesh/internal/programs/...",
 	peer + "admission", peer + "neighbours", peer + "playout", peer + "sharing", peer + "status", peer + "timetable", peer + "visit",
 	"encoding/...", "internal/bisect", "internal/fmtsort", "internal/strconv", "strings", "layermesh/internal/core/servers", peer + "cdn", peer + "clock", peer + "quality", peer + "tide",
-	"layermesh/internal/core/peer", "layermesh/internal/core/wire", peer + "site",
+	"layermesh/internal/core/peer", "layermesh/internal/core/wire", peer + "site", peer + "downlink",
 }
 
 const peer = "layermesh/internal/core/peer/"
