@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/wire"
 )
@@ -45,7 +44,13 @@ func (f *Fetcher) noteOffer(now mesh.Time, h wire.Holding) {
 // Deep reports whether the mesh is, and has the room to quicken its first hops.
 func (f *Fetcher) Deep() bool { return f.depth.deep && f.round.Haste == 1 }
 
-// hastens reports whether the link from a parent is one of those hops.
-func (f *Fetcher) hastens(q *parents.Parent, p *Policy) bool {
-	return f.Deep() && serving.Fast(p.Upload, p.Supply) && serving.Fast(q.Report().Upload, p.Supply)
+// hastened returns how many requests may be open with a parent, given the usual number. It is more if the link is one of those hops.
+func (f *Fetcher) hastened(slots, i int, p *Policy) int {
+	if !f.Deep() || p.Starting || !serving.Fast(p.Upload, p.Supply) {
+		return slots
+	}
+	if q := f.Parents.At(i); q.IsOrigin() || !serving.Fast(q.Report().Upload, p.Supply) {
+		return slots
+	}
+	return min(slots+fastSlots, 1+f.subscriptions[i].earned, serving.MaxOpen)
 }

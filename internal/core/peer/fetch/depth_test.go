@@ -18,7 +18,6 @@ func (v *viewer) offerAt(age float64, segments int) {
 		v.Clock.Observe(v.Now, v.Now, v.Now)
 		v.offer(ann, v.seg.Upto(2)&^v.seg.Upto(1))
 	}
-	v.round()
 }
 
 func TestAMeshIsDeepWhileBlocksAreOldWhenFirstOfferedAtAShortDelay(t *testing.T) {
@@ -28,14 +27,16 @@ func TestAMeshIsDeepWhileBlocksAreOldWhenFirstOfferedAtAShortDelay(t *testing.T)
 		seconds float64
 		deep    bool
 	}{{0.7, false}, {1.2, true}, {0.7, true}, {0.4, false}} {
-		if v.offerAt(step.seconds/3, 100); v.Deep() != step.deep {
+		v.offerAt(step.seconds/3, 100)
+		if v.round(); v.Deep() != step.deep {
 			t.Errorf("after many offers at %v s, deep is %v", step.seconds, v.Deep())
 		}
 	}
 
 	long := newViewer(t)
 	long.add(ann, trickle, 0)
-	if long.offerAt(0.5, 100); long.Deep() {
+	long.offerAt(0.5, 100)
+	if long.round(); long.Deep() {
 		t.Error("it is deep at a long delay")
 	}
 }
@@ -54,6 +55,21 @@ func TestAtAShortDelayASlowUpperBlockIsNotAskedForTwice(t *testing.T) {
 		v.wait(350 * ms)
 		if got := v.round()[bob] == last; got != again {
 			t.Errorf("at a delay of %v, asked again is %v", delay, got)
+		}
+	}
+}
+
+func TestOnlyInADeepMeshAFastViewerHasMoreRequestsOpenWithAFastParent(t *testing.T) {
+	for _, c := range []struct {
+		age, upload float64
+		open        int
+	}{{0.4, 4 * rate, 3}, {0.4, rate, 1}, {0.1, 4 * rate, 1}} {
+		v := newViewerWithDelay(t, 3*time.Second)
+		v.add(ann, trickle, 5)
+		v.Supply, v.Upload = rate, c.upload
+		v.offerAt(c.age, 100)
+		if open := v.round()[ann].Len(); open != c.open {
+			t.Errorf("with offers at an age of %v and an upload of %v, it asks for %d blocks, not %d", c.age, c.upload, open, c.open)
 		}
 	}
 }
