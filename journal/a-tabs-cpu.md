@@ -1,7 +1,7 @@
 # A tab's CPU
 
 **Decided.** Messages and timers enter Go by `go:wasmexport`, and leave by `go:wasmimport`. A tab with time in hand takes them on [the long beat](a-long-beat.md).
-In a sliced stream, a common block is never advertised by itself. Our own player takes 13 to 15% less CPU than d3d9c289, and a browser with the loader took 11% less in one pair.
+In a sliced stream, a common block is never advertised by itself, and [most other news now waits too](news-that-can-wait.md). Our own player takes 13 to 15% less CPU than d3d9c289, and a browser with the loader took 11% less in one pair.
 **The gap to p2p-media-loader is narrower, and not closed.** All figures are real, unless they say otherwise.
 
 ## Where the loader's time went
