@@ -32,7 +32,7 @@ func throughAMatch(t *testing.T, p packaging) {
 	a := startAsIs(t, p, "master.m3u8", "UPLOAD_MBPS=2.4")
 	var tabs []ownTab
 	for i, player := range ownPlayers {
-		b := a.view(player, "", nil)
+		b := a.view(player, "", with{"manual": true})
 		a.film(fmt.Sprint("own/", b.token, "/ads"), []string{"testsrc", "rgbtestsrc", "yuvtestsrc"}[i], advertSegments)
 		tabs = append(tabs, b)
 	}
@@ -69,7 +69,7 @@ func throughAMatch(t *testing.T, p packaging) {
 // threePlayers opens a tab with each, on one rendition, and waits for the mesh to carry it.
 func (a *asIs) threePlayers() (tabs []ownTab) {
 	for _, player := range ownPlayers {
-		tabs = append(tabs, a.view(player, "", nil))
+		tabs = append(tabs, a.view(player, "", with{"manual": true}))
 	}
 	each(tabs, func(b ownTab) { b.choose(low) })
 	each(tabs, func(b ownTab) { b.carried(low, 1) })
@@ -126,7 +126,7 @@ func TestTheLoaderCarriesInTheLeastVersionOfEachPlayer(t *testing.T) {
 	a := startAsIs(t, mpegts, "master.m3u8")
 	var tabs []ownTab
 	for _, player := range ownPlayers {
-		tabs = append(tabs, a.view(player, "", with{"least": true}))
+		tabs = append(tabs, a.view(player, "", with{"least": true, "manual": true}))
 	}
 	each(tabs, func(b ownTab) { b.choose(low) })
 	each(tabs, func(b ownTab) { b.carried(low, 2) })

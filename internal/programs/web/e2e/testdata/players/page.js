@@ -55,6 +55,8 @@ const players = {
     mesh?.attachShaka(player);
     await player.attach(video);
     player.configure({ abr: { useNetworkInformation: false }, manifest: { hls: { liveSegmentsDelay: behind || 3 } }, ...(licence && { drm: { servers: { [CLEARKEY]: licence } } }) });
+    // Shaka 5.0 can stop for good if it is sent back to a rendition that it has just left, with no loader too.
+    if (settings.manual) player.configure("abr.enabled", false);
     player.getNetworkingEngine().registerResponseFilter((/** @type {any[]} */ ...[type, response]) => void (type === SEGMENT && given(response.originalUri, response.data)));
     const failed = (/** @type {any} */ error) => seen.Errors.push(`${error.code} ${error.data}`);
     player.addEventListener("error", (/** @type {any} */ { detail }) => failed(detail));
