@@ -85,12 +85,14 @@ func (c *carrier) twins(all []playlist.Listing, p packager, file string) (paths 
 		if !found || own.Name == "" {
 			return []string{file}
 		}
-		if newest, seen := c.newest.Load(other.Name); seen {
+		newest, seen := c.newest.Load(other.Name)
+		if seen {
 			paths = append(paths, newest.(string))
 		}
-		if rest, within := strings.CutPrefix(file, own.Folder()); within {
+		// In one folder, only their files' own names can tell them apart.
+		if rest, within := strings.CutPrefix(file, own.Folder()); within && other.Folder() != own.Folder() {
 			paths = append(paths, other.Folder()+rest)
-		} else if len(paths) == 0 {
+		} else if !seen {
 			return []string{file}
 		}
 	}

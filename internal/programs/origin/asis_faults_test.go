@@ -276,7 +276,6 @@ func TestBothSessionsChangeToABackupTogether(t *testing.T) {
 		if missed := s.missed(t, p, 360, 14, 18); missed != nil {
 			t.Errorf("%v did not come", missed)
 		}
-		p.change(func(p *packaging) { p.down = true })
-		joinBackup(t, r.Link()).wantAll(t, p, 360)
+		p.changeOver(t, r.Link(), "backup/")
 	})
 }

@@ -246,8 +246,7 @@ func TestABackupIsFoundWhileTheMasterPlaylistCannotBeRead(t *testing.T) {
 		awaitList(t, r.Link(), hasTracks(2))
 		lost.Store(true)
 		time.Sleep(15 * time.Second)
-		p.change(func(p *packaging) { p.down = true })
-		joinBackup(t, r.Link()).wantAll(t, p, 360)
+		p.changeOver(t, r.Link(), "backup/")
 	})
 }
 
@@ -336,6 +335,29 @@ func TestAViewerOfTheBackupIsNotSentToTheMainPackagersSwarm(t *testing.T) {
 		if track, _, _ := awaitList(t, r.Link(), hasTracks(1)).Find("/live/backup/v360/seg1.m4s", tracks.Whole); track.Name == "360p" {
 			t.Errorf("it is sent to %s", track.Name)
 		}
+	})
+}
+
+func TestABackupWithOtherNamesInTheMainPackagersFolderIsShared(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		edge := func(origin http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				answer := httptest.NewRecorder()
+				r.URL.Path = strings.Replace(r.URL.Path, "/live/b_", "/live/backup/", 1)
+				switch origin.ServeHTTP(answer, r); r.URL.Path {
+				case "/live/master":
+					w.Header()["Set-Cookie"] = answer.Header()["Set-Cookie"]
+					fmt.Fprint(w, strings.ReplaceAll(answer.Body.String(), "backup/", "b_"))
+				case "/live/backup/360.m3u8":
+					fmt.Fprint(w, strings.ReplaceAll(answer.Body.String(), "v360/", "b_v360/"))
+				default:
+					relayAnswer(w, answer)
+				}
+			})
+		}
+		r, p := carrying(t, packaging{heights: []int{360}, backup: true, edge: edge})
+		awaitList(t, r.Link(), hasTracks(1))
+		p.changeOver(t, r.Link(), "b_")
 	})
 }
 

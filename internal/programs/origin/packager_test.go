@@ -379,16 +379,27 @@ func (s *stranger) missed(t *testing.T, p *packager, height, from, to int) (miss
 	return missed
 }
 
-// joinBackup joins the swarm that a viewer of the backup's 360p finds, once that is not the main packager's.
-func joinBackup(t *testing.T, link streamlink.Link) *stranger {
+// changeOver stops the main packager, and checks that the backup's 360p is signed from the third file after that.
+// Its swarm is new, so a viewer may still be joining then, but must have the next five.
+func (p *packager) changeOver(t *testing.T, link streamlink.Link, folder string) {
+	t.Helper()
+	p.change(func(p *packaging) { p.down = true })
+	from := p.next() + 2
 	var track tracks.Track
 	awaitList(t, link, func(l tracks.List) bool {
-		track, _, _ = l.Find("/live/backup/v360/seg1.m4s", tracks.Whole)
+		track, _, _ = l.Find("/live/"+folder+"v360/seg1.m4s", tracks.Whole)
 		return track.Name == "360p-backup1"
 	})
 	s := joinSwarm(t, track)
-	s.folder = "backup/"
-	return s
+	s.folder = folder
+	if missed := s.missed(t, p, 360, from+1, from+6); missed != nil {
+		t.Fatalf("of the backup's files %d to %d, %v did not come", from+1, from+5, missed)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if name, _ := track.Pattern.Name(folder+p.name(360, from+1, 1), tracks.Whole); s.files[name].Seq < 2 {
+		t.Errorf("the backup's file %d was not signed", from)
+	}
 }
 
 // wantAll checks the next few files, from a moment on.
