@@ -74,6 +74,7 @@ type Ladder struct {
 	line       *timeline.Line // which the base makes
 	moment     media.Moment
 	slips      timed.Slips
+	strides    strides
 	zero       int64 // when the first segment began,
 	from, to   int64 // and the times of the one that is being emitted
 	reader     *playlist.Ladder

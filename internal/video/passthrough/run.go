@@ -276,29 +276,24 @@ func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
 	slices.Sort(times)
 	usual := usualStep(times)
 	for i := 1; i < len(times); i++ {
-		var lost, slip time.Duration
-		if step := times[i] - times[i-1]; step > steadyShowings*base.frame+base.frame/2 {
+		var lost time.Duration
+		var doubted float64
+		switch step := times[i] - times[i-1]; {
+		case step > steadyShowings*base.frame+base.frame/2:
 			lost = duration(step - base.frame)
-		} else if timed.IsSlip(float64(step)/float64(usual)) && (base.live || damaged) {
-			slip = duration(step - usual)
+		case damaged && timed.IsSlip(float64(step)/usual):
+			lost = duration(step - int64(usual))
+		case base.live:
+			doubted = float64(step)/usual - 1
 		}
-		if lost += l.slips.Next(slip, damaged); lost > 0 {
+		slip := duration(int64(l.strides.next(doubted) * usual))
+		if lost += l.slips.Next(slip, false); lost > 0 {
 			e := timed.GapEvent(lost)
 			e.At = duration(times[i] - at.from)
 			events = append(events, e)
 		}
 	}
 	return events
-}
-
-// usualStep returns the median between some times, which a lost picture does not lengthen.
-func usualStep(times []int64) int64 {
-	var steps []int64
-	for i := 1; i < len(times); i++ {
-		steps = append(steps, times[i]-times[i-1])
-	}
-	slices.Sort(steps)
-	return max(steps[len(steps)/2], 1)
 }
 
 // seek moves a rendition on to the key frame at which a slot begins. It returns how many of its pictures are the slot's, if any, and when they end.

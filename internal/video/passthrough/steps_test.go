@@ -1,0 +1,50 @@
+package passthrough
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"layermesh/internal/video/timed"
+)
+
+// Five minutes at 30 a second, in slots of a second.
+func TestOnlyLostPicturesAreToldOfHoweverUnevenTheRestAre(t *testing.T) {
+	const frame, milli = second / 30, second / 1000
+	rng := rand.New(rand.NewPCG(1, 2))
+	// One in 151 is out of place, so that some of those begin a slot.
+	oneOff := func(by int64) func(int64) int64 {
+		return func(n int64) int64 { return map[bool]int64{true: by * milli}[n%151 == 75] }
+	}
+	jitter := func(most int64) func(int64) int64 {
+		return func(int64) int64 { return rng.Int64N(most * milli) }
+	}
+	for name, c := range map[string]struct {
+		late func(n int64) int64
+		lost int // one in every fifth slot, until there are so many
+	}{
+		"one is late":          {late: oneOff(22)},
+		"one is early":         {late: oneOff(-30)},
+		"all are uneven":       {late: jitter(28)},
+		"some are lost":        {late: oneOff(22), lost: 50},
+		"the same, and uneven": {late: jitter(8), lost: 50},
+	} {
+		l, told, next := Ladder{renditions: []*source{{live: true, frame: frame}}}, 0, int64(0)
+		for s := range int64(300) {
+			var pictures []picture
+			at := slot{from: next}
+			for i := range int64(30) {
+				if i != 5 || s%5 != 1 || s >= int64(5*c.lost) {
+					pictures = append(pictures, picture{shown: next})
+				}
+				n := 30*s + i + 1
+				next = n*frame + c.late(n)
+			}
+			at.to = next
+			told += len(timed.Gaps(timed.Append(nil, l.gapsIn(pictures, at), slog.Default())))
+		}
+		if told != c.lost {
+			t.Errorf("%s: %d are told of, and %d were lost", name, told, c.lost)
+		}
+	}
+}
