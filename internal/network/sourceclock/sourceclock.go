@@ -17,6 +17,8 @@ const (
 	LongestName = 128
 	// mostDigests is how many seconds, or segments, two encoders may be apart.
 	mostDigests = 8
+	// Repeats are looked for among the last longestLoop. Two encoders are too near to be at different showings of a longer one.
+	longestLoop = 4 * mostDigests
 	// A clock is as in MPEG-TS.
 	ticksPerSecond, tickBits = 90_000, 33
 )
@@ -57,13 +59,28 @@ func Between(from int64, fromName string, to int64, toName string) (d time.Durat
 
 // Namer keeps a feed's latest digests through the jumps of its clock. Its zero value is ready.
 type Namer struct {
-	digests []digest // each with the shift that it came with
-	given   string
-	shift   int64
-	name    string
+	seen  []sighting // from the oldest
+	given string
+	shift int64
+	name  string
+}
+
+type sighting struct {
+	digest      // with the shift that it came with
+	vague  bool // it does not show the place, since it has come again, as a looped slate does, or the feed has lost some since
+}
+
+// Begin says that the last of the next digests is another segment's, even if they are the same as before.
+// If some were lost before that, the shifts no longer lead back to any earlier one.
+func (n *Namer) Begin(afterLoss bool) {
+	n.given = ""
+	for i := range n.seen {
+		n.seen[i].vague = n.seen[i].vague || afterLoss
+	}
 }
 
 // Name takes the digests since the last jump, with commas between, and the shift that puts the clock on one that never jumps.
+// It returns nothing if none of them shows the place.
 func (n *Namer) Name(digests string, shift int64) string {
 	shift &= 1<<tickBits - 1
 	if digests == n.given && shift == n.shift {
@@ -73,31 +90,35 @@ func (n *Namer) Name(digests string, shift int64) string {
 		n.add(parse(digests), shift)
 	}
 	n.given, n.shift = digests, shift
-	for n.name = n.format(); len(n.name) > LongestName; n.name = n.format() {
-		n.digests = n.digests[1:]
+	telling := slices.DeleteFunc(slices.Clone(n.seen), func(s sighting) bool { return s.vague })
+	telling = telling[max(len(telling)-mostDigests, 0):]
+	for n.name = format(telling, shift); len(n.name) > LongestName; n.name = format(telling, shift) {
+		telling = telling[1:]
 	}
 	return n.name
 }
 
-// add keeps those that are new. The last always is, though an advert that is shown twice has been seen before.
+// add keeps those that are new. The last has only just come, so it is a repeat if it is not.
 func (n *Namer) add(all []digest, shift int64) {
 	for i, d := range all {
-		isSame := func(old digest) bool { return old.text == d.text }
-		if i == len(all)-1 || !slices.ContainsFunc(n.digests, isSame) {
-			n.digests = append(slices.DeleteFunc(n.digests, isSame), digest{d.text, shift})
+		old := slices.IndexFunc(n.seen, func(s sighting) bool { return s.text == d.text })
+		if old < 0 {
+			n.seen = append(n.seen, sighting{digest: digest{d.text, shift}})
+		} else if i == len(all)-1 {
+			n.seen[old].vague = true
 		}
 	}
-	n.digests = n.digests[max(len(n.digests)-mostDigests, 0):]
+	n.seen = n.seen[max(len(n.seen)-longestLoop, 0):]
 }
 
-func (n *Namer) format() string {
+func format(all []sighting, shift int64) string {
 	var name string
-	for i, d := range n.digests {
-		offset := (n.shift - d.offset) & (1<<tickBits - 1)
+	for i, d := range all {
+		offset := (shift - d.offset) & (1<<tickBits - 1)
 		switch {
 		case offset == 0:
 			name += d.text + ","
-		case i+1 < len(n.digests) && n.digests[i+1].offset == d.offset:
+		case i+1 < len(all) && all[i+1].offset == d.offset:
 			name += d.text + "."
 		default:
 			name += fmt.Sprint(d.text, "@", offset, ",")

@@ -2,7 +2,6 @@ package passthrough
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -136,9 +135,12 @@ func (d *demuxer) read(s playlist.Segment) (p piece, err error) {
 func (d *demuxer) date(pictures []picture, s playlist.Segment) {
 	for i, pic := range pictures {
 		pictures[i].damaged = d.came.Lacks(pic.decoded, pic.decoded)
-		m, _, _ := d.came.Take(pic.decoded)
+		m, _, found := d.came.Take(pic.decoded)
+		if !found {
+			m.Clock = s.Clock
+		}
 		if rest := duration(timed.Since(pic.decoded, pictures[len(pictures)-1].decoded)); !s.Made.IsZero() {
-			pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: cmp.Or(m.Clock, s.Clock)}
+			pictures[i].moment = media.Moment{Made: s.Made.Add(-min(max(rest, 0), s.Length)), Clock: m.Clock}
 		}
 	}
 }

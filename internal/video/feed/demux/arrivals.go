@@ -55,6 +55,7 @@ func (a *Arrivals) From(s playlist.Segment) {
 	if a != nil {
 		a.listed, a.digests, a.isListed = s.Made, s.Clock, true
 		a.damaged = a.damaged || s.Lost > 0
+		a.names.Begin(s.Lost > 0)
 	}
 }
 

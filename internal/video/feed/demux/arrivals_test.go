@@ -1,11 +1,15 @@
 package demux
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"layermesh/internal/lab/bubble"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/playlist"
 	"layermesh/internal/video/timed"
 )
 
@@ -64,4 +68,62 @@ func TestASenderThatBeginsAgainHasLostTheTimeThatItWasAway(t *testing.T) {
 			}
 		}
 	})
+}
+
+const slateAt, slateEnds = 10, 90
+
+// readSlate returns the moments of a playlist in which a slate is shown again and again, for an encoder that joins at one segment and loses another.
+// Each segment is a second of one picture.
+func readSlate(length, from, lost int) (moments [slateEnds]media.Moment) {
+	var a Arrivals
+	var digests []string
+	for n, line := from, int64(0); n < slateEnds; n++ {
+		content, own := n, int64(n)*timed.Second
+		if n >= slateAt {
+			content, own = slateAt+(n-slateAt)%length, int64((n-slateAt)%length)*timed.Second
+		}
+		if content == slateAt {
+			digests = nil
+		}
+		if n == lost {
+			continue
+		}
+		digests = append(digests[max(len(digests)+1-clockDigests, 0):], fmt.Sprintf("%012x", content))
+		a.From(playlist.Segment{Clock: strings.Join(digests, ","), Lost: map[bool]time.Duration{true: time.Second}[n == lost+1]})
+		a.Note(own, line-own)
+		moments[n], _, _ = a.Take(line)
+		line += timed.Second
+	}
+	return moments
+}
+
+func TestNoShowingOfALoopedSlateIsTakenForAnother(t *testing.T) {
+	const never = slateEnds
+	for _, length := range []int{1, 2, 3, 6, 10, 20} {
+		first := readSlate(length, 0, never)
+		for name, c := range map[string]struct{ from, lost int }{"before it": {4, never}, "amid it": {60, never}, "after a loss": {4, 60}} {
+			standby := readSlate(length, c.from, c.lost)
+			for n := 4; n < slateEnds-3; n++ {
+				for later := n; later <= n+3; later++ {
+					d, shared := standby[later].After(first[n])
+					if shared && d != time.Duration(later-n)*time.Second || !shared && name == "before it" {
+						t.Fatalf("%s, with a slate of %d s: from %d to %d is %v, and shared is %t", name, length, n, later, d, shared)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Known issue feed-first-slate (feed): A standby that has joined during the first two showings of a looped slate can take over one showing late.
+
+func TestAStandbyThatJoinsASlatesFirstShowingKnowsTheSecond(t *testing.T) {
+	if known.Bug(t, "feed-first-slate", `seems to be`) {
+		return
+	}
+	const length, never = 6, slateEnds
+	first, standby := readSlate(length, 0, never), readSlate(length, slateAt+3, never)
+	if d, shared := standby[slateAt+length].After(first[slateAt+length-1]); shared && d != time.Second {
+		t.Errorf("the next segment seems to be %v later", d)
+	}
 }
