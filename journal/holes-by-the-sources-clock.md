@@ -33,13 +33,15 @@ Timestamps alone do not tell a still from a loss, or a loss from a fall in the r
 | the pictures have | it is a hole if |
 | --- | --- |
 | a gap of three or more, live | always |
-| a gap of one or two, live | the transport shows a loss there, or the rate is steady again within about a second |
+| a gap of one or two, live | the transport shows a loss there, or the steps round it do not make it up and the rate is steady again within about a second |
 | any gap, in a film | packets or segments are missing there, pictures did not decode, or a long gap has no sound either |
-| no gap, but they paused | the source has no named clock, or that does not run on evenly through the pause and the next 3 s |
+| no gap, but they paused | always |
 
-To list every repeat would give a feed of 50 pictures a second on a clock of 60 ten holes a second. To take the lack of a `cut` for proof that a pause
-lost nothing would trust encoders that never send one. So each segment has a `place` box, of 60 bytes, which says where it begins. A device or the
-test pattern sends none, since its clock can stand still while the match goes on.
+To list every repeat would give a feed of 50 pictures a second on a clock of 60 ten holes a second.
+
+For a while (88a4b5c6) a pause was excused if the source's clock ran on evenly through it. [That hid 15 s of a match](bugs/feed-stalled-camera.md).
+A sender that is stopped for a time and never catches up sends the same bytes, at the same times, as one that counts frames and whose camera stalled,
+so that pause must be listed. One that catches up could be told by when its pictures were made, which no segment says. That is open.
 
 ## What is left
 

@@ -854,6 +854,12 @@ The design decisions are in [the journal](../README.md).
 | [asis-backup](asis-backup.md) | A backup's files had the main packager's names, and unsigned files were not counted. |
 | [asis-address](asis-address.md) | A watermark that goes by a viewer's address alone passes. Open. |
 | [feed-left](feed-left.md) | Late sound was silent, a still or a pause was a hole, a lost frame was not, and a take-over at an advert was unproved. |
+| [feed-stalled-camera](feed-stalled-camera.md) | An export said `no holes` with 15 s missing. |
+| [feed-hold-match](feed-hold-match.md) | A match that began in the wait for late sound had earlier video. |
+| [feed-hold](feed-hold.md) | One late commentary delayed everybody for good. |
+| [feed-uneven](feed-uneven.md) | Passthrough listed a late picture as lost. |
+| [feed-slate](feed-slate.md) | A looped slate kept the standby off air (partly open). |
+| [asis-backup-folder](asis-backup-folder.md) | A backup in the main packager's folder was refused. |
 ## What was left in the origin
 
 | bug | in short |

@@ -65,30 +65,6 @@ func (w *writer) join(next stream.Segment) {
 	w.Holes = append(w.Holes, leftOut(w.Length, missing-pause)...)
 }
 
-// followsOn reports whether the next segment begins where the last ended, by its source's own clock, and leaves nothing out.
-func (w *writer) followsOn(next stream.Segment) bool {
-	last := w.place
-	place, found := timed.Place(media.Layers(next, 1)[0])
-	if w.place = nil; found {
-		w.place = &place
-	}
-	if last == nil || !found || next.Seq != w.last.Seq+1 || next.Omitted != 0 {
-		return false
-	}
-	step := time.Duration(timed.Since(*last, place)) * time.Second / timed.Second
-	return (step-w.last.Length()).Abs() < timed.LeastCut && !slices.ContainsFunc(gapsOf(next), func(g timed.Gap) bool { return g.Cut })
-}
-
-// excusePause marks any pause, from an index on, that a segment shows to have lost nothing. One that does not follow on takes
-// that back, if it was in the encoder meanwhile.
-func (w *writer) excusePause(next stream.Segment, from int) {
-	follows := w.followsOn(next)
-	for i := len(w.Holes) - 1; i >= 0 && w.Holes[i].At >= w.Length-inEncoder-w.length; i-- {
-		h := &w.Holes[i]
-		h.idle = follows && (h.idle || i >= from && h.Cause == Pause)
-	}
-}
-
 // shortenPause is for a cut. The frames just before that were still in the encoder when its feed stopped, so the wait came before them.
 func (w *writer) shortenPause(at, cut time.Duration) {
 	n := len(w.Holes) - 1

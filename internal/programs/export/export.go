@@ -59,8 +59,6 @@ type Hole struct {
 	Length   time.Duration
 	Segments archive.Span // zero if they are unknown, or for a pause, which uses none
 	Cause    Cause
-
-	idle bool // it is a pause that has lost nothing, as far as has been read
 }
 
 func (h Hole) String() string {
@@ -275,7 +273,6 @@ func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, er
 			return Result{}, err
 		}
 	}
-	w.Holes = slices.DeleteFunc(w.Holes, func(h Hole) bool { return h.idle })
 	w.skipTo(s.want.Last+1, NotKept)
 	w.Holes = append(w.Holes, s.after(w.last, w.Length)...)
 	unproved, open := s.proof()
@@ -345,7 +342,6 @@ type writer struct {
 
 	playhead stream.Playhead
 	cut      time.Duration // within the last
-	place    *int64        // of that in its source, if it says
 
 	witnessed, skipped, restores archive.Spans // as in [archive.Catalogue]
 }
@@ -356,9 +352,7 @@ func (w *writer) add(seg stream.Segment, layer int) error {
 		shown = joined(shown)
 	}
 	layer, playhead := w.playhead.Show(shown, layer)
-	listed := len(w.Holes)
 	w.join(seg)
-	w.excusePause(seg, listed)
 	w.last = seg.Manifest
 	if err := w.movie.AddWith(media.Layers(seg, layer), extras.Sounds(seg.Heading), seg.Annex); errors.Is(err, media.ErrNotVideo) {
 		w.leaveOut(seg.Seq, NotVideo)

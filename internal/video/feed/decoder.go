@@ -63,7 +63,6 @@ type run struct {
 	came         demux.Arrivals
 	outage       time.Duration // of that, as far as it has been told of
 	placed       int64         // the time of the last picture that was decoded
-	holding      atomic.Bool   // see [run.hold]
 	isRecording  bool          // though it may have no end
 	part         source.Part
 	isCut        atomic.Bool // to that, by [run.skips] and [run.place]
@@ -75,7 +74,7 @@ type run struct {
 
 type track struct {
 	coded   chan piece
-	ahead   []piece       // taken from that by [run.fieldHeight] or [run.hold]
+	ahead   []piece       // taken from that by [run.fieldHeight]
 	apart   bool          // it is a commentary with a reader of its own, which ends it
 	deafFor time.Duration // see [run.listen]
 	begun   atomic.Bool
@@ -287,9 +286,9 @@ func (r *run) follow(kind demux.Kind) (err error) {
 				prepared = new(ts.Joiner).Join
 			}
 			for to.Write(coding.Header); p.coding == coding; p = t.take(ctx) {
-				if r.hold(ctx, kind, p) {
+				if kind == demux.Picture && r.Pace == source.Pushed && r.Clock.Since(p.came) > mostBehind {
 					r.log.Error("THE DECODER HAS FALLEN BEHIND LIVE and is dropping video; give the encoder more cores, or send a smaller picture")
-					for len(t.ahead)+len(t.coded) > 0 && p.coding == coding {
+					for len(t.coded) > 0 && p.coding == coding {
 						p = t.take(ctx)
 					}
 				} else if _, err := to.Write(prepared(p.data)); err != nil {

@@ -53,7 +53,7 @@ func TestOnlyWhatAFilmHasLostIsAHole(t *testing.T) {
 }
 
 // Known issue feed-no-timeline (feed): In a stream of Matroska or MP4, or from a device, a jump of only the sound's clock silences it.
-// A standby's take-over is not proved, and any pause is listed as a hole.
+// A standby's take-over is not proved.
 
 func TestSoundInMatroskaGoesOnThoughOnlyItsClockJumps(t *testing.T) {
 	if known.Bug(t, "feed-no-timeline", `is silent`) {

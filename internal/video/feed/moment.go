@@ -21,7 +21,7 @@ const (
 func (r *run) place(b *block) bool {
 	b.damaged, r.placed = r.came.Lacks(r.placed, ticks(b.at)), ticks(b.at)
 	m, run, found := r.came.Take(ticks(b.at))
-	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.isReadAhead(); {
+	switch r.isRecording = r.isRecording || r.Finite || found && r.Pace == source.Pulled && r.came.Run()-time.Since(r.opened) > mostAhead; {
 	case r.isRecording: // it is made only as it is played
 		m = media.Moment{}
 	case !found && r.Pace == source.Pushed: // only ffmpeg reads it

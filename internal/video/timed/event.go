@@ -36,7 +36,6 @@ var schemes = map[Kind][]string{
 	DateRange: {"urn:layermesh:daterange"},
 	gap:       {"urn:layermesh:gap"},
 	cut:       {"urn:layermesh:cut"},
-	place:     {"urn:layermesh:place"},
 }
 
 // Event is one piece of timed data.

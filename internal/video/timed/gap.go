@@ -9,7 +9,7 @@ import (
 )
 
 // These kinds tell which pictures were not broadcast. They are for the record, so [Events] leaves them out.
-const gap, cut, place Kind = "gap", "cut", "place"
+const gap, cut Kind = "gap", "cut"
 
 // LeastCut is the shortest that is told of. It is more than a frame, by which two cuts of one source may differ.
 const LeastCut = 50 * time.Millisecond
@@ -34,7 +34,7 @@ func lengthEvent(kind Kind, length time.Duration) Event {
 // Gaps returns those that a base tells of.
 func Gaps(base []byte) (gaps []Gap) {
 	eachBox(base, func(kind Kind, box *mp4.Emsg) {
-		if (kind == gap || kind == cut) && len(box.MessageData) == 4 {
+		if kind.isRecord() && len(box.MessageData) == 4 {
 			length := time.Duration(binary.BigEndian.Uint32(box.MessageData)) * time.Millisecond
 			gaps = append(gaps, Gap{End: delta(box), Length: length, Cut: kind == cut})
 		}
@@ -42,22 +42,7 @@ func Gaps(base []byte) (gaps []Gap) {
 	return gaps
 }
 
-func (k Kind) isRecord() bool { return k == gap || k == cut || k == place }
-
-// PlaceEvent returns the event for a segment whose first picture has a time on its source's own clock.
-func PlaceEvent(ticks int64) Event {
-	return Event{Kind: place, Data: binary.BigEndian.AppendUint64(nil, uint64(ticks&(Wrap-1)))}
-}
-
-// Place returns that time, if a base tells of it.
-func Place(base []byte) (ticks int64, found bool) {
-	eachBox(base, func(kind Kind, box *mp4.Emsg) {
-		if kind == place && len(box.MessageData) == 8 {
-			ticks, found = int64(binary.BigEndian.Uint64(box.MessageData)), true
-		}
-	})
-	return ticks, found
-}
+func (k Kind) isRecord() bool { return k == gap || k == cut }
 
 const (
 	// A feed is steady after steadyPictures have come on time.

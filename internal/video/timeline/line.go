@@ -79,7 +79,6 @@ type Line struct {
 	now       int64 // when the latest picture is decoded
 	step      int64
 	heard     int64 // how far the sound that comes with the pictures has got
-	lag       int64 // see [Line.Lag]
 	stray     stray
 	returned  int // the number of the last stretch that ended a break; no earlier clock is waited for
 	seam      Seam

@@ -34,7 +34,6 @@ type Track struct {
 	last, step    int64
 	lead          int64 // over the picture that came just before it
 	seen          int64 // the latest picture, when it last came
-	lag           lag
 
 	seam     Seam
 	starts   bool  // the next time is its segment's first
@@ -168,7 +167,7 @@ func (t *Track) look(next int64) (now int64, s stretch, agreed int64) {
 		agreed += 2 * t.seam.Length
 	}
 	if !t.apart {
-		l.heard, l.lag = max(l.heard, next), max(l.lag, t.lag.note(next, l.now))
+		l.heard = max(l.heard, next)
 	}
 	return l.now, s, agreed
 }
