@@ -19,5 +19,7 @@ These are from a model of the rule alone, with ten minutes of pictures:
 
 **Test.** `TestOnlyLostPicturesAreToldOfHoweverUnevenTheRestAre`.
 
+With 28 ms of jitter, the real code still lists about one in five minutes, where it listed over 200. To be stricter would miss more losses.
+
 **Cost.** A loss is listed three frames later. With jitter of two thirds of a frame, about a third of single losses are missed, unless the transport shows them.
 A sender that loops a file, and leaves a frame's time empty at each turn, still has that listed: it looks just like a loss.

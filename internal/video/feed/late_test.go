@@ -43,7 +43,9 @@ func TestNoPictureIsKeptFromItsDecoderForLateSound(t *testing.T) {
 			t.Parallel()
 			c, now := config(serveLive(t, func(w http.ResponseWriter, r *http.Request) {
 				for _, piece := range muxedBehind(stream, pid, 40) {
-					w.Write(piece)
+					if _, err := w.Write(piece); err != nil {
+						return
+					}
 					w.(http.Flusher).Flush()
 					time.Sleep(40 * time.Millisecond)
 				}
