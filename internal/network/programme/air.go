@@ -25,12 +25,14 @@ type Air struct {
 // IsQuiet reports whether the feed has stopped.
 func (a Air) IsQuiet() bool { return a.QuietFrom != 0 && a.Now >= a.QuietFrom }
 
-// lastCall is how much longer the first match waits to be scheduled, since that takes a silent channel off air, and the feed may only be held up.
+// lastCall is how much longer the first match waits to be scheduled or started on a silent channel. That seals what went out before,
+// and the feed may only be held up.
 const lastCall = 4 * time.Second
 
 // Postpones reports whether an order must wait for that.
 func (p Programme) Postpones(o Order, air Air) bool {
-	return p.Count == 0 && p.OnAir() && o.Action == Schedule && air.IsQuiet() && air.Now < min(air.Until, air.QuietFrom+lastCall)
+	seals := o.Action == Schedule || o.Action == Start
+	return p.Count == 0 && p.OnAir() && seals && air.IsQuiet() && air.Now < min(air.Until, air.QuietFrom+lastCall)
 }
 
 // Matches' IDs are never given faster than one each idEvery, after the first idsAtOnce. So a log that may have lost some can pass them all.
