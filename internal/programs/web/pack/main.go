@@ -22,12 +22,13 @@ const (
 	brotliQuality, brotliWindow = 11, 23
 )
 
-// These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the parts of the core that move blocks keep it.
+// These take little of a tab's time, and pack smaller without inlining. The runtime, the hashes and the parts that choose and serve blocks keep it.
 var notInlined = []string{
 	"fmt", "math/big", "net/...", "os", "reflect", "strconv", "syscall", "time", "layermesh/internal/network/...", "layermesh/internal/programs/...",
 	peer + "admission", peer + "neighbours", peer + "playout", peer + "sharing", peer + "status", peer + "timetable", peer + "visit",
 	"encoding/...", "internal/bisect", "internal/fmtsort", "internal/strconv", "strings", "layermesh/internal/core/servers", peer + "cdn", peer + "clock", peer + "quality", peer + "tide",
 	"layermesh/internal/core/peer", "layermesh/internal/core/wire", peer + "site", peer + "downlink",
+	peer + "congestion", peer + "lanes", peer + "fetch", "layermesh/internal/core/pacer",
 }
 
 const peer = "layermesh/internal/core/peer/"
