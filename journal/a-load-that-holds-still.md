@@ -104,8 +104,14 @@ On fresh seeds 21 to 23, before and after, with patient requests on both sides:
 
 | | before | after |
 | --- | --- | --- |
+| *shallow* | 0.775, 25.6; 0.816, 11.7; 0.792, 21.1 | 0.818, 5.3; 0.828, 3.9; 0.818, 5.6 |
+| *far* | 0.752, 21.9; 0.740, 22.9; 0.728, 24.3 | 0.774, 10.0; 0.808, 6.9; 0.783, 12.7 |
 | the cup final at 3 s, 600 viewers | 0.832, 0.7; 0.834, 1.0; 0.838, 0.6 | 0.826, 1.0; 0.829, 0.9; 0.839, 1.5 |
 | `hostile` at 3 s, 600 viewers | 0.843, 0.2; 0.801, 12.0; 0.755, 9.8 | 0.778, 8.7; 0.818, 9.2; 0.836, 5.4 |
+
+In *shallow*, 7 viewers in all lost over 1% of the base after their first picture, for 2 before, and in *far* 23 for 25. Nobody was under 99% in the scored time.
+Aiming at an age of 0.62 gave *shallow* 0.829 and 3.3 for 0.827 and 4.3 on one more seed, and *held* the same. We kept 0.66, since older blocks from distance alone would cost more.
+The page grew by 7 kB. Four more packages are packed without inlining to pay for that, `fetch` among them, and what that costs a tab was not timed.
 
 In `hostile`, a run seems to turn on whether blocks are withheld at their first hop: a third of those missed were never offered.
 At a longer delay only the ceiling has gone. The trim takes its place there too, when blocks have under a second left.
