@@ -85,3 +85,9 @@ To find the causes, a process at real-time priority took 30% of each core, in bu
 
 With up to seven threads to a core from other work, a whole run took 36 minutes and failed six tests: [busy-5](bugs/busy-5.md), [busy-6](bugs/busy-6.md), busy-1 again, a preview's subtitles, and two faults of new code.
 With about three to a core, the next took 19 minutes. All 195 browser tests passed, and one other failed ([busy-7](bugs/busy-7.md)). Three passes in a row beside busy loops have yet to be shown.
+
+**Chance matters more than load.** With about a fifth of the cores that they ask for, 192 of 195 browser tests passed. What failed under lighter loads was mostly a race that only repetition shows:
+[busy-8](bugs/busy-8.md), [busy-9](bugs/busy-9.md) and [busy-11](bugs/busy-11.md) were the product's, and [busy-10](bugs/busy-10.md) lists the tests'. Running one test 30 times, eight at once, and logging what the page did, traced most in minutes.
+The browsers' share of the suite was left at its length, since it could be shortened only by running more at once.
+
+Where Linux groups processes by session (`sched_autogroup_enabled`), `nice` yields only within one session. Work in another terminal then takes an equal share from the whole suite.

@@ -113,8 +113,8 @@ func TestARestingPlayerWithNoPictureDoesNotSayThatItPlays(t *testing.T) {
 	b.insist(`player.state != "playing" && heading.checkVisibility()`)
 }
 
-// Known issue busy-browsers (tests): With four or more runnable threads to a core, `FiresOnceAcrossAPause`, `ASlowComputerIsHanded`,
-// `GroupsAreReplayedAsTheyWere`, `WhoseDownloadIsCut` and `AMatchIsRunFromTheDashboard` have each failed, for causes that have not been traced.
+// Known issue busy-browsers (tests): With four or more runnable threads to a core, browsers skip segments, and tests that allow none can fail.
+// Those that have include `WhoseOriginStops`, `CarriesOnFromThePrelude`, `AStillThatIsOver`, `FiresOnceAcrossAPause` and `AMatchIsRun`.
 // See journal/a-suite-side-by-side.md#kinds-in-turn.
 
 func TestTimedDataFiresOnceAcrossAPauseAndOnlyIfItsPictureIsShown(t *testing.T) {
