@@ -201,6 +201,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [consent](consent.md) | A tab shares nothing until it is told to, and meanwhile is sent fewer adverts. |
 | [one-sentence](one-sentence.md) | One package chooses what a viewer is told, and names a cause only on evidence. |
 | [a-tabs-cpu](a-tabs-cpu.md) | Messages enter Go directly, and a loader sends fewer adverts. Where a tab's time goes. |
+| [a-loader-at-ease](a-loader-at-ease.md) | A loader whose files come early wakes once in 32 ms. The least that a tab can take. |
 | [news-that-can-wait](news-that-can-wait.md) | A loader sends a quarter of the lone adverts. Its messages, by kind and by use. |
 
 ## Matches and the archive

@@ -869,3 +869,10 @@ The design decisions are in [the journal](../README.md).
 | [summary-late](summary-late.md) | A summary with no doubts rose, or lacked viewers' last reports (partly open). |
 | [summary-group](summary-group.md) | A group's earlier broadcast was said to be restored. |
 | [asis-twice](asis-twice.md) | The dashboard counts a viewer twice after a change of rendition (open). |
+
+## The loader's saving
+
+| bug | in short |
+| --- | --- |
+| [loader-tail](loader-tail.md) | Viewers bought twice the tail. |
+| [loader-hiccup](loader-hiccup.md) | A hiccup that passed for a full line cost five or six files. |
