@@ -11,3 +11,4 @@
 | those that open a page without waiting for it to load | A script fails if it is run while the page is replaced. One helper slept for a second, and two did not wait (from reading). | They wait for the new page. |
 | `TestTheLoaderCarriesInTheLeastVersionOfEachPlayer` | Shaka 5.0 rose by itself before a busy test sent it back, and then asked for nothing more until it ran dry. That was 7 runs of 32, and 2 of 14 with no loader. | Shaka does not choose for itself in the tests that choose for it. It passed 28 of 28. |
 | `TestAnEncoderThatCannotKeepUpIsCounted` | It stops the feed when the log says that video is being dropped, which was said before the drop. The end could then empty the backlog first: 19 runs of 200. | The log follows the drop. It passed 200 of 200. |
+| `TestPreludeKeepsTimeWhateverTheLocalClockSays` | It added a segment's `left` to the time of its own listener, which ran up to 0.2 s after the event. | It goes by the event's time. In 20 runs no segment was then late at all. |

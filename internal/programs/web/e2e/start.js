@@ -16,9 +16,10 @@ SourceBuffer.prototype.appendBuffer = function (/** @type {Bytes} */ bytes) {
   notes.Appended++;
   appendBuffer.call(this, bytes);
 };
-addEventListener("layermesh:segment", ({ detail }) => {
+addEventListener("layermesh:segment", ({ detail, timeStamp }) => {
   const { seq, layers, left = 0 } = /** @type {Handed} */ (detail);
-  notes.Handed.push({ Seq: seq, Layers: layers, DueMs: now() + 1000 * left });
+  const waited = performance.now() - timeStamp; // for the probe's listener, which sums the video
+  notes.Handed.push({ Seq: seq, Layers: layers, DueMs: now() - waited + 1000 * left });
 });
 
 /** @param {{ Key: string, Name: string, Manifest: string, Base: string, Now: number, Reading: Record<string, number> }} vector */
