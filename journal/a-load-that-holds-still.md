@@ -110,8 +110,22 @@ On fresh seeds 21 to 23, before and after, with patient requests on both sides:
 | `hostile` at 3 s, 600 viewers | 0.843, 0.2; 0.801, 12.0; 0.755, 9.8 | 0.778, 8.7; 0.818, 9.2; 0.836, 5.4 |
 
 In *shallow*, 7 viewers in all lost over 1% of the base after their first picture, for 2 before, and in *far* 23 for 25. Nobody was under 99% in the scored time.
+Those of *shallow* skipped in the first 9 s of the broadcast. Its opening alone, on 40 more seeds, had 42 such viewers for 37, which is within chance.
 Aiming at an age of 0.62 gave *shallow* 0.829 and 3.3 for 0.827 and 4.3 on one more seed, and *held* the same. We kept 0.66, since older blocks from distance alone would cost more.
 The page grew by 7 kB. Four more packages are packed without inlining to pay for that, `fetch` among them, and what that costs a tab was not timed.
 
 In `hostile`, a run seems to turn on whether blocks are withheld at their first hop: a third of those missed were never offered.
 At a longer delay only the ceiling has gone. The trim takes its place there too, when blocks have under a second left.
+
+## At full size it is not enough
+
+Seed 9101, once each. The first row is from [the ceiling's entry](a-deep-mesh-keeps-missing.md), on another seed.
+
+| | efficiency | worst 10 s | changes a minute |
+| --- | --- | --- | --- |
+| before | 0.741 | 0.661 | 12.8 |
+| this entry, with patient requests | 0.762 | 0.642 | 6.6 |
+| the old tide aiming 6% lower, and lower still as the supply falls; quick hops everywhere; an origin that believes uploads of four copies | 0.780 | 0.683 | 4.1 |
+
+**Both targets are missed, and a cruder trial did better.** Before the rush the load holds still, with 0.3% of upload on unfinished layers. Just after the leader is cut off that is 16%, in all classes alike, and then slow uplinks idle.
+No stand-in showed that: 1,200 viewers with the same cut hardly noticed it. The misses come together as in *far*, where faster roots helped, so leaving those out may have been the mistake.
