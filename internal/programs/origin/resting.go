@@ -97,6 +97,9 @@ func (r *resting) mount(at *seat.Seat) {
 				http.NotFound(w, request)
 			}
 		})
+		own.HandleFunc("GET "+closedPath+"{broadcast}/{video}", func(w http.ResponseWriter, request *http.Request) {
+			serveClosedVideo(w, request, cfg)
+		})
 		http.StripPrefix(restingPath+"/"+name, own).ServeHTTP(w, request)
 	}))
 }

@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -16,10 +19,12 @@ import (
 )
 
 const (
-	// closedPath, under a resting channel's, is followed by a broadcast's name, and gives a [ledger.Closed].
+	// closedPath, under a resting channel's, is followed by a broadcast's name, and gives a [ledger.Closed]. Under that are its videos.
 	closedPath = "/ledgers/"
 	// catchUpAgainAfter is how long a member waits when the others cannot prove what a ledger has. One may be away, or still be running it.
 	catchUpAgainAfter = 5 * time.Second
+	// videoWithin is how long a member has to send one segment.
+	videoWithin = 30 * time.Second
 )
 
 func ledgerPath(cfg settings.Config, broadcast string) string {
@@ -60,22 +65,62 @@ func (r *resting) catchUpWith(ctx context.Context, at *seat.Seat, name string) e
 	if own.Original {
 		return nil
 	}
+	addressAt := func(member string) string {
+		return "http://" + member + restingPath + "/" + name + closedPath + broadcast
+	}
 	others := map[string]ledger.Closed{}
 	for _, m := range at.Status().Members {
 		if !m.InTouch || m.Address == at.Self() {
 			continue
 		}
 		var theirs ledger.Closed
-		found, err := askMember(ctx, at, "http://"+m.Address+restingPath+"/"+name+closedPath+broadcast, &theirs)
+		found, err := askMember(ctx, at, addressAt(m.Address), &theirs)
 		if err != nil {
 			return fmt.Errorf("%w, such as %q: %w", errUncopied, name, err)
 		} else if found {
 			others[m.Address] = theirs
 		}
 	}
-	save, err := ledger.CatchUpClosed(at.Self(), own, others)
+	save, err := ledger.CatchUpClosed(at.Self(), own, others, func(member, file string) ([]byte, error) {
+		video, err := fetchVideo(ctx, at, addressAt(member)+"/"+file)
+		if err != nil {
+			return nil, fmt.Errorf("%w, such as %q: %w", errUncopied, name, err)
+		}
+		return video, nil
+	})
 	if err != nil {
 		return err
 	}
 	return cmp.Or(store.MakeDir(path), save(store.Peek(path)))
+}
+
+func serveClosedVideo(w http.ResponseWriter, request *http.Request, cfg settings.Config) {
+	if broadcast := request.PathValue("broadcast"); !settings.IsName(broadcast) {
+		http.NotFound(w, request)
+	} else if video, err := ledger.ReadVideo(store.Peek(ledgerPath(cfg, broadcast)), request.PathValue("video")); err != nil {
+		http.NotFound(w, request) // a failed disk must not make the others unwell
+	} else {
+		w.Write(video) // a member that misses it asks again
+	}
+}
+
+func fetchVideo(ctx context.Context, at *seat.Seat, address string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, videoWithin)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := at.Client().Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer reply.Body.Close()
+	switch reply.StatusCode {
+	case http.StatusOK:
+		return io.ReadAll(reply.Body)
+	case http.StatusNotFound:
+		return nil, os.ErrNotExist
+	}
+	return nil, errors.New(reply.Status)
 }
