@@ -19,6 +19,8 @@ const (
 	seenToGo = tracker.GoneAfter + 5*time.Second
 	// A report's end is known to within timedWithin.
 	timedWithin = 2 * time.Second
+	// A clerk that has not counted for brokenAfter was paused, or had no majority. One that only waits for its disk is back sooner.
+	brokenAfter = saveWaits + 2*saveEvery
 )
 
 // reach says how far some viewers have got, by their aliases, in seconds from the start of a minute.
@@ -119,12 +121,12 @@ func (all minutes) hasUnheard() bool {
 	return all.lacksAny(all.latest(func(g edge) reach { return g.Awaited }))
 }
 
-// lacksAny reports whether any of some viewers has neither reported past its time, nor been seen to go.
+// lacksAny reports whether any of some viewers has not reported past its time. A census that was not listening cannot have seen it go.
 func (all minutes) lacksAny(awaited map[uint64]mesh.Time) bool {
 	if len(awaited) == 0 {
 		return false
 	}
-	for alias, t := range all.outstanding(mesh.Never) {
+	for alias, t := range all.heard() {
 		if t <= awaited[alias] {
 			return true
 		}
@@ -141,21 +143,24 @@ func (c *Clerk) hasLostAny(s sheet, m *minute) bool {
 	return k.lacksAny(minutes{s.minute: m}.latest(func(g edge) reach { return g.Awaited }))
 }
 
-// restart is what a clerk knows of the time before it started.
+// restart is what a clerk knows of the time before it last began to count.
 type restart struct {
-	until   mesh.Time
+	due     mesh.Time            // how far the viewers must report, to cover the break
 	book    book                 // of the last match by then
 	awaited map[uint64]mesh.Time // its viewers who were reporting when the count broke off
 }
 
-// noteRestart finds those as the clerk starts, and saves them once it knows that no other member went on counting.
+// noteRestart finds those as the clerk starts or resumes, and saves them once it knows that no other member went on counting.
 // The caller holds the lock.
 func (c *Clerk) noteRestart(a Air, matches []programme.Match) {
 	w := &c.restart
-	if w.until == 0 {
-		w.until = a.Now
-		c.since.Store(int64(a.Now))
-		if n := len(matches); n > 0 {
+	if c.countingSince(a.Now) == 0 {
+		if c.since.Swap(int64(a.Now)) != 0 { // what the others said before the break no longer holds
+			c.othersSince.Store(int64(mesh.Never))
+			c.breaks.Add(1)
+		}
+		if n := len(matches); n > 0 && len(w.awaited) == 0 {
+			w.due = min(a.Now, a.onScreen(matches[n-1]).to) - timedWithin
 			w.book = book{c.broadcast, matches[n-1].First}
 			k, _ := c.shelf.minutesOf(w.book) // a summary tells of any error
 			last := furthest(k.heard())
@@ -163,7 +168,8 @@ func (c *Clerk) noteRestart(a Air, matches []programme.Match) {
 			maps.DeleteFunc(w.awaited, func(_ uint64, t mesh.Time) bool { return t+tracker.FreshFor < last })
 		}
 	}
-	if len(w.awaited) == 0 || c.Lacking() {
+	c.countedAt.Store(int64(a.Now))
+	if len(w.awaited) == 0 || c.Lacking() || c.compares.Load() && c.compared.Load() < c.breaks.Load() {
 		return
 	}
 	last, awaited := furthest(w.awaited), w.awaited
@@ -174,9 +180,17 @@ func (c *Clerk) noteRestart(a Air, matches []programme.Match) {
 	c.amend(s, func(m *minute) {
 		m.Outages++
 		for alias, t := range awaited {
-			m.Edge.Awaited.raise(alias, s, t)
+			m.Edge.Awaited.raise(alias, s, max(t, w.due))
 		}
 	})
+}
+
+// countingSince returns since when this member has counted without a break, or 0 if it is not counting. It never waits.
+func (c *Clerk) countingSince(now mesh.Time) mesh.Time {
+	if now > mesh.Time(c.countedAt.Load())+brokenAfter {
+		return 0
+	}
+	return mesh.Time(c.since.Load())
 }
 
 // amend changes the fullest count of a minute, and this member's own. The caller holds the lock.

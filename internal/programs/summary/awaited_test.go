@@ -28,6 +28,7 @@ type stand struct {
 	folder string
 	match  programme.Match
 	at     time.Duration
+	stale  bool
 	began  time.Duration            // when the clerk did
 	leaves map[uint64]time.Duration // for each viewer
 	change func(alias uint64, t *tracker.Testimony)
@@ -47,7 +48,7 @@ func (w *stand) start() {
 	w.began = w.at
 	w.Clerk = NewClerk(w.folder, final, func() Air {
 		p := programme.Programme{Matches: []programme.Match{w.match}, Count: 1}
-		return Air{Now: kickOff + w.at, Format: format, Programme: p, Last: stream.Mark{Seq: 60, Due: kickOff + 59*s}}
+		return Air{Now: kickOff + w.at, Format: format, Programme: p, Stale: w.stale, Last: stream.Mark{Seq: 60, Due: kickOff + 59*s}}
 	})
 }
 
@@ -164,6 +165,56 @@ func TestOneMembersRestartIsNoOutageWhileAnotherGoesOnCounting(t *testing.T) {
 	}
 }
 
+// interrupt has the clerk hear nothing for 20 s, since it is paused or has no majority. Its census then gives up whoever has left.
+func (w *stand) interrupt(paused bool) {
+	w.runTo(25 * s)
+	queued := w.report(2, 30*s)
+	for w.stale = !paused; w.at < 45*s; w.at += s {
+		if !paused {
+			w.shelve()
+		}
+	}
+	w.stale, w.began = false, w.at
+	w.Hear(queued)
+	if w.leaves[2] < w.at {
+		guess := from(2, queued.Number+1, w.report(2, 37*s))
+		guess.Guessed = true
+		w.Hear(guess)
+	}
+}
+
+func TestAViewerThatLeftWhileTheOriginWasPausedOrHadNoMajorityLeavesADoubt(t *testing.T) {
+	t.Parallel()
+	for _, paused := range []bool{true, false} {
+		for leaves, want := range map[time.Duration]string{40 * s: "since the origin was down", 55 * s: "", time.Hour: ""} {
+			w := newStand(t, time.Hour, leaves)
+			w.interrupt(paused)
+			wantDoubt(t, w.runTo(100*s), want)
+		}
+	}
+}
+
+func TestOneMembersPauseIsAnOutageOnlyIfNoOtherWentOnCounting(t *testing.T) {
+	for otherStops, want := range map[time.Duration]string{46 * s: "", 25 * s: "since the origin was down"} {
+		bubble.Test(t, func(t *testing.T) {
+			w, other := newStand(t, time.Hour, 40*s), newStand(t)
+			other.runTo(s)
+			turns := make(chan []string, 1) // so that it reads the stands' clocks only while they are still
+			turns <- theOther()
+			go w.Comparer(reaching(other.Clerk), func() []string { return <-turns })(t.Context())
+			synctest.Wait()
+			w.interrupt(true)
+			other.runTo(otherStops)
+			other.at = 46 * s
+			w.runTo(46 * s)
+			turns <- theOther()
+			time.Sleep(compareEvery)
+			synctest.Wait()
+			wantDoubt(t, w.runTo(100*s), want)
+		})
+	}
+}
+
 func TestAPaywallsOutageLeavesADoubtOfNewcomers(t *testing.T) {
 	t.Parallel()
 	for until, want := range map[time.Duration]string{27 * s: "", 48 * s: "newcomers"} {
@@ -190,4 +241,16 @@ func TestASummaryWithNoDoubtsNeverChanges(t *testing.T) {
 	if later := w.step(); first.Doubts == nil && later.Minutes != first.Minutes {
 		t.Errorf("it rose from %v minutes to %v", first.Minutes, later.Minutes)
 	}
+}
+
+// Known issue summary-leavers (origin): If the whole origin is paused for under 12 s, or is that long out of date for want of a majority,
+// the last seconds of viewers who leave meanwhile are only guessed at, with no doubt.
+func TestAViewerThatLeftInAShortPauseLeavesADoubt(t *testing.T) {
+	if known.Bug(t, "summary-leavers", `its doubts are ""`) {
+		return
+	}
+	w := newStand(t, time.Hour, 34*s)
+	w.runTo(25 * s)
+	w.at += 10 * s
+	wantDoubt(t, w.runTo(100*s), "since the origin was down")
 }

@@ -101,6 +101,9 @@ type Clerk struct {
 	inbox     chan func(Air) entry
 
 	inGroup, lacking   atomic.Bool
+	compares           atomic.Bool  // it has a [Clerk.Comparer]
+	countedAt          atomic.Int64 // when it last could count
+	breaks, compared   atomic.Int64 // how often it has resumed, and how often it had as the last comparison began
 	backlog            backlog
 	layouts            layouts
 	runs               runs
@@ -278,7 +281,7 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 		c.charge(a, matches, e)
 		return
 	}
-	e.Dark += c.stalled(a, matches, e)
+	e.Waited = c.stalled(a, matches, e)
 	c.divide(a, matches, e)
 	c.passEnds(matches, e)
 }
@@ -305,7 +308,7 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 	audience := e.audience(onScreen, a.Format.Segment)
 	for _, m := range slices.Backward(matches) {
 		if onScreen == 0 && m.Start <= e.to {
-			if e.Dark = 0; !e.guessed && e.present()+sum(e.Bytes[:])+e.relayed > 0 {
+			if e.Dark, e.Waited = 0, 0; !e.guessed && e.present()+sum(e.Bytes[:])+e.relayed > 0 {
 				c.write(a, m, e.to, e, e.span, 1, 0)
 			}
 			return

@@ -35,6 +35,7 @@ type figures struct {
 	Shown      float64                   `json:"shown,omitzero"` // the bytes of the pictures in that time
 	Replayed   float64                   `json:"replayed,omitzero"`
 	Dark       float64                   `json:"dark,omitzero"`
+	Waited     float64                   `json:"waited,omitzero"` // for the feed: it is presence here, and dark time only in the [heldBook]
 	Bytes      [wire.Carriers]float64    `json:"bytes"`
 	InSite     float64                   `json:"in_site,omitzero"`     // of those from viewers
 	InProvider float64                   `json:"in_provider,omitzero"` // likewise, with those
@@ -63,13 +64,14 @@ func (f *figures) add(other figures, times float64) {
 	grow(&f.Shown, times*other.Shown)
 	grow(&f.Replayed, times*other.Replayed)
 	grow(&f.Dark, times*other.Dark)
+	grow(&f.Waited, times*other.Waited)
 }
 
 // grow adds to a sum. When a guess is taken back, rounding could otherwise leave that below zero.
 func grow(sum *float64, by float64) { *sum = max(*sum+by, 0) }
 
 // present returns the time for which the viewers had a picture, or wanted one.
-func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark }
+func (f figures) present() float64 { return sum(f.Watched[:]) + f.Replayed + f.Dark + f.Waited }
 
 func sum(values []float64) (total float64) {
 	for _, v := range values {

@@ -74,7 +74,8 @@ func (m *minute) isSound() bool {
 		if g == nil || slices.ContainsFunc(slices.Collect(maps.Keys(g.Starts)), func(bin int) bool { return bin < -lastBin || bin > lastBin }) {
 			return false
 		}
-		numbers = append(numbers, slices.Concat(g.Watched[:], g.Bytes[:], g.Audience[:], slices.Collect(maps.Values(g.Starts)), []float64{g.Dark, g.Replayed, g.Shown})...)
+		numbers = append(numbers, g.Dark, g.Waited, g.Replayed, g.Shown)
+		numbers = append(numbers, slices.Concat(g.Watched[:], g.Bytes[:], g.Audience[:], slices.Collect(maps.Values(g.Starts)))...)
 	}
 	if m.AsIs != nil {
 		t := Total(m.AsIs.Renditions)

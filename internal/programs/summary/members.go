@@ -120,7 +120,7 @@ func (c *Clerk) Shares() http.Handler {
 		} else if a, err := c.shelf.answer(q); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
-			a.Since = mesh.Time(c.since.Load())
+			a.Since = c.countingSince(c.air().Now)
 			json.NewEncoder(w).Encode(a) // a member that misses it asks again
 		}
 	})
@@ -133,12 +133,13 @@ func (c *Clerk) Lacking() bool { return c.lacking.Load() }
 // Comparer returns a function that keeps the disk up with the other members' until its context ends. Their addresses are those for the client.
 func (c *Clerk) Comparer(client *http.Client, others func() []string) func(context.Context) {
 	c.lacking.Store(true)
+	c.compares.Store(true)
 	return func(ctx context.Context) {
 		whole := map[string]time.Time{} // when everything was last taken from each, if nothing has failed since
 		for ctx.Err() == nil {
 			members, recent := others(), int64((c.air().Now-openFor)/time.Minute)
 			partly := func(member string) bool { return time.Since(whole[member]) < compareAllEvery }
-			scopes := map[string]scope{}
+			scopes, breaks := map[string]scope{}, c.breaks.Load()
 			for _, member := range members {
 				if partly(member) {
 					scopes[member] = scope{From: recent}
@@ -154,6 +155,7 @@ func (c *Clerk) Comparer(client *http.Client, others func() []string) func(conte
 			if c.lacking.Store(2*len(failed) > len(members) || c.shelf.flush(ctx) != nil); c.Lacking() {
 				rest = outOfTouch / 4
 			}
+			c.compared.Store(breaks)
 			select {
 			case <-time.After(rest):
 			case <-ctx.Done():

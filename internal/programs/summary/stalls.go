@@ -76,8 +76,8 @@ func (a Air) owed(m programme.Match) span {
 	return owed
 }
 
-// heldBook has the time for which viewers waited outside their match's video so far: before the first picture, or after the last.
-// Whether that was an outage is known only later, so it is judged each time that a match is summed up.
+// heldBook has the time for which viewers waited for the feed. Whether that was an outage is known only later,
+// and members hear a report at different times. So it is dark in no other book, and is judged each time that a match is summed up.
 const heldBook = earlierBook - 1
 
 // heldTime is one minute of that, for one kind of viewer.
@@ -87,7 +87,7 @@ type heldTime struct {
 	Seconds [60]float64 `json:"seconds"` // viewers' time in each
 }
 
-// stalled returns how long an entry's viewer waited for the feed within a match's video, and holds any other such time.
+// stalled holds the time for which an entry's viewer waited for the feed. It returns the part that was within a match's video.
 // The caller holds the lock.
 func (c *Clerk) stalled(a Air, matches []programme.Match, e entry) (seconds float64) {
 	idle := e.seconds() - e.present()
@@ -104,7 +104,8 @@ func (c *Clerk) stalled(a Air, matches []programme.Match, e entry) (seconds floa
 			idle -= waited
 			if m.First > 0 && !isEndless(m) && part.to <= a.onScreen(m).to {
 				seconds += waited
-			} else if waited > 0 && (!isEndless(m) || part.from < gap.from+longestStall) {
+			}
+			if waited > 0 && (!isEndless(m) || part.from < gap.from+longestStall) {
 				c.hold(m, e, part, e.viewers*waited/part.seconds())
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/network/programme"
 )
 
@@ -98,5 +99,37 @@ func TestTimeThatIsHeldForAFeedOutlivesRestartsAndCountsOnce(t *testing.T) {
 			must(0, waiting.save(time.Minute))
 		}
 		near(t, name, 60*must(Saved(folder, final, airs[1], airs[1].Matches()[0])).MinutesDark, 10, 1e-9)
+	}
+}
+
+func TestAWaitCountsOnceThoughMembersHearOfItAtDifferentTimes(t *testing.T) {
+	bubble.Test(t, testAWaitCountsOnce)
+}
+
+func testAWaitCountsOnce(t *testing.T) {
+	awaited := programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
+	live := awaited
+	live.First = 1
+	ended := live
+	ended.State, ended.Last, ended.End, ended.Stop, ended.Short = programme.Ended, 5, kickOff+5*s, kickOff+60*s, 55*s
+	with := func(m programme.Match, last time.Duration) Air {
+		p := programme.Programme{Count: 1, Matches: []programme.Match{m}}
+		return Air{Now: kickOff + 70*s, Format: format, Programme: p, Last: stream.Mark{Seq: 5, Due: kickOff + last}}
+	}
+	for name, airs := range map[string][2]Air{
+		"before the first picture": {{Now: kickOff + 40*s, Format: format, Programme: programme.Programme{Count: 1}, Awaited: awaited}, with(live, 60*s)},
+		"after the last":           {with(live, 4*s), with(ended, 4*s)},
+	} {
+		var clerks []*Clerk
+		for _, air := range airs {
+			c := NewClerk(t.TempDir(), final, func() Air { return air })
+			c.runs.all = []span{{0, kickOff + 5*s}, {kickOff + 56*s, kickOff + 61*s}}
+			c.Hear(from(1, 1, watched(0, 20*s, 30*s)))
+			c.shelve()
+			must(0, c.shelf.writeAll())
+			clerks = append(clerks, c)
+		}
+		must(0, clerks[1].take(t.Context(), reaching(clerks[0]), theOther()[0], scope{}, func() error { return nil }))
+		near(t, name, 60*must(clerks[1].Sum(airs[1].Matches()[0])).MinutesDark, 10, 1e-9)
 	}
 }
