@@ -876,3 +876,11 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [loader-tail](loader-tail.md) | Viewers bought twice the tail. |
 | [loader-hiccup](loader-hiccup.md) | A hiccup that passed for a full line cost five or six files. |
+## The origin, tested again
+
+| bug | in short |
+| --- | --- |
+| [summary-held-twice](summary-held-twice.md) | A wait for the feed counted twice if a member was away. |
+| [channel-off-tail](channel-off-tail.md) | A channel that was off lost its last segment as the members were rebuilt. |
+| [summary-leavers](summary-leavers.md) | Viewers who left during a pause, or with no majority, left no doubt (partly open). |
+| [relay-presumed](relay-presumed.md) | A relay that presumes a match's end gives two entries for one place (open). |

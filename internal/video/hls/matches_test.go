@@ -8,6 +8,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/bubble"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -154,4 +155,28 @@ func TestAnEmptyFalseStartDoesNotHideTheEndOfTheMatchBefore(t *testing.T) {
 	if s.Post(p.Bill()); !strings.HasSuffix(s.asCache("1.m3u8").Body.String(), endList) {
 		t.Error("the playlist has not ended")
 	}
+}
+
+// Known issue relay-presumed (relays): A relay that misses both an encoder's restart and the match's end, and then cannot reach the origin,
+// lists the last places under other URLs than the other relays do, and changes them once it can.
+func TestAPresumedEndContradictsNoOtherServer(t *testing.T) {
+	if known.Bug(t, "relay-presumed", `has two entries`) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		all := broadcast(0, "vvvvvvvvev")
+		s, other := newSite(all[:8], nil), newSite(all, nil)
+		other.Post(endedWith(all[9]))
+		s.SetTime(all[9].Due+2*time.Second, false)
+		s.Post(endedWith(all[9]))
+		s.SetTime(all[9].Due+span+2*time.Second, true)
+		s.ask("1.m3u8")
+		s.SetTime(all[9].Due+span+3*time.Second, true)
+		theirs := facts(other.ask("1.m3u8").Body.String())
+		for place, entry := range facts(s.ask("1.m3u8").Body.String()) {
+			if want, listed := theirs[place]; listed && entry != want {
+				t.Errorf("place %d has two entries: %q and %q", place, entry, want)
+			}
+		}
+	})
 }
