@@ -129,3 +129,4 @@ Seed 9101, once each. The first row is from [the ceiling's entry](a-deep-mesh-ke
 
 **Both targets are missed, and a cruder trial did better.** Before the rush the load holds still, with 0.3% of upload on unfinished layers. Just after the leader is cut off that is 16%, in all classes alike, and then slow uplinks idle.
 No stand-in showed that: 1,200 viewers with the same cut hardly noticed it. The misses come together as in *far*, where faster roots helped, so leaving those out may have been the mistake.
+[A later run](runs/extra-time.md) put them back: it was steadier, and hardly more efficient.

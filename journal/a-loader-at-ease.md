@@ -99,6 +99,22 @@ So a browser takes 9% less, which is about 1.43 times the rival's earlier figure
 The cores were 92 to 99% busy in those two runs and 82 to 93% in the others. Other work seems to have been on them: in one they were full before any viewer came, and in the other the first picture took three times as long, which is before the loader starts.
 To take that out, seven of each ran side by side on the same full cores. Release 0.5 took 54 and 64%, and the new one 21 and 61%.
 
+## The last race
+
+`make compare` with 40 browsers and ample upload, at 03d1a906, the rival and ours in turn, on seeds 9221 to 9223. The machine ran nothing else, but its host stole much of its time.
+
+| | ours | the rival |
+| --- | --- | --- |
+| the part of the time that was stolen, % | 4, 11, 11 | 16, 5, 7 |
+| a browser, ms/s | 454, 474, 442 | 352, 333, 330 |
+| its page's thread | 92, 107, 92 | 45, 39, 42 |
+| the CDN to viewers, % | 2.4, 6.0, 4.6 | 69, 71, 76 |
+| all of the CDN, % | 7.4, 11.1, 9.6 | the same |
+| stalls | 0, 0, 0 | 2, 6, 4 |
+
+So the ratio is 1.36 by the medians, for 1.55 at the last release. This build has less inlining than 2e044321, to keep the page's size. The page's thread looks dearer, but the stolen time hides whether it is.
+With a like share stolen, release 0.5 had taken 45 and 28% from the CDN, and 5548b2d6 45, 11 and 8%.
+
 ## What is left
 
 Of about 550 ms/s with eight browsers, 263 are spent with no loader, and about 190 more on packets. The page's thread adds 70, and compiling 15 in the first minutes.

@@ -2,6 +2,7 @@
 
 Three independent tests of a45fed75 found 30 new bugs: 8 in the core, 11 in the clients and 11 in the operator's tools. Two pairs had one cause each.
 Four more, of the first mends, found 27, of which 23 were caused by those mends. Those were mended in turn, or undone, except as listed here. Nobody has yet tried to break that second set.
+Two tests of a third set found ten more, five of them caused by it. Two mends were undone for that. A test of the changes for speed found none.
 
 ## Open, with no test
 
@@ -11,9 +12,12 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 | --- | --- |
 | channels | A guessed name can be told from one that does not exist. |
 | the door | The violation of `explore --seed 61000284` is [hidden, and not mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
-| the loader | Its saving on real browsers was inconclusive on a loaded host: the CDN sent 3.5 to 70% of the bytes, against 8 to 22% for 0.5. `TestTheLoaderCarriesCMAF…` failed once after a pause of the host, untraced. A slate still fixes a rendition's share of the origin's upload. |
+| the loader | A slate still fixes a rendition's share of the origin's upload. A differing tail that lies inside one block is noticed only when the other blocks have come, which might stall a thin buffer. Shaka's error 3014 was seen once. A viewer that leaves in good order sends no last report. |
+| matches | With a stall of 5 s across `match end`, 4 s of pictures were in neither match, and no hole was listed there (seen once). Beside a member of 0.4, a match that starts before all of the last one's video has come gets that tail (read only). |
+| figures | Under faults, 2 readings of the audience in 423 were one too high. Members once disagreed for 25 s on whether viewers had yet to report. |
+| the mesh | `hostile` at a delay of 3 s scores from 0.68 to 0.84 by its seed, and a third of the blocks that it misses were never offered. In a race of 40, loaders that the origin turns away dial it again every 12 s. |
 | the seeder | It sends blocks unasked for 300 ms, so near viewers kept 67 MB of 126. At 20 ms they kept 95 of 102 (one run each). |
 
 ## Not run since the mends
 
-`make audit` as a whole, `make rush`, `make floods`, `make test-office` on idle cores, `make compare`, and anything at full size. What the loader's mends cost in bytes saved has not been measured against the rival.
+`make audit` as a whole, `make rush`, `make floods`, `make test-office` on idle cores, and any audience at full size but `rtc-extra-time`.

@@ -901,3 +901,14 @@ That model lacks the real one's turns for each source, and was not tried against
 
 The season's summary failed two runs of three, with three or four threads to a core. In one, a check that has not changed counted 39 s for the television, where hls.js had buffered 37.
 That was not traced, and the new limit held. The other's message was not kept.
+
+## The tests that changed with the work on speed
+
+Two independent tests read these, and ran none. The rest were judged as strict as before, or stricter.
+
+| test | verdict |
+| --- | --- |
+| The loader's page, after a seek | **Looser.** A wait of any length within 1 s of the seek's target is no stall. The twins' dry time still counts it. |
+| `TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk`, `TestRandomRestoresNeverPassAPartOfAMatchOffAsWhole` | Looser, narrowly and fairly: for a segment that was overdue, and for reports that are still due. |
+| The two tests of a change to a backup packager | **Looser** by one file for a viewer, who must now join another swarm. The signing has its old limit. Nobody else has read this. |
+| The tide's load | Rewritten with its mechanism. The case of one long outage has gone, and nothing replaces it. |

@@ -50,9 +50,9 @@ var links = map[string]func(up, down int) (int, int){
 // best has p2p-media-loader's settings for each audience: see journal/runs/loader.md.
 var best = map[string]string{"mixed": "more-peers+urgent-2+fast-share", "ample": "more-peers+urgent-2+fastest-share"}
 
-// Known issue loader-cpu (loader): A viewer takes 1.5 to 1.6 times the CPU of p2p-media-loader's
-// (journal/a-tabs-cpu.md). With 40 browsers on 16 cores (`make compare`, under `taskset`), two thirds of the video came from the CDN,
-// in a race that has not been repeated. On 32 cores the CDN's share for viewers has risen from 2% to 4.6%, for a cause that has not been traced.
+// Known issue loader-cpu (loader): A viewer takes 1.3 to 1.4 times the CPU of p2p-media-loader's
+// (journal/a-loader-at-ease.md). On a computer whose cores are full (`make compare`, under `taskset`), up to two thirds of the video
+// comes from the CDN.
 
 // Each run prints a row of the tables in journal/runs/loader.md.
 func TestAgainstP2PMediaLoader(t *testing.T) {
