@@ -8,15 +8,21 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/quality"
 	"layermesh/internal/core/wire"
+	"layermesh/internal/core/xp"
 )
 
 // Where upload is plentiful, heartbeats spread a piece soon enough until leisureAge. Elsewhere an uplink that waits is upload lost.
 const leisureAge = 0.5
 
+var xEvery = int(xp.K("every", 0))
+
 // weighNews tells the server if a piece that a parent has just sent is worth no advert of its own.
 // One that came on a standing request has a lasting path, on which the children have their own.
 func (p *Peer) weighNews(now mesh.Time, parent int, ref wire.Ref, standing bool) {
 	slot := p.window.Slot(ref.Seq)
+	if xEvery > 0 && slot != nil && !slot.Format.Sliced && slot.Format.Hurried() && ref.Piece > 0 && slot.LayerOf(ref.Piece) > 0 && p.window.Holders(ref.Seq, ref.Piece).Len() > xEvery {
+		p.server.CanWait()
+	}
 	if slot == nil || !slot.Format.Sliced || p.parents.At(parent).IsOrigin() { // a first holder is the only one who can tell
 		return
 	}
