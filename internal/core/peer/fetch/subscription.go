@@ -22,6 +22,7 @@ const (
 
 // subscription is the state of the conversation with one parent.
 type subscription struct {
+	lone wire.Holding
 	since  mesh.Time // when the parent was last sent a Subscribe
 	missed bool      // one of its adverts could not be used, so it must be sent another
 
