@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,7 +23,7 @@ func main() {
 		panic(err)
 	}
 	sim.Prepare(1, s.Viewers)
-	var before link.Usage
+	var before, ob link.Usage
 	var secs, par float64
 	r, err := sim.Run(context.Background(), s, sim.Options{Cores: 1, Observe: func(now time.Duration, c *sim.Nodes) {
 		if now.Seconds() == s.ScoreFromS {
@@ -31,6 +32,7 @@ func main() {
 					before.Add(v.Usage())
 				}
 			}
+			ob = c.Broadcaster.Usage()
 			for _, c := range xp.All {
 				c.Store(0)
 			}
@@ -46,7 +48,27 @@ func main() {
 	if err != nil {
 		panic(err)
 	}
-	f, u := score.Of(r.Record).Figures, r.Audience
+	sc := score.Of(r.Record)
+	f, u := sc.Figures, r.Audience
+	if os.Getenv("T") != "" {
+		for _, m := range sc.Moments {
+			fmt.Fprintf(os.Stderr, "%.2f ", m.CDNKbps/max(m.PlayedKbps(), 1))
+		}
+		for k := range ob.Bytes {
+			fmt.Fprintf(os.Stderr, "\n use %d: %.0f kB/s", k, float64(r.Origin.Bytes[k]-ob.Bytes[k])/1000/(s.DurationS-s.ScoreFromS))
+		}
+		for seq := 20; seq < 24; seq++ {
+			fmt.Fprintln(os.Stderr)
+			for p := range 64 {
+				if a := xp.Ages[[2]int{seq, p}]; a != nil {
+					slices.Sort(a)
+					fmt.Fprintf(os.Stderr, "%d:%d/%d/%d(%d) ", p, a[0].Milliseconds(), a[len(a)/2].Milliseconds(), a[len(a)*95/100].Milliseconds(), len(a))
+				}
+			}
+		}
+		r.PrintSpread(os.Stderr)
+		r.PrintUpload(os.Stderr)
+	}
 	fmt.Printf("%s %s %d", s.Name, os.Getenv("X"), seed)
 	p := func(k string, v float64) { fmt.Printf(" %s=%.4g", k, v) }
 	if s.Stream.Sliced {
@@ -56,6 +78,28 @@ func main() {
 		p("eff", f["efficiency"])
 		p("sw", f["switches_per_min"])
 		p("join", f["join_p50_s"])
+	}
+	var n, t50, t95 float64
+	for _, a := range xp.Ages {
+		if slices.Sort(a); a[0] < 1300*time.Millisecond && len(a) > s.Viewers*3/4 {
+			n, t50, t95 = n+1, t50+float64((a[len(a)/2]-a[0]).Milliseconds()), t95+float64((a[len(a)*95/100]-a[0]).Milliseconds())
+		}
+	}
+	p("t50", t50/max(n, 1))
+	p("t95", t95/max(n, 1))
+	var firsts []time.Duration
+	for _, a := range xp.Ages {
+		firsts = append(firsts, a[0])
+	}
+	slices.Sort(firsts)
+	p("o50", firsts[len(firsts)/2].Seconds())
+	p("o90", firsts[len(firsts)*9/10].Seconds())
+	a, b := r.Segments[len(r.Segments)/2], r.Segments[len(r.Segments)-2]
+	p("oMbps", float64(b.SentBytes-a.SentBytes)*8/1000/(b.AnnouncedMs-a.AnnouncedMs))
+	for k, n := range []string{"oCtl", "oBlk", "", "oAck", "oHs"} {
+		if n != "" {
+			p(n, float64(r.Origin.Bytes[k]-ob.Bytes[k])/1000/(s.DurationS-s.ScoreFromS))
+		}
 	}
 	p("u99", f["viewers_under_99"])
 	p("msgs", float64(u.Frames-before.Frames)/secs)

@@ -84,6 +84,12 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	if sd.Copies(piece) > 0 || now-b.last < offerLife { // or else all who were offered it may have gone
 		rank += b.out / lack
 	}
+	if xFirst && sd.Format.Sliced {
+		if b.offers == 0 && left > spreadTime {
+			return float64(layer) * layerRank / 2
+		}
+		return rank + layerRank*float64(layer)
+	}
 	if layer > 0 {
 		return rank + layerRank*float64(layer-1)
 	}

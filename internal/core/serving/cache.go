@@ -29,7 +29,7 @@ type Slot struct {
 	seq     uint32
 	Came    mesh.Time // its manifest
 	Backlog bool      // it was old by then, so lanes do not carry it
-	Have    stream.Set
+	Have, Common, Urgent    stream.Set
 	Asked   [stream.MaxLayers]uint16 // requests for its base and upper blocks, since its owner last cleared the count
 	cache   *Cache
 	stream.Segment

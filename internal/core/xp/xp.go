@@ -41,3 +41,6 @@ func C(name string) *Counter {
 	All = append(All, c)
 	return c
 }
+
+// Ages has each block's at each viewer. Runs use one core.
+var Ages = map[[2]int][]time.Duration{}

@@ -7,6 +7,10 @@ import (
 )
 
 var (
+ xFed = int(xp.K("fed", 0))
+	xEarned, xShare = int(xp.K("earned", 16)), xp.K("share", mostStanding)
+	sMade, sLate, sAge, sDue, sCame, sLane, sPlain = xp.C("S.made"), xp.C("S.late"), xp.C("S.age"), xp.C("S.due"), xp.C("S.came"), xp.C("S.lane"), xp.C("S.plain")
+	xEarly, xAge, xLate = int(xp.K("early", 1)), xp.K("sage", standingAge), xp.K("late", lateShare)
 	cEmpty, cHeld, cAsked, cKnown, cFirst = xp.C("A.empty"), xp.C("A.held"), xp.C("A.asked"), xp.C("A.known"), xp.C("A.first")
 	cLed, cRide, cBlocks                  = xp.C("A.led"), xp.C("A.rides"), xp.C("blocks")
 	cBare                                 = xp.C("R.bare")

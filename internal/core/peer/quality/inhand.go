@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/serving"
+	"layermesh/internal/core/xp"
 )
 
 const (
@@ -53,12 +54,14 @@ func (p *Plan) firstGap() *serving.Slot {
 	return nil
 }
 
+var xNoMost = xp.K("nomost", 0) > 0
+
 // Short reports whether the viewer has less of the base in hand than it should.
 func (p *Plan) Short(now mesh.Time) bool { return p.Ease(now) < 1 }
 
 // Most returns how many layers the base in hand allows the viewer to ask for now.
 func (p *Plan) Most(now mesh.Time) int {
-	if ease := p.Ease(now); ease < 1 {
+	if ease := p.Ease(now); ease < 1 && !(xNoMost && p.window.Format().Sliced) {
 		return 1 + int(ease*float64(p.Layers()))
 	}
 	return len(p.window.Format().Ladder)
