@@ -783,6 +783,9 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [busy-10](busy-10.md) | More tests measured the machine. |
+| [busy-9](busy-9.md) | A UDP port was still bound after it had been closed. |
+| [busy-8](busy-8.md) | A hidden tab's first visit kept the page's slowed timers. |
 | [busy-7](busy-7.md) | The origin's tests asked for a link a moment too soon. |
 | [busy-6](busy-6.md) | One late segment after an outage was blamed on the device. |
 | [busy-5](busy-5.md) | A test of a busy reader waited for slices that had expired. |
@@ -836,3 +839,10 @@ The design decisions are in [the journal](../README.md).
 | [relay-two-secrets](relay-two-secrets.md) | Relays with different ticket flags refused each other's televisions. |
 | [asis-second-look](asis-second-look.md) | Missing files ended sharing for good, and other faults of the first fixes. |
 | [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |
+
+## Found by counting messages
+
+| bug | in short |
+| --- | --- |
+| [loader-unfed](loader-unfed.md) | Every loader told the origin that it had no video, and was given a place. |
+| [loader-first-slice](loader-first-slice.md) | Each new file held back its own upper slices. |
