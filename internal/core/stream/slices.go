@@ -24,7 +24,7 @@ func SlicedLadder(kbps int) []int {
 // Slice cuts a file into the layers of a segment, which alias it. Each has its nominal size until only the tail is left, and the last
 // has all the rest. So however files vary, the lower layers put a steady load on the mesh. [Format.Fits] refuses one of over [MaxSegmentBytes].
 //
-// Viewers buy whole blocks. So that they need buy no more than the tail, a block ends just where that begins.
+// Viewers buy whole blocks. So that they need buy no more than the tail, a block ends just where that begins, if it can.
 func (f Format) Slice(file []byte, tail int) [][]byte {
 	const last = Slices - 1
 	if tail = max(tail, LeastTail); tail >= len(file) {
@@ -36,20 +36,35 @@ func (f Format) Slice(file []byte, tail int) [][]byte {
 		rest -= sizes[j]
 	}
 	sizes[last] = rest + tail
-	// The slice before takes what would share a block with the tail. That may shorten the blocks, and leave more over.
-	for len(file) <= MaxSegmentBytes {
-		over := (sizes[last] - tail) % blockLen(cut(f, sizes)[last])
-		if over == 0 {
-			break
-		}
-		sizes[last-1] += over
-		sizes[last] -= over
+	if len(file) <= MaxSegmentBytes {
+		sizes = f.align(sizes, tail)
 	}
 	layers := make([][]byte, Slices)
 	for j, n := range sizes {
 		layers[j], file = file[:n:n], file[n:]
 	}
 	return layers
+}
+
+// align moves the start of the last slice by less than a block, so that one of its blocks ends where the tail begins.
+// That may change how long they are cut, so each length is tried. If none will do, it moves nothing.
+func (f Format) align(sizes []int, tail int) []int {
+	const last = Slices - 1
+	front, usual := sizes[last]-tail, cut(f, sizes)[last]
+	for packets := usual + 2; packets >= max(usual-4, 2); packets -= 2 {
+		over := front % blockLen(packets)
+		for _, by := range []int{over, over - blockLen(packets)} {
+			moved := slices.Clone(sizes)
+			moved[last-1] += by
+			moved[last] -= by
+			if moved[last-1] < 0 {
+				continue
+			} else if (front-by)%blockLen(cut(f, moved)[last]) == 0 {
+				return moved
+			}
+		}
+	}
+	return sizes
 }
 
 // Joined returns all of a whole segment's blocks as one. It undoes [Format.Slice].

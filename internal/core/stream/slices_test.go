@@ -30,6 +30,18 @@ func TestAFileOfAnySizeUpToTheLimitComesBackFromItsSlices(t *testing.T) {
 	}
 }
 
+func TestSlicesKeepTheirSizeToWithinABlockWhateverTheTail(t *testing.T) {
+	f := Format{Segment: 2 * time.Second, Delay: 3 * time.Second, Ladder: SlicedLadder(3000), Sliced: true}
+	const nominal = 750_000 / Slices
+	for tail := LeastTail; tail < 40_000; tail += 1000 {
+		for j, slice := range f.Slice(make([]byte, Slices*nominal), tail) {
+			if off := len(slice) - nominal; max(off, -off) >= blockLen(mostPackets) {
+				t.Errorf("with a tail of %d, slice %d has %d bytes", tail, j, len(slice))
+			}
+		}
+	}
+}
+
 func TestAFilesNameEndsWhereALaterVersionsFieldsBegin(t *testing.T) {
 	if name := (Heading{Format: Format{Sliced: true}, Extras: []byte("17.m4s\x00\xc8\x04soon")}).File(); name != "17.m4s" {
 		t.Errorf("it is %q", name)
