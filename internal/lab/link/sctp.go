@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -47,6 +48,8 @@ type association struct {
 	wake     mesh.Time  // when the backlog can next move
 	roundEnd mesh.Time  // when acknowledgements of the packets in flight begin to return
 	ackAt    mesh.Time  // when an odd packet is to be acknowledged, or 0
+	heldTo   mesh.Time
+	credit   int
 	flight   int32
 	grown    int32 // the window, less leastWindow
 	repairs  uint8 // in a row
@@ -125,6 +128,12 @@ func (s *sctp) post(a *association, o *outgoing) {
 	s.Frames++
 	s.stamp(&o.Packet)
 	o.expiry = o.expiresAt(now)
+	a.credit = 4
+	for i := range a.backlog {
+		if b := &a.backlog[i]; b.burstHeld {
+			b.At, b.burstHeld = now, false
+		}
+	}
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
 			s.Dropped++
@@ -212,7 +221,17 @@ func (s *sctp) transmit(now mesh.Time, a *association, o *outgoing) bool {
 	if now >= a.roundEnd {
 		a.flight, a.roundEnd = 0, max(now, s.free)+2*delay
 	}
+	if o.burstHeld {
+		o.burstHeld, a.credit = false, 8
+	} else if use == Resends || a.credit <= 0 && now >= a.heldTo && a.heldTo != 0 {
+		a.credit, a.heldTo = 8, 0
+	}
 	for o.left > 0 && a.flight < leastWindow+a.grown {
+		if a.credit--; knob.Burst && a.credit < 0 && o.bulk() && o.From != mesh.Origin && o.len() > 4*chunkPayload+300 {
+			o.At, o.burstHeld = max(now, s.free)+2*delay, true
+			a.wake = min(a.wake, o.At)
+			return false
+		}
 		n := min(o.left, chunkPayload)
 		o.left, a.flight = o.left-n, a.flight+n
 		s.chargeGate(now, use, n, headers)

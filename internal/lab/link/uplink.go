@@ -27,6 +27,7 @@ type uplink struct {
 }
 
 type outgoing struct {
+	burstHeld bool
 	Packet
 	left, lost int32 // bytes yet to send, and bytes to send again
 	use        Use
