@@ -272,6 +272,7 @@ func (w *webrtc) trackerLost(tracker mesh.Addr) {
 
 // Send implements [mesh.Network].
 func (w *webrtc) Send(to mesh.Addr, f mesh.Frame) {
+	spy(w.link.self, to, f)
 	o := outgoingFrame(w.link.self, to, f)
 	o.left = int32(f.Len())
 	if to.IsTracker() && wire.KindOf(f) == wire.KindKnock {

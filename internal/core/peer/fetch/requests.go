@@ -25,6 +25,7 @@ type request struct {
 	size        int
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
+	rides       bool
 	standby     bool
 	failed      bool // it has been counted against the parent
 	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
@@ -51,12 +52,16 @@ func (r *request) extend(by time.Duration) {
 // requests is those that are open, oldest first.
 type requests struct {
 	all    []request
+	riding [parents.Max]int
 	blocks [parents.Max]int // how many of each parent's are for blocks
 }
 
 func (rs *requests) add(r request) {
 	if rs.all = append(rs.all, r); r.Piece != stream.ManifestPiece && !r.standing {
 		rs.blocks[r.parent]++
+		if r.rides {
+			rs.riding[r.parent]++
+		}
 	}
 }
 
@@ -78,11 +83,15 @@ func (rs *requests) close(parent int, ref wire.Ref) (request, bool) {
 	r := rs.all[i]
 	if rs.all = slices.Delete(rs.all, i, i+1); ref.Piece != stream.ManifestPiece && !r.standing {
 		rs.blocks[parent]--
+		if r.rides {
+			rs.riding[parent]--
+		}
 	}
 	return r, true
 }
 
 func (rs *requests) closeAll(parent int) {
+	rs.riding[parent] = 0
 	rs.all, rs.blocks[parent] = slices.DeleteFunc(rs.all, func(r request) bool { return r.parent == parent }), 0
 }
 

@@ -36,6 +36,7 @@ type subscription struct {
 	receipt    wire.Receipt
 
 	ready   mesh.Time // when it expects to have emptied its queue
+	price   float64
 	earned  int       // requests that may be open, beyond the first
 	owing   mesh.Time // until when a request of it may repeat one that was abandoned
 	stuck   mesh.Time // until when what it sends is taken to be waiting behind a repair
