@@ -5,6 +5,11 @@ import "time"
 func ms(n string, d float64) time.Duration { return time.Duration(Get(n, d) * 1e6) }
 
 var (
+	Until    = Get("until", 0)
+	MostWait = ms("wait", 1000)
+	BaseToo  = On("basetoo")
+	StandPat = On("standpat")
+
 	Ride      = int(Get("ride", 0))
 	RideMs    = ms("ridems", 100)
 	RideAge   = Get("rideage", 0.6)

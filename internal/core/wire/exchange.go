@@ -153,6 +153,7 @@ type Request struct {
 	// Standing is all of the child's standing requests. Each is for one piece number,
 	// of its segment and of every later one, until a request leaves it out.
 	Standing []Want
+	Patience time.Duration
 	HasLanes bool
 	Lanes    Lanes
 }
@@ -177,7 +178,12 @@ func (m *Request) Append(b []byte) []byte {
 	if m.Pace > 0 {
 		aim |= paceFlag
 	}
-	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
+	if m.Patience > 0 {
+		b = append(b, byte(KindRequest)|additionsFlag, 3, 1, 1, byte(m.Patience/(10*time.Millisecond)))
+	} else {
+		b = append(b, byte(KindRequest))
+	}
+	b = appendRate(append(b, aim), m.Upload)
 	if m.Pace > 0 {
 		b = append(appendRate(b, m.Pace), flagByte(m.Narrow))
 	}
@@ -198,6 +204,9 @@ func (m *Request) Append(b []byte) []byte {
 // Decode implements the decoding.
 func (m *Request) Decode(f mesh.Frame) error {
 	r := read(f, KindRequest)
+	if m.Patience = 0; f.Head[0]&additionsFlag != 0 {
+		m.Patience = time.Duration(f.Head[4]) * 10 * time.Millisecond
+	}
 	aim := r.u8()
 	m.Aim, m.HasReceipt, m.Receipt = int(aim&^(receiptFlag|lostTimeFlag|standingFlag|paceFlag)), aim&receiptFlag != 0, Receipt{}
 	m.LostTime = aim&lostTimeFlag != 0

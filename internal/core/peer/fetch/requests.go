@@ -25,6 +25,7 @@ type request struct {
 	size        int
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
+	patient     bool
 	rides       bool
 	standby     bool
 	failed      bool // it has been counted against the parent
