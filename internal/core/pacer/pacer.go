@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -137,7 +138,7 @@ func New(now mesh.Time, limit float64) *Pacer {
 
 // SetLimit changes the most that the uplink may use.
 func (p *Pacer) SetLimit(limit float64) {
-	p.limit, p.step, p.standing, p.burst = limit, largestStep, standingQueue, burst
+	p.limit, p.step, p.standing, p.burst = limit, largestStep, knob.SQ, burst
 	if limit > 0 {
 		p.standing, p.burst = statedQueue, statedBurst
 	}
@@ -147,7 +148,7 @@ func (p *Pacer) SetLimit(limit float64) {
 // WokenLate takes how late a timer was.
 func (p *Pacer) WokenLate(late time.Duration) {
 	if p.limit == 0 && late < noise {
-		p.standing += (min(standingQueue+lateFactor*late, mostStanding) - p.standing) / 8
+		p.standing += (min(knob.SQ+lateFactor*late, mostStanding) - p.standing) / 8
 	}
 }
 
@@ -327,7 +328,7 @@ func (p *Pacer) emptyBy() time.Duration {
 	if p.limit > 0 {
 		return statedQueue * 7 / 10
 	}
-	return standingQueue * 7 / 10
+	return knob.SQ * 7 / 10
 }
 
 // brief reports whether the link had been busy for less than provingRun when a slice left.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/wire"
 )
@@ -125,6 +126,10 @@ func (s *sctp) post(a *association, o *outgoing) {
 	s.Frames++
 	s.stamp(&o.Packet)
 	o.expiry = o.expiresAt(now)
+	if knob.Ack && a.ackAt != 0 && len(a.backlog) == 0 && !o.To.IsTracker() && !o.From.IsTracker() {
+		a.ackAt = 0
+		s.overhead(now, Acks, 1, 16)
+	}
 	if len(a.backlog) > 0 {
 		if a.full(o.lane()) {
 			s.Dropped++
