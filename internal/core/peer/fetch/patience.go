@@ -6,6 +6,7 @@ package fetch
 import (
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/peer/schedule"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
@@ -21,6 +22,20 @@ const (
 // patience returns how long this round's asks of a parent may queue, or 0 if no longer than usual.
 func (f *Fetcher) patience(i int, p *Policy) time.Duration {
 	r, q := &f.round, f.Parents.At(i)
+	if knob.Short {
+		left := time.Duration(-1)
+		for k := range r.Asks {
+			if a := &r.Asks[k]; a.Source == i {
+				if a.Piece == 0 || a.Layer() == 0 {
+					left = time.Hour
+				}
+				left = max(left, a.Left()-r.Sources[i].RTT-r.Sources[i].Time(a.Size))
+			}
+		}
+		if left >= 0 && left < f.Server.Patience() {
+			return max(left, 16*time.Millisecond)
+		}
+	}
 	if q.IsOrigin() || q.Delivered() < serving.MaxOpen || q.Unreliable() || p.Starting || p.CatchingUp || r.Cramped || baseIsShort(r) {
 		return 0
 	}
@@ -33,7 +48,7 @@ func (f *Fetcher) patience(i int, p *Policy) time.Duration {
 		if a.Layer() == 0 && !r.Format.Sliced {
 			return 0
 		}
-		patience, asks = min(patience, time.Duration((patientAge-a.Age())*float64(r.Format.Delay))), true
+		patience, asks = min(patience, time.Duration((patientAge+knob.X-a.Age())*float64(r.Format.Delay))), true
 	}
 	if !asks || patience <= f.Server.Patience() {
 		return 0
