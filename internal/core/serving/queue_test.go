@@ -137,3 +137,35 @@ func TestOfferedBlocksLeaveInTheOriginsOrderWhateverTheChildClaims(t *testing.T)
 		t.Errorf("it sent %v", sent)
 	}
 }
+
+func TestARequestQueuesForAsLongAsItSaysAndNoOtherWaitsForThat(t *testing.T) {
+	s := newFixture(t, 100_000, ann, bob, cat)
+	s.up.Hold(s.Now + 1500*time.Millisecond)
+	for child, patience := range map[mesh.Addr]time.Duration{ann: 1600 * time.Millisecond, cat: 1200 * time.Millisecond} {
+		m := script.Ask(s.seq, 0, 1)
+		m.Patience = patience
+		s.Say(child, m)
+	}
+	s.Say(bob, script.Ask(s.seq, 0, 1))
+	if s.Run(time.Second); len(s.Refused(bob)) != 1 || len(s.Refused(cat)) != 0 {
+		t.Errorf("after a second, bob was refused %v, and cat %v", s.Refused(bob), s.Refused(cat))
+	}
+	if s.Run(time.Second); len(s.Refused(cat)) != 1 {
+		t.Error("cat was not refused")
+	}
+	s.wantServed(ann)
+}
+
+func TestTheOriginKeepsARequestNoLongerForItsPatience(t *testing.T) {
+	s := newFixture(t, 100_000, ann)
+	c := s.Child(ann)
+	c.Offered = make([]serving.Offer, serving.RingSize(s.show.Format))
+	c.Offer(s.seq).Pieces = s.Slot(s.seq).Have
+	s.up.Hold(s.Now + 1500*time.Millisecond)
+	m := script.Ask(s.seq, 0, 1)
+	m.Patience = 1600 * time.Millisecond
+	s.Say(ann, m)
+	if s.Run(time.Second); len(s.Refused(ann)) != 1 {
+		t.Error("it was not refused")
+	}
+}

@@ -150,6 +150,7 @@ type Request struct {
 	HasReceipt bool
 	Receipt    Receipt
 	Wants      []Want
+	Patience   time.Duration // how long those may queue, if that is longer than usual
 	// Standing is all of the child's standing requests. Each is for one piece number,
 	// of its segment and of every later one, until a request leaves it out.
 	Standing []Want
@@ -158,6 +159,9 @@ type Request struct {
 }
 
 const receiptFlag, lostTimeFlag, standingFlag, paceFlag = 0x80, 0x40, 0x20, 0x10
+
+// patienceAddition is the kind of the addition that has a request's patience. An earlier parent passes over it, and refuses sooner.
+const patienceAddition = 1
 
 // lanesFlag is in the count of standing requests, and a want's flags are in the byte of its piece.
 const lanesFlag, standbyFlag, cancelFlag = 0x80, stream.MaxPieces, 2 * stream.MaxPieces
@@ -177,7 +181,8 @@ func (m *Request) Append(b []byte) []byte {
 	if m.Pace > 0 {
 		aim |= paceFlag
 	}
-	b = appendRate(append(b, byte(KindRequest), aim), m.Upload)
+	b = beginWith(b, KindRequest, patienceAddition, waitByte(m.Patience))
+	b = appendRate(append(b, aim), m.Upload)
 	if m.Pace > 0 {
 		b = append(appendRate(b, m.Pace), flagByte(m.Narrow))
 	}
@@ -210,6 +215,7 @@ func (m *Request) Decode(f mesh.Frame) error {
 	if m.HasReceipt {
 		m.Receipt = Receipt{Stamp(r.u16()), time.Duration(r.seq()) * time.Millisecond}
 	}
+	m.Patience = waitOf(byte(addition(f.Head, patienceAddition, 1)))
 	m.Standing, m.HasLanes, m.Lanes = m.Standing[:0], false, Lanes{}
 	if aim&standingFlag != 0 {
 		m.readStanding(&r)

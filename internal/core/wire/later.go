@@ -2,7 +2,11 @@ package wire
 
 // What lets this version share a mesh with later ones. None of it costs today's messages a byte. See journal/later-versions.md.
 
-import "layermesh/internal/core/mesh"
+import (
+	"slices"
+
+	"layermesh/internal/core/mesh"
+)
 
 // A node names its Version in the first message of every exchange, and talks to any whose own is at least Least.
 // So it is the later of two that judges whether they can work together. Raise Least only if it is unsafe to skip what is new.
@@ -31,10 +35,13 @@ func fields(msg []byte) (rest []byte, ok bool) {
 	return msg[2+int(msg[1]):], true
 }
 
-// addition returns the number in a message's addition of some kind, or 0 if it has none.
-func addition(msg []byte, kind byte) uint32 {
+// addition returns the number in a message's addition of some kind and length, or 0 if it has none.
+func addition(msg []byte, kind byte, length uint64) (number uint32) {
+	if len(msg) == 0 || msg[0]&additionsFlag == 0 {
+		return 0
+	}
 	rest, ok := fields(msg)
-	if !ok || msg[0]&additionsFlag == 0 {
+	if !ok {
 		return 0
 	}
 	for r := (reader{rest: msg[2 : len(msg)-len(rest)]}); r.more(); {
@@ -42,19 +49,22 @@ func addition(msg []byte, kind byte) uint32 {
 		if n > uint64(len(r.rest)) {
 			break
 		}
-		if value := r.take(int(n)); k == kind && n == 4 {
-			return be.Uint32(value)
+		if value := r.take(int(n)); k == kind && n == length {
+			for _, b := range value {
+				number = number<<8 | uint32(b)
+			}
+			return number
 		}
 	}
 	return 0
 }
 
-// beginWith starts a message that has one addition, unless its number is 0.
-func beginWith(b []byte, message Kind, kind byte, number uint32) []byte {
-	if number == 0 {
+// beginWith starts a message that has one addition, unless its value is all zeros.
+func beginWith(b []byte, message Kind, kind byte, value ...byte) []byte {
+	if slices.Max(value) == 0 {
 		return message.Append(b)
 	}
-	return be.AppendUint32(append(b, byte(message)|additionsFlag, 1+1+4, kind, 4), number)
+	return append(append(b, byte(message)|additionsFlag, byte(2+len(value)), kind, byte(len(value))), value...)
 }
 
 // Plain returns a message, of the mesh or of its transport, without its additions. It is empty if the message ends within those.

@@ -236,7 +236,8 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 
 // Append implements the encoding.
 func (m *Introduction) Append(b []byte) []byte {
-	b = appendInstant(be.AppendUint32(be.AppendUint64(beginWith(b, KindIntroduction, jumpAddition, m.Jumped), m.Nonce), m.Clock), m.Time)
+	b = beginWith(b, KindIntroduction, jumpAddition, be.AppendUint32(nil, m.Jumped)...)
+	b = appendInstant(be.AppendUint32(be.AppendUint64(b, m.Nonce), m.Clock), m.Time)
 	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
 	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor)|promptBit*flagByte(m.Prompt))
 	return m.Where.append(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
@@ -255,7 +256,7 @@ func (m *Introduction) Decode(f mesh.Frame) error {
 	m.Newest = stream.Mark{Seq: r.u32(), Due: r.instant()}
 	m.Where, m.Contacts = r.whereabouts(m.Contacts)
 	if !r.bad {
-		m.Jumped = addition(f.Head, jumpAddition)
+		m.Jumped = addition(f.Head, jumpAddition, 4)
 	}
 	return r.end()
 }

@@ -43,6 +43,7 @@ var (
 		&wire.Invite{}, &wire.Contacts{}, &wire.Hello{}, &wire.Introduction{},
 		&wire.Advert{HasReport: true, HasGrant: true, Grant: wire.Grant{Turn: 255, Stripes: math.MaxUint16, Room: 255, Load: 1, Ages: wire.ByStripe{0: 1, stream.MaxStripes - 1: 255}}},
 		&wire.Request{
+			Patience: 127 * 16 * time.Millisecond,
 			HasLanes: true, Lanes: wire.Lanes{Turn: 255, Stripes: math.MaxUint16, From: math.MaxUint32, Reach: wire.ByStripe{stream.MaxStripes - 1: 255}},
 			Wants: []wire.Want{{Ref: lastRef, Cancel: true}},
 		},

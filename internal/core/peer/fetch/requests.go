@@ -26,6 +26,7 @@ type request struct {
 	sending     time.Duration // how long that takes the parent
 	at, overdue mesh.Time
 	standby     bool
+	patient     bool // it may queue for longer than usual
 	failed      bool // it has been counted against the parent
 	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
 	priority    uint8
@@ -84,6 +85,16 @@ func (rs *requests) close(parent int, ref wire.Ref) (request, bool) {
 
 func (rs *requests) closeAll(parent int) {
 	rs.all, rs.blocks[parent] = slices.DeleteFunc(rs.all, func(r request) bool { return r.parent == parent }), 0
+}
+
+// patient returns how many of a parent's are.
+func (rs *requests) patient(parent int) (n int) {
+	for i := range rs.all {
+		if r := &rs.all[i]; r.patient && r.parent == parent {
+			n++
+		}
+	}
+	return n
 }
 
 // askedOf returns the parents with which a request for a piece is open.
