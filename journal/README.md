@@ -33,6 +33,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-thin-top-layer](a-thin-top-layer.md) | Fast viewers feed each other on standing requests, urgent blocks interrupt others, and uplinks keep a shorter queue. |
 | [a-creeping-queue](a-creeping-queue.md) | A busy uplink rests now and then, so that its children do not mistake its queue for distance. |
 | [a-longer-path](a-longer-path.md) | A steady lateness of a parent is added to its round trip. |
+| [patient-requests](patient-requests.md) | A request that is in no hurry says how long it can wait, which halves the refusals. |
 | [small-messages](small-messages.md) | At a long delay, blocks are asked for in pairs, and upper layers wait longer and are asked for only once. |
 | [block-size](block-size.md) | Blocks are short in the base and long at the top, under one signed manifest. |
 | [mesh-degree](mesh-degree.md) | Children are in proportion to upload, and parents about equal for all. |
