@@ -45,6 +45,9 @@ func (s *Server) queued(c *Child, ref wire.Ref) int {
 func (s *Server) takeCancels(c *Child, wants []wire.Want) []wire.Want {
 	for _, w := range wants {
 		if w.Cancel {
+			if i := s.queued(c, w.Ref); w.Priority == 1 && (i < 0 || s.queue[i].sent > 0) {
+				continue
+			}
 			s.leaveOut(c, w.Ref)
 		}
 	}

@@ -29,6 +29,7 @@ type request struct {
 	patient     bool // it may queue for longer than usual
 	failed      bool // it has been counted against the parent
 	standing    bool // no message asked for it, so it cannot be timed, and takes no slot
+	withdrawn   mesh.Time
 	priority    uint8
 	slices      assembly
 }

@@ -36,6 +36,8 @@ type subscription struct {
 	receipt    wire.Receipt
 
 	ready   mesh.Time // when it expects to have emptied its queue
+	wait    time.Duration
+	claimed mesh.Time
 	earned  int       // requests that may be open, beyond the first
 	owing   mesh.Time // until when a request of it may repeat one that was abandoned
 	stuck   mesh.Time // until when what it sends is taken to be waiting behind a repair
@@ -81,7 +83,7 @@ func (s *subscription) miss() { s.missed = true }
 func (s *subscription) offer(now mesh.Time, fetched int64) { s.offered, s.fetched = now, fetched }
 
 // queue notes how long the parent says that a request would wait.
-func (s *subscription) queue(now mesh.Time, wait time.Duration) { s.ready = now + wait }
+func (s *subscription) queue(now mesh.Time, wait time.Duration) { s.ready, s.wait = now+wait, wait }
 
 // served notes that a request made at the given time has been.
 func (s *subscription) served(asked mesh.Time) {
