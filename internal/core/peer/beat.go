@@ -10,10 +10,11 @@ import (
 const mateSilence = 2 * time.Second
 
 // Leisured reports whether the driver may keep frames and wake-ups for the next [mesh.LongBeat].
-// It may not where a few milliseconds count: before the picture, at a short delay,
+// It may not where a few milliseconds count: before the picture, at a short delay unless files are coming with time to spare,
 // in a site, whose members time each other, or if either end of a link keeps a pace.
 func (p *Peer) Leisured(now mesh.Time) bool {
-	exact := p.window.Format().Hurried() || now < p.mateHeard+mateSilence || p.server.Paces()
+	hurried := p.window.Format().Hurried() && !p.shelf.AtEase(now)
+	exact := hurried || now < p.mateHeard+mateSilence || p.server.Paces()
 	return !exact && !p.left && p.playout.Watching() && p.cfg.RelayKey == nil
 }
 

@@ -30,6 +30,7 @@ type shelf interface {
 	Round(now mesh.Time, v files.Viewer)
 	NextWake() mesh.Time
 	Seeds() bool
+	AtEase(now mesh.Time) bool
 	Stats() files.Stats
 	Close()
 }
@@ -41,6 +42,7 @@ func (noShelf) Add(mesh.Time, *stream.Manifest) {}
 func (noShelf) Keep(uint32)                     {}
 func (noShelf) NextWake() mesh.Time             { return mesh.Never }
 func (noShelf) Seeds() bool                     { return false }
+func (noShelf) AtEase(mesh.Time) bool           { return false }
 func (noShelf) Close()                          {}
 
 // Want begins the wait for a file, or moves its deadline: the local time by which the player needs all of it.

@@ -26,6 +26,9 @@ const (
 	leadAge   = 0.4
 	// The aim for a segment has settled by settledAge.
 	settledAge = 0.3
+	// The mesh has time to spare once it has brought easyFiles in a row by easyAge.
+	easyFiles = 3
+	easyAge   = 0.8
 )
 
 // NextWake returns when [Shelf.Round] has something to do, unless the mesh brings more first.
@@ -113,9 +116,17 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	}
 	s.buy(now, w, front)
 	s.buy(now, w, back)
+	if w.bought&^w.end() != 0 || missing&^w.end() != 0 && s.Clock.Age(now, w.Manifest) > easyAge {
+		s.pressed = now
+	}
 	if missing == 0 && len(w.open) == 0 {
 		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
 	}
+}
+
+// AtEase reports whether the mesh has lately had time to spare, some of which may be spent on saving CPU.
+func (s *Shelf) AtEase(now mesh.Time) bool {
+	return s.trust > 0 && now-s.pressed > easyFiles*s.Window.Format().Segment
 }
 
 // ahead returns what to buy before a wait begins. The CDN is then asked as soon as it would have been with no mesh, while the player

@@ -45,7 +45,8 @@ type Shelf struct {
 	trust   int    // how many more files may be made from the mesh, before one must come whole from the CDN
 	useless bool   // the CDN differs, or ignores ranges
 	seeds   bool
-	lot     float64 // from 0 to 1: it places the tide at which the viewer stops seeding
+	pressed mesh.Time // when a file last came late, or not all from the mesh
+	lot     float64   // from 0 to 1: it places the tide at which the viewer stops seeding
 	speed   speed
 	wake    mesh.Time
 	stats   Stats
