@@ -21,34 +21,15 @@ func SlicedLadder(kbps int) []int {
 	return slices.Repeat([]int{max(ceilDiv(kbps, Slices), 2)}, Slices) // see [Format.Omits]
 }
 
-// Slice cuts a file into the layers of a segment, which alias it. Each has its nominal size until only the tail is left, and the last
+// Slice cuts a file into the layers of a segment, which alias it. Each has its nominal size until the file runs out, and the last
 // has all the rest. So however files vary, the lower layers put a steady load on the mesh. [Format.Fits] refuses one of over [MaxSegmentBytes].
-//
-// Viewers buy whole blocks. So that they need buy no more than the tail, a block ends just where that begins.
-func (f Format) Slice(file []byte, tail int) [][]byte {
-	const last = Slices - 1
-	if tail = max(tail, LeastTail); tail >= len(file) {
-		tail = 0 // all of it is bought, however it is cut
-	}
-	sizes, rest := make([]int, Slices), len(file)-tail
-	for j := range last {
-		sizes[j] = min(int((f.Rate(j+1)-f.Rate(j))*f.Segment.Seconds()), rest)
-		rest -= sizes[j]
-	}
-	sizes[last] = rest + tail
-	// The slice before takes what would share a block with the tail. That may shorten the blocks, and leave more over.
-	for len(file) <= MaxSegmentBytes {
-		over := (sizes[last] - tail) % blockLen(cut(f, sizes)[last])
-		if over == 0 {
-			break
-		}
-		sizes[last-1] += over
-		sizes[last] -= over
-	}
+func (f Format) Slice(file []byte) [][]byte {
 	layers := make([][]byte, Slices)
-	for j, n := range sizes {
+	for j := range Slices - 1 {
+		n := min(int((f.Rate(j+1)-f.Rate(j))*f.Segment.Seconds()), len(file))
 		layers[j], file = file[:n:n], file[n:]
 	}
+	layers[Slices-1] = file
 	return layers
 }
 

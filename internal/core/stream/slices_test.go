@@ -16,7 +16,7 @@ func TestAFileOfAnySizeUpToTheLimitComesBackFromItsSlices(t *testing.T) {
 	for _, size := range []int{0, 1, 7, 9, 188, 5_250_001, MaxSegmentBytes} {
 		file := make([]byte, size)
 		rand.NewChaCha8([32]byte{}).Read(file)
-		signed, err := h.Sign(key, id.Name, h.Format.Slice(file, LeastTail))
+		signed, err := h.Sign(key, id.Name, h.Format.Slice(file))
 		if err != nil {
 			t.Fatalf("%d bytes: %v", size, err)
 		}
@@ -25,7 +25,7 @@ func TestAFileOfAnySizeUpToTheLimitComesBackFromItsSlices(t *testing.T) {
 			t.Errorf("%d bytes did not come back: %v", size, err)
 		}
 	}
-	if _, err := h.Sign(key, id.Name, h.Format.Slice(make([]byte, MaxSegmentBytes+1), LeastTail)); err == nil {
+	if _, err := h.Sign(key, id.Name, h.Format.Slice(make([]byte, MaxSegmentBytes+1))); err == nil {
 		t.Error("a file over the limit was signed")
 	}
 }

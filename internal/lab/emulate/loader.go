@@ -54,7 +54,7 @@ func (p *packager) file(n int) packaged {
 	return p.made[n]
 }
 
-func (p *packager) slices(n int) [][]byte { return p.format.Slice(p.file(n).bytes, stream.LeastTail) }
+func (p *packager) slices(n int) [][]byte { return p.format.Slice(p.file(n).bytes) }
 
 func (p *packager) due(n int) mesh.Time { return p.ready(n) + p.format.Delay }
 

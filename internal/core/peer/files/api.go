@@ -4,7 +4,7 @@
 // a range of its own URL brings the rest. Whatever goes wrong, the player is told to load the file by itself.
 //
 // The CDN may give this viewer other bytes than the origin signed, such as an advert or a watermark. So nothing from
-// the mesh is handed over until one whole file has matched, another must match now and then, and the end of every file comes from the CDN.
+// the mesh is handed over until one whole file has matched, another must match now and then, and the tail of every file comes from the CDN.
 package files
 
 import "layermesh/internal/core/wire"

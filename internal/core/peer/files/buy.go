@@ -47,6 +47,9 @@ type Viewer struct {
 func (s *Shelf) Round(now mesh.Time, v Viewer) {
 	s.wake = mesh.Never
 	for _, w := range slices.Clone(s.wants) {
+		if !slices.Contains(s.wants, w) { // an earlier one has closed the shelf
+			continue
+		}
 		if w.file == nil && !s.useless {
 			w.meet(s.find(w.name))
 		}
@@ -93,34 +96,39 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	inFlight := s.gather(w.file)
 	waits := v.Fed && inFlight && s.trust > 0 && s.Clock.Known()
-	if waits && w.bought == 0 && w.review() {
-		s.buy(now, w, s.early(w, v))
+	if waits && !w.begun() && w.review() {
+		s.buy(now, w, s.early(w, v), w.have)
 	}
 	missing := w.missing(s.trust > 0)
 	front, back := w.Cover(missing, splitWorth)
-	shut := w.blocks()
+	shut, coming := w.blocks(), w.have
 	if waits && s.expects(now, w, missing) {
 		at := min(s.lastMoment(w, w.size(front|back)), s.Clock.PlayTime(w.Due)-time.Millisecond)
 		if v.Leads {
 			at = min(at-leadAhead, s.Clock.PlayTime(w.Due)-time.Duration((1-leadAge)*float64(w.Format.Delay)))
 		}
 		if !s.come(now, at-drain) {
-			shut = w.bought | w.end()
+			shut, coming = w.tailBlocks()&^w.edge(), w.have|w.Upto(s.aim(w))
 		}
 		if !s.come(now, at) {
 			front, back = 0, s.ahead(w)
 		}
 	}
+	s.buy(now, w, front, coming)
+	s.buy(now, w, back, coming)
 	if inFlight {
-		s.Window.SetElsewhere(w.Seq, shut)
+		s.Window.SetElsewhere(w.Seq, shut|w.bought)
 	}
-	s.buy(now, w, front)
-	s.buy(now, w, back)
 	if w.bought&^w.end() != 0 || missing&^w.end() != 0 && s.Clock.Age(now, w.Manifest) > easyAge {
 		s.pressed = now
 	}
-	if missing == 0 && len(w.open) == 0 {
-		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.size(w.blocks() &^ w.bought)})
+	switch {
+	case missing != 0 || len(w.open) > 0:
+	case s.settle(w):
+		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.fromMesh()})
+	default:
+		s.finish(w, Result{Verdict: Differs})
+		s.Close()
 	}
 }
 
@@ -132,11 +140,14 @@ func (s *Shelf) AtEase(now mesh.Time) bool {
 // ahead returns what to buy before a wait begins. The CDN is then asked as soon as it would have been with no mesh, while the player
 // has the most in hand. So if that stands still during the wait, the mesh must fail too for the player to notice.
 func (s *Shelf) ahead(w *want) stream.Set {
-	if w.bought != 0 {
+	if w.begun() {
 		return 0
 	}
-	return (w.missing(true)&^w.Upto(cmp.Or(s.Window.Aim(w.Seq), stream.Slices)) | w.end()).Hull()
+	return (w.missing(true)&^w.Upto(s.aim(w)) | w.end()).Hull()
 }
+
+// aim returns how many slices of a file in flight the mesh may bring.
+func (s *Shelf) aim(w *want) int { return cmp.Or(s.Window.Aim(w.Seq), stream.Slices) }
 
 // expects reports whether the mesh is still being asked for any of some blocks, or may yet be.
 func (s *Shelf) expects(now mesh.Time, w *want, missing stream.Set) bool {
@@ -144,8 +155,13 @@ func (s *Shelf) expects(now mesh.Time, w *want, missing stream.Set) bool {
 	return missing&w.Upto(s.Window.Aim(w.Seq)) != 0 || missing != 0 && s.Clock.Age(now, w.Manifest) < settledAge
 }
 
-func (s *Shelf) buy(now mesh.Time, w *want, blocks stream.Set) {
-	if blocks != 0 {
+// buy asks the CDN for a run of blocks. If they are only for the tail, it leaves out what it can of one that the mesh has brought or will bring.
+func (s *Shelf) buy(now mesh.Time, w *want, blocks, coming stream.Set) {
+	switch {
+	case blocks == 0:
+	case blocks == w.tailBlocks() && !w.trimmed && w.edge()&coming != 0 && s.trust > 0:
+		s.Driver.GetRange(w.askForTail(now))
+	default:
 		s.Driver.GetRange(w.ask(now, blocks))
 	}
 }

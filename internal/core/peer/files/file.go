@@ -26,12 +26,23 @@ func (f *file) blocks() stream.Set {
 	return f.Upto(stream.MaxLayers) &^ stream.Only(stream.ManifestPiece)
 }
 
-// end returns the blocks that are never taken from the mesh.
-func (f *file) end() (blocks stream.Set) {
-	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < max(f.tail, stream.LeastTail); piece-- {
+// tailLen returns how many of the last bytes are always bought.
+func (f *file) tailLen() int { return max(f.tail, stream.LeastTail) }
+
+// tailBlocks returns those that have any of them.
+func (f *file) tailBlocks() (blocks stream.Set) {
+	for piece, bytes := f.Manifest.Pieces()-1, 0; piece > 0 && bytes < f.tailLen(); piece-- {
 		blocks, bytes = blocks|stream.Only(piece), bytes+f.Len(piece)
 	}
 	return blocks
+}
+
+// edge returns the first of those, if it has other bytes too. Where the mesh brings it, only its part of the tail is bought.
+func (f *file) edge() stream.Set {
+	if blocks := f.tailBlocks(); f.size(blocks) > f.tailLen() {
+		return stream.Only(blocks.First())
+	}
+	return 0
 }
 
 // span returns the range from the first of some blocks to the last.
@@ -55,12 +66,14 @@ type want struct {
 	bought          stream.Set // the blocks that have been asked of the CDN
 	open            []request
 	fromCDN         int
-	reviewed        bool // for blocks to buy early
+	reviewed        bool   // for blocks to buy early
+	trimmed         bool   // the tail has been asked for without the rest of its edge
+	before, within  []byte // what the CDN has then sent of that block: before the tail, and within it
 }
 
 type request struct {
 	Range
-	blocks stream.Set
+	blocks stream.Set // that it has all of
 	at     mesh.Time
 }
 
@@ -74,6 +87,25 @@ func (w *want) review() (first bool) {
 	return first
 }
 
+// begun reports whether the CDN has been asked for anything.
+func (w *want) begun() bool { return w.bought != 0 || w.trimmed }
+
+// end returns the blocks that are not to be taken from the mesh.
+func (w *want) end() stream.Set {
+	if w.trimmed {
+		return w.tailBlocks() &^ w.edge()
+	}
+	return w.tailBlocks()
+}
+
+// fromMesh returns how many bytes of the file have not been bought.
+func (w *want) fromMesh() int {
+	if w.bought&w.edge() != 0 {
+		return w.size(w.blocks() &^ w.bought)
+	}
+	return w.size(w.blocks()&^w.bought) - len(w.within)
+}
+
 // missing returns the blocks that are neither bought nor to be had from the mesh. Until that is trusted, none are.
 func (w *want) missing(trusted bool) stream.Set {
 	if !trusted {
@@ -85,7 +117,19 @@ func (w *want) missing(trusted bool) stream.Set {
 // ask opens a request for a run of blocks.
 func (w *want) ask(now mesh.Time, blocks stream.Set) Range {
 	r := request{w.span(blocks), blocks, now}
+	if w.trimmed && blocks&w.edge() != 0 {
+		r.To, r.blocks = r.Size-w.tailLen(), blocks&^w.edge()
+	}
 	w.open, w.bought = append(w.open, r), w.bought|blocks
+	return r.Range
+}
+
+// askForTail opens one for no more than that.
+func (w *want) askForTail(now mesh.Time) Range {
+	w.trimmed = true
+	r := request{w.span(w.tailBlocks()), w.end(), now}
+	r.From = r.Size - w.tailLen()
+	w.open, w.bought = append(w.open, r), w.bought|r.blocks
 	return r.Range
 }
 

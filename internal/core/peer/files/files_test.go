@@ -78,7 +78,7 @@ func (h *home) sign(bytes int) stream.Segment {
 	rand.NewChaCha8([32]byte{byte(h.seq)}).Read(file)
 	h.cdn[name] = slices.Clone(file)
 	heading := stream.Heading{Seq: h.seq, Due: (h.now + format.Delay).Truncate(ms), Format: format, Extras: []byte(stream.FileExtras(name, h.tail))}
-	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file, h.tail))
+	seg, err := heading.Sign(script.Final().PrivateKey(), "final", format.Slice(file))
 	if err != nil {
 		h.Fatal(err)
 	}
@@ -179,6 +179,38 @@ func TestOnlyTheTailIsBoughtOfAFileThatTheMeshBrings(t *testing.T) {
 				t.Errorf("of %d bytes with a tail of %d, it bought %d", bytes, h.tail, r.FromCDN)
 			}
 		}
+	}
+}
+
+func TestTheRestOfTheTailsFirstBlockIsBoughtIfTheMeshFailsToBringIt(t *testing.T) {
+	for _, tail := range []int{stream.LeastTail, 30_000} {
+		h := proven(t)
+		h.tail = tail
+		seg := h.sign(size)
+		if r, _ := h.get(h.bring(seg, seg.Upto(7)), 3*s); r.Verdict != files.Whole || r.FromCDN != size/8 || h.asked[0].From != size-tail {
+			t.Errorf("it had %d from the CDN, having asked for %v", r.FromCDN, h.asked)
+		}
+		// Whichever part of that block is another, it shows.
+		for _, at := range []int{size - tail - 1, size - tail} {
+			h := proven(t)
+			h.tail = tail
+			seg := h.sign(size)
+			h.cdn[seg.File()][at]++
+			if r, _ := h.get(h.bring(seg, seg.Upto(7)), 3*s); r.Verdict != files.Differs {
+				t.Errorf("with another byte at %d, the verdict is %d", at, r.Verdict)
+			}
+		}
+	}
+}
+
+func TestADifferenceInOneTailEndsEveryWaitOnce(t *testing.T) {
+	h := proven(t)
+	first, second := h.bring(h.sign(size), all), h.bring(h.sign(size), all)
+	h.Keep(first.Seq)
+	h.cdn[second.File()][size-stream.LeastTail]++
+	h.Want(h.now, second.File(), h.now+s)
+	if r, _ := h.get(first, s); r.Verdict != files.NotCarried || h.done[second.File()].Verdict != files.Differs {
+		t.Errorf("their verdicts were %d and %d", r.Verdict, h.done[second.File()].Verdict)
 	}
 }
 
@@ -432,5 +464,41 @@ func TestAViewerBuysAtOnceWhatItWillNotAskOfTheMesh(t *testing.T) {
 		if from != c.from*size/stream.Slices || h.Seeds() != (c.from == 0) {
 			t.Errorf("%s: it asked for %v", c.name, h.asked)
 		}
+	}
+}
+
+func TestAViewerIsAtEaseOnlyWhileTheMeshBringsWholeFilesEarly(t *testing.T) {
+	for story, press := range map[string]func(h *home){
+		"it has bought a slice": func(h *home) {
+			seg := h.sign(size)
+			h.get(h.bring(seg, seg.Upto(7)), s)
+		},
+		"a block has come late": func(h *home) {
+			seg := h.sign(size)
+			h.Want(h.now, h.bring(seg, all&^0b10).File(), h.now+time.Minute)
+			h.now += format.Delay * 85 / 100
+			h.Round(h.now, h.viewer)
+			h.get(h.bring(seg, all), s)
+		},
+	} {
+		h := proven(t)
+		prompt := func(files int) bool {
+			for range files {
+				h.now += format.Segment
+				h.get(h.bring(h.sign(size), all), 5*s)
+			}
+			return h.AtEase(h.now)
+		}
+		if !prompt(4) {
+			t.Fatal("one that lacks nothing is not")
+		}
+		if press(h); prompt(2) {
+			t.Errorf("it is, though %s", story)
+		} else if !prompt(2) {
+			t.Errorf("it is never again, once %s", story)
+		}
+	}
+	if h := newHome(t); h.AtEase(h.now) {
+		t.Error("a newcomer is")
 	}
 }

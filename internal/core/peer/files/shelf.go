@@ -3,6 +3,7 @@ package files
 // The files that are held, and those that the player waits for.
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -73,7 +74,7 @@ func (s *Shelf) Add(now mesh.Time, m *stream.Manifest) {
 		if m.File() == s.missed {
 			s.missed = ""
 		}
-		if s.Window.SetElsewhere(m.Seq, f.end()); s.seeds {
+		if s.Window.SetElsewhere(m.Seq, f.tailBlocks()&^f.edge()); s.seeds {
 			s.Window.SetElsewhere(m.Seq, f.blocks())
 		}
 	}
@@ -195,7 +196,7 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 	case outcome == Entire && !whole:
 		s.finish(w, Result{Verdict: NoRanges}) // the body may be the file, or only the range
 		s.Close()
-	case !s.take(w.file, r, body):
+	case !s.take(w, r, body):
 		s.finish(w, Result{Verdict: Differs})
 		s.Close()
 	case whole:
@@ -203,21 +204,48 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 	}
 }
 
-// take keeps the blocks of an answer, for the player and for children, and reports whether it is all as signed.
-func (s *Shelf) take(f *file, r request, body []byte) bool {
+// take keeps the blocks of an answer, and reports whether they are as signed. Part of the edge is left for [Shelf.settle].
+func (s *Shelf) take(w *want, r request, body []byte) bool {
 	if len(body) != r.To-r.From {
 		return false
 	}
-	inFlight := s.gather(f)
-	s.stats.Duplicate += int64(f.size(r.blocks & f.have))
+	if part := len(body) - w.size(r.blocks); part > 0 && r.Last() {
+		w.within, body = body[:part], body[part:]
+	} else if part > 0 {
+		w.before = body[len(body)-part:]
+	}
+	s.gather(w.file)
+	s.stats.Duplicate += int64(w.size(r.blocks & w.have))
 	for piece := range r.blocks.All() {
-		block := s.Verifier.Join(f.Manifest, piece, [][]byte{body[:f.Len(piece)]})
-		if body = body[f.Len(piece):]; !s.Verifier.Check(f.Manifest, piece, block) {
+		if !s.keep(w.file, piece, body[:w.Len(piece)]) {
 			return false
 		}
-		if f.put(piece, block); inFlight {
-			s.Window.Put(f.Seq, piece, block)
-		}
+		body = body[w.Len(piece):]
+	}
+	return true
+}
+
+// settle follows a want's last answer. It reports whether what the CDN has sent of the edge is as signed.
+func (s *Shelf) settle(w *want) bool {
+	if !w.trimmed {
+		return true
+	}
+	piece := w.edge().First()
+	if w.bought.Has(piece) {
+		return s.keep(w.file, piece, w.before, w.within)
+	}
+	s.stats.Duplicate += int64(len(w.within))
+	return bytes.HasSuffix(w.Pieces[piece], w.within)
+}
+
+// keep takes a block from the CDN, for the player and for children, and reports whether it is as signed.
+func (s *Shelf) keep(f *file, piece int, parts ...[]byte) bool {
+	block := s.Verifier.Join(f.Manifest, piece, parts)
+	if !s.Verifier.Check(f.Manifest, piece, block) {
+		return false
+	}
+	if f.put(piece, block); s.gather(f) {
+		s.Window.Put(f.Seq, piece, block)
 	}
 	return true
 }

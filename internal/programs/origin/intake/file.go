@@ -18,8 +18,6 @@ func (in *Intake) submitFile(h ledger.Handover) (ledger.Receipt, error) {
 		return ledger.Receipt{}, fmt.Errorf("%w: %s", ledger.ErrLeftOut, why)
 	}
 	h.Ladder = stream.SlicedLadder(h.Ladder[0])
-	format := in.Status().Format
-	format.Ladder = h.Ladder
-	h.Layers = format.Slice(h.Layers[0], stream.FileTail(h.Extras))
+	h.Layers = stream.Format{Segment: in.Status().Format.Segment, Ladder: h.Ladder}.Slice(h.Layers[0])
 	return in.Ledger.Submit(h)
 }
