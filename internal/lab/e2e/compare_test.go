@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"net/url"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -122,12 +125,13 @@ func compete(t *testing.T, plan *scenario.Plan, link func(up, down int) (int, in
 		t.Logf("%d kbit/s up: %d stalls %s", homes[i].kbps, b.sights[len(b.sights)-1].Stalls, b.note)
 		b.mu.Unlock()
 	}
+	logThreads(t, before, after, viewers*seconds)
 	played, toViewers := r.playedMbps*mesh.Mbps*seconds*viewers, float64(after.cdn-before.cdn)
 	fromCDN := toViewers + float64(after.followed-before.followed)
 	return fmt.Sprintf("%.2f | %.1f | %.1f | %.1f | %.2f | %d | %.2f | %.2f | %.2f | %.1f | %.0f | %.0f | %.0f", uploadMbps/viewers/r.playedMbps, 100*toViewers/played, 100*fromCDN/played,
 		100*(fromCDN+float64(after.origin-before.origin))/played, float64(after.requests-before.requests)/viewers/(seconds/segmentSeconds), r.stalls, 100*r.frozen,
 		r.playedMbps, quantile(r.firstPicture, 0.5), quantile(r.behind, 0.5), 100-100*float64(after.idle-before.idle)/float64(after.ticks-before.ticks),
-		1000*(after.browsers-before.browsers)/viewers/seconds, 1000*(after.pages-before.pages)/viewers/seconds), r.frozen
+		1000*(after.browsers-before.browsers)/viewers/seconds, 1000*(after.threads[pageThread]-before.threads[pageThread])/viewers/seconds), r.frozen
 }
 
 // meters are the counts of what the CDN and the origin's machine have sent, and of the whole machine's CPU.
@@ -136,13 +140,18 @@ type meters struct {
 	cdn, followed, requests int64
 	origin                  int
 	idle, ticks             int
-	browsers, pages         float64 // seconds of CPU
+	packets                 int
+	browsers                float64 // seconds of CPU
+	threads                 map[string]float64
 }
 
 func readMeters(t *testing.T, origin *home, cdn *ownCDN, browsers []*browser) meters {
 	m := meters{at: time.Now(), cdn: cdn.bytes.Load(), followed: cdn.followed.Load(), requests: cdn.requests.Load()}
 	m.origin, _ = origin.counters()
-	m.browsers, m.pages = cpuOfBrowsers(browsers)
+	m.browsers, m.threads = cpuOfBrowsers(browsers)
+	for _, b := range browsers {
+		m.packets += udpPackets(b)
+	}
 	stat, err := os.ReadFile("/proc/stat")
 	if err != nil {
 		t.Fatal(err)
@@ -155,9 +164,14 @@ func readMeters(t *testing.T, origin *home, cdn *ownCDN, browsers []*browser) me
 	return m
 }
 
-// cpuOfBrowsers returns the seconds that all of their processes have taken, and the part that was the threads which run their pages' scripts.
-func cpuOfBrowsers(browsers []*browser) (all, pages float64) {
-	children := map[int][]procfs.ProcStat{}
+// pageThread runs a page's scripts.
+const pageThread = "renderer/chromium"
+
+var processType = regexp.MustCompile(`--utility-sub-type=(\w+)|--type=(renderer|gpu|zygote)`)
+
+// cpuOfBrowsers returns the seconds that all of their processes have taken, and those of their living threads by process and name.
+func cpuOfBrowsers(browsers []*browser) (all float64, threads map[string]float64) {
+	children, threads := map[int][]procfs.ProcStat{}, map[string]float64{}
 	for _, p := range must(procfs.AllProcs()) {
 		if stat, err := p.Stat(); err == nil { // or it has just ended
 			children[stat.PPID] = append(children[stat.PPID], stat)
@@ -165,16 +179,40 @@ func cpuOfBrowsers(browsers []*browser) (all, pages float64) {
 	}
 	var walk func(parent int)
 	walk = func(parent int) {
-		for _, stat := range children[parent] {
-			all += stat.CPUTime()
-			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", stat.PID)); strings.Contains(string(command), "--type=renderer") {
-				pages += must(must(must(procfs.NewProc(stat.PID)).Thread(stat.PID)).Stat()).CPUTime()
+		for _, process := range children[parent] {
+			all += process.CPUTime()
+			command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", process.PID))
+			kind := "browser"
+			if match := processType.FindStringSubmatch(string(command)); match != nil {
+				kind = match[1] + match[2]
 			}
-			walk(stat.PID)
+			its, _ := procfs.AllThreads(process.PID)
+			for _, thread := range its {
+				if stat, err := thread.Stat(); err == nil {
+					threads[kind+"/"+stat.Comm] += stat.CPUTime()
+				}
+			}
+			walk(process.PID)
 		}
 	}
 	for _, b := range browsers {
 		walk(b.Process.Process.Pid)
 	}
-	return all, pages
+	return all, threads
+}
+
+// logThreads shows where a browser's CPU went.
+func logThreads(t *testing.T, before, after meters, viewerSeconds float64) {
+	for _, name := range slices.Sorted(maps.Keys(after.threads)) {
+		if ms := 1000 * (after.threads[name] - before.threads[name]) / viewerSeconds; ms >= 1 {
+			t.Logf("%5.1f ms/s in %s", ms, name)
+		}
+	}
+	t.Logf("%5.0f UDP packets a second, both ways", float64(after.packets-before.packets)/viewerSeconds)
+}
+
+// udpPackets returns how many a browser's computer has sent and received.
+func udpPackets(b *browser) int {
+	udp := must(must(procfs.NewProc(b.Process.Process.Pid)).Snmp()).Udp
+	return int(*udp.InDatagrams + *udp.OutDatagrams)
 }
