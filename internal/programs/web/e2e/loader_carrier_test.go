@@ -35,6 +35,7 @@ func TestTheLoaderGivesWayToThePlayersLineAndBuffer(t *testing.T) {
 		{"full", "the mesh finds the line full, under the rendition's rate", "narrow 100 25"},
 		{"stocked", "the same, with enough in hand for the player to find that out", "narrow"},
 		{"ample", "it finds it full at twenty times that", "carrying"},
+		{"hiccups", "it twice finds it full, and the next file shows that it is not", "joining narrow"},
 		{"filling", "a player that is still filling its buffer", "idle"},
 		{"steady", "one that has done so", "joining"},
 		{"losing", "one that has fallen under its reserve, and has yet to recover", "idle"},

@@ -37,6 +37,11 @@ export class Backoff {
     this.#until = time() + ms * (1 + Math.random() / 2);
   }
 
+  // excuse ends a wait, if it is the first of late.
+  excuse() {
+    if (this.#peak <= 2 * this.#least) this.#until = Math.min(this.#until, time());
+  }
+
   succeed() {
     this.#peak *= SUCCESS;
   }

@@ -143,12 +143,18 @@ export class Carrier {
     if (this.#list.core && !found) return;
     this.#tagged = Boolean(receipt.etag);
     this.#noteSize(size);
+    const falseAlarm = this.#formerRate > 0 && size > ROOM * this.#rate * (receipt.wait + receipt.ms - this.#line.wait);
     this.#mindFall(errand, receipt);
     if (this.swarm) this.stock.cdnWasLate(receipt.wait - this.#line.wait);
     this.#line.measure(size, size, receipt);
     if (!found) return;
     this.#counts.played += size;
     this.#countRequest(size);
+    // A hiccup can pass for a full line. If the next file has shown that, the viewer is back in time for the one after.
+    if (falseAlarm && this.#list.included && found.link === this.#run.link) {
+      this.#rest.excuse();
+      this.#join(found);
+    }
     const failedAt = this.#failedAt.get(errand);
     if (failedAt === undefined) return;
     // CORS often hides a CDN's answer that a range begins beyond the end of its file.
@@ -206,12 +212,18 @@ export class Carrier {
   // follow keeps the viewer in the swarm of the player's rendition.
   /** @param {Found} found */
   #follow(found) {
-    const { link, segment } = found, { core } = this.#list;
+    const { link, segment } = found;
     const same = link === (this.#run.link || link);
     this.#run = { link, files: same ? this.#run.files + 1 : 1 };
     this.stock.segment = segment;
     if (!same) this.#sizes = [];
-    if (this.#run.files < SETTLED || this.swarm?.link === link || !core) return;
+    this.#join(found);
+  }
+
+  /** @param {Found} found */
+  #join(found) {
+    const { core } = this.#list;
+    if (this.#run.files < SETTLED || this.swarm?.link === found.link || !core) return;
     if (this.swarm) this.leave("joining");
     if (this.#rest.serving || !this.#sizes.length) return;
     const obstacle = this.#obstacle(ROOM * this.#rate);

@@ -125,6 +125,18 @@ const stories = {
   full: () => lineIsFull(90),
   stocked: () => lineIsFull(90, 7),
   ample: () => lineIsFull(2000),
+  async hiccups() {
+    const { peer, carrier, file } = joined(), states = [];
+    await file();
+    for (let i = 0; i < 2; i++) {
+      peer.download = 90;
+      carrier.everySecond();
+      peer.download = 0;
+      await file();
+      states.push(carrier.state);
+    }
+    return states.join(" ");
+  },
   filling: () => buffer([2, 2.6, 3.2, 3.8, 4.4]),
   steady: () => buffer([4, 4, 4, 4]),
   losing: () => buffer([7, 1.9, 1.5, ...Array(12).fill(3)]),
