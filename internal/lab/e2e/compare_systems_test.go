@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -56,7 +57,8 @@ func startOwnCDN(t *testing.T, kbps []int) *ownCDN {
 			w = counted{w, &c.bytes}
 		}
 		if strings.HasSuffix(r.URL.Path, ".m4s") {
-			w.Header().Set("ETag", `"`+r.URL.Path+`"`) // each is written once
+			file, _ := os.ReadFile(filepath.Join(folder, r.URL.Path)) // or the answer is an error
+			w.Header().Set("ETag", fmt.Sprintf(`"%x"`, sha256.Sum256(file)))
 		}
 		files.ServeHTTP(w, r)
 	})) + "/live.m3u8"
