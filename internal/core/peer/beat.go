@@ -9,13 +9,21 @@ import (
 // mateSilence is longer than a site ever goes without a word, while a viewer has mates or is being probed by one.
 const mateSilence = 2 * time.Second
 
-// Leisured reports whether the driver may keep frames and wake-ups for the next [mesh.LongBeat].
+// Leisured reports whether the driver may keep frames and wake-ups for the next [Peer.Beat].
 // It may not where a few milliseconds count: before the picture, at a short delay unless files are coming with time to spare,
 // in a site, whose members time each other, or if either end of a link keeps a pace.
 func (p *Peer) Leisured(now mesh.Time) bool {
 	hurried := p.window.Format().Hurried() && !p.shelf.AtEase(now)
 	exact := hurried || now < p.mateHeard+mateSilence || p.server.Paces()
 	return !exact && !p.left && p.playout.Watching() && p.cfg.RelayKey == nil
+}
+
+// Beat returns how long that beat may be. Where files come with time to spare, it does no harm if the uplink runs dry in between.
+func (p *Peer) Beat(now mesh.Time) time.Duration {
+	if p.shelf.AtEase(now) {
+		return 2 * mesh.LongBeat
+	}
+	return mesh.LongBeat
 }
 
 // OnLongBeat says whether the driver is doing so.

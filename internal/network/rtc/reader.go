@@ -76,7 +76,7 @@ func (r *reader) readSoon(take func([]byte, udp.Path)) error {
 }
 
 // keepBeat wakes once on each long beat, to read, to call beat, and to send. Meanwhile the writer needs no timer.
-func (r *reader) keepBeat(take func([]byte, udp.Path), beat func() bool) (err error) {
+func (r *reader) keepBeat(take func([]byte, udp.Path), beat func() time.Duration) (err error) {
 	w := r.writers[0]
 	defer w.drive(false)
 	for w.drive(true); ; {
@@ -86,8 +86,8 @@ func (r *reader) keepBeat(take func([]byte, udp.Path), beat func() bool) (err er
 			more, err = r.socket.ReadNow(take)
 			r.scratch.behind = more
 		}
-		again := beat()
-		if w.release(); !again || err != nil {
+		period := beat()
+		if w.release(); period == 0 || err != nil {
 			return err
 		}
 		switch {
@@ -96,14 +96,14 @@ func (r *reader) keepBeat(take func([]byte, udp.Path), beat func() bool) (err er
 		case r.packets > crowdedBeat:
 			r.rest.Set(0)
 		default:
-			r.rest.Set(began + mesh.LongBeat - node.Beat/2 - steady())
+			r.rest.Set(began + period - node.Beat/2 - steady())
 		}
 		r.rest.Wait()
 	}
 }
 
 // Batch implements [transport.Batcher]. A server is never asked.
-func (s *Stack) Batch(beat func() bool) {
+func (s *Stack) Batch(beat func() time.Duration) {
 	if m := s.mux; len(m.writers) == 1 && m.reception == nil && m.socket.Stamp() {
 		m.beat.Store(&beat)
 	}

@@ -5,6 +5,9 @@ package rtc
 import (
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"layermesh/internal/core/mesh"
 )
 
 func TestFramesPassBothWaysOnTheLongBeatAndAfterIt(t *testing.T) {
@@ -22,12 +25,12 @@ func TestFramesPassBothWaysOnTheLongBeatAndAfterIt(t *testing.T) {
 	var enough atomic.Bool
 	var beats atomic.Int64
 	ended := make(chan struct{})
-	bob.stack.Batch(func() bool {
+	bob.stack.Batch(func() time.Duration {
 		if beats.Add(1); enough.Load() {
 			close(ended) // which would panic if it were called again
-			return false
+			return 0
 		}
-		return true
+		return mesh.LongBeat
 	})
 	if exchange(); beats.Load() == 0 {
 		t.Fatal("there was no beat")

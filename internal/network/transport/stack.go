@@ -59,9 +59,9 @@ type Server interface {
 
 // Batcher is a [Stack] that knows when each message arrived, and so can keep them back without spoiling the mesh's measurements.
 type Batcher interface {
-	// Batch has the connections' messages handed over once each [mesh.LongBeat], and beat called after them, off the loop,
-	// until that returns false. It replaces any earlier request that has not yet begun. A system that cannot do so ignores it.
-	Batch(beat func() (again bool))
+	// Batch has the connections' messages handed over in batches, and beat called after each, off the loop. That returns how long
+	// it is from one to the next, or 0 to end them. It replaces any earlier request that has not yet begun. A system that cannot do so ignores it.
+	Batch(beat func() time.Duration)
 	// Waited returns how long ago a connection's message arrived. It is for calling while that is being handed over.
 	Waited() time.Duration
 }

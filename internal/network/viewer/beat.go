@@ -26,13 +26,20 @@ func (d *drummer) NextWake() mesh.Time { return d.next }
 // Wake implements [node.Waker].
 func (d *drummer) Wake(now mesh.Time) {
 	if d.next = now + beatReview; d.peer.Leisured(now) {
-		d.stack.Batch(func() bool { return d.loop.Beat(d.again) })
+		d.stack.Batch(d.beat)
 	}
 }
 
-func (d *drummer) again(now mesh.Time) bool {
-	on := d.peer.Leisured(now)
-	d.peer.OnLongBeat(on)
-	d.next = now + beatReview
-	return on
+// beat runs what is due, and returns the time to the next, or 0 if there is to be none.
+func (d *drummer) beat() (period time.Duration) {
+	d.loop.Beat(func(now mesh.Time) bool {
+		on := d.peer.Leisured(now)
+		d.peer.OnLongBeat(on)
+		d.next = now + beatReview
+		if on {
+			period = d.peer.Beat(now)
+		}
+		return on
+	})
+	return period
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 	"unsafe"
 
-	"layermesh/internal/core/mesh"
 	"layermesh/internal/network/node"
 	"layermesh/internal/network/transport"
 )
@@ -131,14 +130,15 @@ func (t timer) Set(d time.Duration) { ring(int32(t), int32((d+time.Millisecond-1
 func (t timer) Close() { release(int32(t)) }
 
 // Batch implements [transport.Batcher].
-func (s stack) Batch(again func() bool) {
+func (s stack) Batch(beat func() time.Duration) {
 	if *s.batched {
 		return
 	}
 	var t timer
 	t = newTimer(func() {
-		if began := node.Awake(); again() {
-			t.Set(began + mesh.LongBeat - time.Millisecond - node.Awake()) // a page's timers are about that late
+		began := node.Awake()
+		if period := beat(); period > 0 {
+			t.Set(began + period - time.Millisecond - node.Awake()) // a page's timers are about that late
 		} else {
 			*s.batched, beating = false, beating-1
 			t.Close()
