@@ -61,7 +61,7 @@ func (s *Shelf) Round(now mesh.Time, v Viewer) {
 			s.finish(w, Result{Verdict: NotCarried})
 		// A player that is far behind, or in an advert, would lose a wait with each file, and so its buffer.
 		case s.missed != "" || s.come(now, min(w.asked+manifestWait, s.lastMoment(w, s.usualSize()))):
-			s.missed = w.name
+			s.missed, s.pressed = w.name, now
 			s.finish(w, Result{Verdict: NotCarried})
 		}
 	}
@@ -119,22 +119,36 @@ func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	if inFlight {
 		s.Window.SetElsewhere(w.Seq, shut|w.bought)
 	}
-	if w.bought&^w.end() != 0 || missing&^w.end() != 0 && s.Clock.Age(now, w.Manifest) > easyAge {
-		s.pressed = now
+	s.notePressure(now, w, missing)
+	if missing == 0 && len(w.open) == 0 {
+		s.handOver(w)
 	}
-	switch {
-	case missing != 0 || len(w.open) > 0:
-	case s.settle(w):
+}
+
+// handOver ends a want that has all of its blocks.
+func (s *Shelf) handOver(w *want) {
+	if s.settle(w) {
 		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.fromMesh()})
-	default:
+	} else {
 		s.finish(w, Result{Verdict: Differs})
 		s.Close()
 	}
 }
 
+// notePressure notes if a file is late, or has had to be bought. One that is bought only to vouch for more says nothing, unless it is the first.
+func (s *Shelf) notePressure(now mesh.Time, w *want, missing stream.Set) {
+	if s.trust == 0 && s.pressed != 0 {
+		w.vouch()
+	}
+	late := missing&^w.end() != 0 && s.Clock.Age(now, w.Manifest) > easyAge
+	if !w.vouches && (late || w.bought&^w.end() != 0) {
+		s.pressed = now
+	}
+}
+
 // AtEase reports whether the mesh has lately had time to spare, some of which may be spent on saving CPU.
 func (s *Shelf) AtEase(now mesh.Time) bool {
-	return s.trust > 0 && now-s.pressed > easyFiles*s.Window.Format().Segment
+	return s.pressed != 0 && now-s.pressed > easyFiles*s.Window.Format().Segment
 }
 
 // ahead returns what to buy before a wait begins. The CDN is then asked as soon as it would have been with no mesh, while the player

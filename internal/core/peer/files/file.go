@@ -67,6 +67,7 @@ type want struct {
 	open            []request
 	fromCDN         int
 	reviewed        bool   // for blocks to buy early
+	vouches         bool   // it is bought whole only to vouch for more
 	trimmed         bool   // the tail has been asked for without the rest of its edge
 	before, within  []byte // what the CDN has then sent of that block: before the tail, and within it
 }
@@ -80,6 +81,8 @@ type request struct {
 func (w *want) move(deadline mesh.Time) { w.deadline = deadline }
 
 func (w *want) meet(f *file) { w.file = f }
+
+func (w *want) vouch() { w.vouches = true }
 
 // review reports whether this is the first call.
 func (w *want) review() (first bool) {
@@ -116,21 +119,32 @@ func (w *want) missing(trusted bool) stream.Set {
 
 // ask opens a request for a run of blocks.
 func (w *want) ask(now mesh.Time, blocks stream.Set) Range {
-	r := request{w.span(blocks), blocks, now}
+	r, whole := w.span(blocks), blocks
 	if w.trimmed && blocks&w.edge() != 0 {
-		r.To, r.blocks = r.Size-w.tailLen(), blocks&^w.edge()
+		r.To, whole = r.Size-w.tailLen(), blocks&^w.edge()
 	}
-	w.open, w.bought = append(w.open, r), w.bought|blocks
-	return r.Range
+	w.open, w.bought = append(w.open, request{r, whole, now}), w.bought|blocks
+	return r
 }
 
 // askForTail opens one for no more than that.
 func (w *want) askForTail(now mesh.Time) Range {
 	w.trimmed = true
-	r := request{w.span(w.tailBlocks()), w.end(), now}
+	r := w.span(w.tailBlocks())
 	r.From = r.Size - w.tailLen()
-	w.open, w.bought = append(w.open, r), w.bought|r.blocks
-	return r.Range
+	w.open, w.bought = append(w.open, request{r, w.end(), now}), w.bought|w.end()
+	return r
+}
+
+// setAside keeps what an answer has of the edge, and returns it from its first whole block on.
+func (w *want) setAside(r request, body []byte) []byte {
+	part := len(body) - w.size(r.blocks)
+	if part > 0 && r.Last() {
+		w.within, body = body[:part], body[part:]
+	} else if part > 0 {
+		w.before = body[len(body)-part:]
+	}
+	return body
 }
 
 // answered closes one, if it is open.

@@ -489,8 +489,10 @@ func TestAViewerIsAtEaseOnlyWhileTheMeshBringsWholeFilesEarly(t *testing.T) {
 			}
 			return h.AtEase(h.now)
 		}
-		if !prompt(4) {
-			t.Fatal("one that lacks nothing is not")
+		for prompt(3); h.seq < 70; { // one of them is bought whole
+			if !prompt(1) {
+				t.Fatalf("one that lacks nothing is not, after %d files", h.seq)
+			}
 		}
 		if press(h); prompt(2) {
 			t.Errorf("it is, though %s", story)

@@ -209,11 +209,7 @@ func (s *Shelf) take(w *want, r request, body []byte) bool {
 	if len(body) != r.To-r.From {
 		return false
 	}
-	if part := len(body) - w.size(r.blocks); part > 0 && r.Last() {
-		w.within, body = body[:part], body[part:]
-	} else if part > 0 {
-		w.before = body[len(body)-part:]
-	}
+	body = w.setAside(r, body)
 	s.gather(w.file)
 	s.stats.Duplicate += int64(w.size(r.blocks & w.have))
 	for piece := range r.blocks.All() {
