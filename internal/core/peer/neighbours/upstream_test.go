@@ -28,6 +28,20 @@ func TestARicherMeshAffordsMoreParentsAndAQueuedViewerFew(t *testing.T) {
 	}
 }
 
+func TestALoaderKeepsFewerParentsOnlyWhileItIsAtEaseInARichMesh(t *testing.T) {
+	for _, c := range []struct {
+		supply float64
+		atEase bool
+		want   int
+	}{{1e7, true, 9}, {1e7, false, 16}, {175_000, true, 12}} {
+		v := newViewer(t, fast, 20)
+		v.fares.Supply, v.fares.AtEase = c.supply, c.atEase
+		if v.run(15 * time.Second); v.Parents.Wanted() != c.want {
+			t.Errorf("%+v: it wants %d", c, v.Parents.Wanted())
+		}
+	}
+}
+
 func TestAViewerThatIsCutOffGoesBackToTheParentThatItLost(t *testing.T) {
 	for _, c := range []struct {
 		name  string
