@@ -60,6 +60,9 @@ type worker struct {
 	calendar [][]link.Packet // by the step that will need them, then by shard
 	later    []link.Packet   // beyond the calendar
 	inbox    inbox
+	due []int
+	ahead []uintptr
+	surveyor surveyor
 
 	crossing      [][]link.Packet // those for the shared lines, by the step in which they reach them
 	laterCrossing []link.Packet

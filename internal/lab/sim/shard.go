@@ -24,20 +24,40 @@ type member struct {
 	wake          mesh.Time
 	leg           time.Duration
 	visit, period int
+	lines []uintptr
+	visits int
 }
 
 // Carry implements [link.Carrier].
-func (s *shard) Carry(p link.Packet) { s.file(s.worker, &p) }
+func (s *shard) Carry(p link.Packet) { s.file(s.worker, &p); s.worker.some() }
 
 // run visits the members whose turn it is.
 func (s *shard) run(w *worker) {
 	s.worker = w
 	w.inbox.gather(s)
 	now := s.now()
+	w.due = w.due[:0]
 	for i := range s.members {
 		if m := &s.members[i]; m.visit == s.today {
 			m.visit += m.period
-			m.run(w.inbox.of(i), min(now+m.leg, s.end))
+			if w.inbox.starts[i] != w.inbox.starts[i+1] || m.wake < min(now+m.leg, s.end) {
+				w.due = append(w.due, i)
+			}
+		}
+	}
+	for k, i := range w.due {
+		m := &s.members[i]
+		if k == 0 {
+			w.ahead = m.lines
+		}
+		prefetch0(w.ahead)
+		w.ahead = nil
+		if k+1 < len(w.due) {
+			w.ahead = s.members[w.due[k+1]].lines
+		}
+		m.run(w, w.inbox.of(i), min(now+m.leg, s.end))
+		if m.visits++; Mode != 0 && m.visits%Every == 8 {
+			m.lines = w.surveyor.survey(m.node, m.lines, now > 10*time.Second)
 		}
 	}
 	for _, from := range s.workers {
@@ -47,20 +67,22 @@ func (s *shard) run(w *worker) {
 }
 
 // run takes a node up to, but not including, a time.
-func (m *member) run(arrivals []arrival, until mesh.Time) {
+func (m *member) run(w *worker, arrivals []arrival, until mesh.Time) {
 	for _, a := range arrivals {
 		if a.at >= until {
 			break // the run ends first
 		}
-		m.wakeBefore(a.at + 1)
+		m.wakeBefore(w, a.at + 1)
+		w.some()
 		m.node.Arrive(a.at, a.packet)
 		m.wake = m.node.NextWake()
 	}
-	m.wakeBefore(until)
+	m.wakeBefore(w, until)
 }
 
-func (m *member) wakeBefore(t mesh.Time) {
+func (m *member) wakeBefore(w *worker, t mesh.Time) {
 	for m.wake < t {
+		w.some()
 		m.node.Wake(m.wake)
 		m.wake = m.node.NextWake()
 	}
@@ -127,4 +149,10 @@ func (a arrival) compare(b arrival) int {
 		return cmp.Compare(a.at, b.at)
 	}
 	return cmp.Or(cmp.Compare(a.packet.From, b.packet.From), cmp.Compare(a.packet.Member, b.packet.Member))
+}
+
+func (w *worker) some() {
+	n := min(len(w.ahead), Burst)
+	prefetch0(w.ahead[:n])
+	w.ahead = w.ahead[n:]
 }
