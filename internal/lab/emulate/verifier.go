@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/footprint"
 )
 
 // cachingVerifier saves hashing the same memory over and over. In a simulation a block
@@ -79,8 +80,11 @@ func (l *cachingVerifier) Open(raw []byte) (*stream.Manifest, error) {
 // Check implements [stream.Verifier].
 func (l *cachingVerifier) Check(m *stream.Manifest, piece int, data []byte) bool {
 	v := l.find(m)
-	known := v != nil && piece > stream.ManifestPiece && piece < len(v.Pieces) && same(v.Pieces[piece], data)
-	return known || l.id.Check(m, piece, data)
+	if v != nil && piece > stream.ManifestPiece && piece < len(v.Pieces) && same(v.Pieces[piece], data) {
+		return true
+	}
+	footprint.PrefetchBytes(data) // a real viewer would have had it in cache, having only just received it
+	return l.id.Check(m, piece, data)
 }
 
 // Join implements [stream.Verifier]. Slices that are equal, every byte, to a block that

@@ -40,6 +40,11 @@ func Prefetch[T any](value *T) {
 	prefetch([]extent{extentOf(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))})
 }
 
+// PrefetchBytes asks for some bytes that are about to be read through.
+func PrefetchBytes(b []byte) {
+	prefetch([]extent{extentOf(uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))})
+}
+
 // extent is some whole lines of memory. It keeps nothing alive.
 type extent struct{ from, to uintptr }
 
