@@ -55,6 +55,7 @@ type Means struct {
 	Tide   float64 // bytes a second
 	Tight  bool    // nobody may take more than the base
 	Speed  float64 // the viewer's upload, as a multiple of the mean
+	Late float64
 	Layers int     // that its download has room for
 	Origin float64 // what that can send, in bytes a second; 0 if it is no parent
 }
@@ -66,6 +67,7 @@ type Plan struct {
 	joined   mesh.Time
 	selector Selector
 	damper   damper
+	rest rest
 	backlog  backlog
 	lag      float64   // the video that it has yet to fetch, as a part of the delay
 	stopped  mesh.Time // when the stream was last found to have, or 0
@@ -78,7 +80,7 @@ func NewPlan(now mesh.Time, w *window.Window, c *clock.Clock, lot float64) *Plan
 
 // Layers returns how many the viewer aims for, unless it is queued. The highest is never one that the ladder omits.
 func (p *Plan) Layers() int {
-	f, layers := p.window.Format(), p.selector.Layers()
+	f, layers := p.window.Format(), p.rest.limit(p.selector.Layers())
 	for layers > 1 && layers <= len(f.Ladder) && f.Omits(layers-1) {
 		layers--
 	}
@@ -98,9 +100,10 @@ func (p *Plan) Follow(now mesh.Time, v Viewer, m Means) {
 		if now-p.joined < findingFeet || m.Origin > 0 {
 			p.damper = damper{}
 		}
-		before := p.Layers()
+		before := p.selector.Layers()
 		p.selector.Follow(f, m.Tide, m.Speed, min(m.Layers, p.damper.most(now, f)))
-		p.damper.moved(now, f, before, p.Layers())
+		p.damper.moved(now, f, before, p.selector.Layers())
+		p.rest.pass(m.Late)
 	}
 	p.apply(now, v, m.Layers)
 }

@@ -8,6 +8,7 @@ package quality
 import (
 	"math"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/stream"
 )
 
@@ -35,10 +36,10 @@ func New(lot float64) Selector { return Selector{lot: lot, covered: 1} }
 // Follow chooses the layers whose marks a tide covers, up to the most that are allowed.
 // Speed is the viewer's upload, as a multiple of the mean.
 func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
-	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+hysteresis) {
+	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+knob.Hyst) {
 		s.covered++
 	}
-	for s.covered > 1 && tide < s.mark(f, s.covered-1, speed)*(1-hysteresis) {
+	for s.covered > 1 && tide < s.mark(f, s.covered-1, speed)*(1-knob.Hyst) {
 		s.covered--
 	}
 	s.covered = min(s.covered, most)

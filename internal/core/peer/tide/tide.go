@@ -19,6 +19,7 @@ import (
 	"math"
 	"slices"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/stream"
 )
 
@@ -141,7 +142,7 @@ func (t *Tide) Measure(s Sample, f stream.Format) {
 	}
 	target := s.Use
 	if s.FellShort {
-		target -= missCost
+		target -= knob.MissCost
 	}
 	most := max(FirstYield, springTide*f.Rate(stream.MaxLayers)/b.Supply)
 	if s.Tight {
