@@ -24,3 +24,8 @@ func (p *Peer) probePlay(now mesh.Time, seq uint32, layers int) {
 	}
 	p.cfg.Probe.Pass(r, slot.Manifest, lack)
 }
+
+// Sample returns its own of the supply, and the shares that it hands out.
+func (p *Peer) Sample() (own, given, demand float64) {
+	return p.parents.Supply(p.called), p.forChildren(p.called).Share * float64(p.server.Watching()), p.demand.Rate()
+}
