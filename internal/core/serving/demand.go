@@ -3,6 +3,7 @@ package serving
 import (
 	"math"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/stream"
 )
 
@@ -71,7 +72,7 @@ func (d *Demand) Review(ageOf func(*stream.Manifest) float64) {
 		for slot := range d.server.All() {
 			age := min(max(ageOf(slot.Manifest), 0), 1)
 			d.asks[k] += float64(slot.Asked[k])
-			d.ages[k] += float64(slot.Asked[k]) * age * age * age * age
+			d.ages[k] += float64(slot.Asked[k]) * math.Pow(age, knob.Power)
 			slot.Asked[k] = 0
 		}
 	}
@@ -84,7 +85,7 @@ func (d *Demand) Lateness() (late float64) {
 	for k := range d.asks {
 		late = max(late, d.ages[k]/(d.asks[k]+askFade))
 	}
-	return math.Sqrt(math.Sqrt(late))
+	return math.Pow(late, 1/knob.Power)
 }
 
 // Takes reports whether the origin may offer a child a block of a layer. If others want the layer, one
