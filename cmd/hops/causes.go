@@ -33,6 +33,15 @@ func printCauses(c *sim.Nodes, from time.Duration) {
 		if v.Probe == nil {
 			continue
 		}
+		if id%20 == 0 {
+			var played, first, plan string
+			for _, p := range v.Probe.Plays {
+				if p.At > from {
+					played, first, plan = played+fmt.Sprint(p.Layers), first+fmt.Sprint(p.First), plan+fmt.Sprint(p.Plan)
+				}
+			}
+			fmt.Printf("SEQ %s joined %.1f\nSEQ played %s\nSEQ first  %s\nSEQ plan   %s\n", classes[classOf(c, id)], v.Plan.Join.Seconds(), played, first, plan)
+		}
 		for i := 1; i < len(v.Probe.Plays); i++ {
 			a, b := v.Probe.Plays[i-1], v.Probe.Plays[i]
 			s := &seconds[b.At/(2*time.Second)]
