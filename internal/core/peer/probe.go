@@ -27,5 +27,5 @@ func (p *Peer) probePlay(now mesh.Time, seq uint32, layers int) {
 
 // Sample returns its own of the supply, and the shares that it hands out.
 func (p *Peer) Sample() (own, given, demand float64) {
-	return p.parents.Supply(p.called), p.forChildren(p.called).Share * float64(p.server.Watching()), p.demand.Rate()
+	return p.fetcher.Depth*125000, p.forChildren(p.called).Share * float64(p.server.Watching()), p.demand.Rate()
 }
