@@ -5,6 +5,7 @@ package fetch
 import (
 	"time"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
@@ -39,7 +40,7 @@ func (f *Fetcher) noteOffer(now mesh.Time, h wire.Holding) {
 	}
 	d, age := &f.depth, slot.Format.Delay-(f.Clock.PlayTime(slot.Due)-now)
 	d.age += (min(age, slot.Format.Delay) - d.age) * time.Duration(news.Len()) / depthBlocks
-	d.deep = d.age > deepAge || d.deep && d.age > shallowAge
+	d.deep = d.age.Seconds()*1000 > knob.DeepAge || d.deep && d.age.Seconds()*1000 > knob.DeepAge-100
 }
 
 // Deep reports whether the mesh is, and has the room to quicken its first hops.

@@ -8,6 +8,7 @@ package quality
 import (
 	"math"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/stream"
 )
 
@@ -39,7 +40,7 @@ func New(lot float64) Selector { return Selector{lot: lot, covered: 1} }
 func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
 	slack := hysteresis
 	if f.Hurried() && !f.Sliced {
-		slack = hurriedHysteresis
+		slack = knob.Hyst
 	}
 	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+slack) {
 		s.covered++
@@ -55,7 +56,7 @@ func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
 // lie lower: it should get a contested layer first, because it passes it on.
 func (s *Selector) mark(f stream.Format, layer int, speed float64) float64 {
 	without, with := f.Rate(layer), f.Rate(layer+1)
-	return without + (with-without)*math.Pow(s.lot, max(math.Pow(speed, favour), leastFavour))
+	return without + (with-without)*(knob.Spread*s.lot+(1-knob.Spread)*math.Pow(s.lot, max(math.Pow(speed, favour), leastFavour)))
 }
 
 // Set takes the place of Follow, for a design that has no tide.

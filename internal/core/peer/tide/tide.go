@@ -19,6 +19,7 @@ import (
 	"math"
 	"slices"
 
+	"layermesh/internal/core/knob"
 	"layermesh/internal/core/stream"
 )
 
@@ -148,5 +149,5 @@ func (t *Tide) Measure(s Sample, f stream.Format) {
 		most = FirstYield
 	}
 	least := FirstYield * max(min(f.Rate(1)/b.Supply, 1), 1.1/credible)
-	t.vote.Yield = min(max(b.Yield*(1+yieldGain*max(target-(s.Demand+s.Stranded)/b.Supply, -1)), least), most, FirstYield*credible/1.1)
+	t.vote.Yield = min(max(b.Yield*(1+knob.YieldGain*max(target-(s.Demand+s.Stranded)/b.Supply, -1)), least), most, FirstYield*credible/1.1)
 }
