@@ -31,3 +31,4 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [release-0.5](release-0.5.md) | simulated and emulated | that release at 200,000 viewers, and against release 0.4 and the baseline |
 | [leads-for-0.6](leads-for-0.6.md) | real | what independent tests of 0.6 found, and what is open or has not been run |
 | [extra-time](extra-time.md) | simulated | where the time goes with 300,000 viewers three seconds behind live, and what the quicker design gains |
+| [release-0.6](release-0.6.md) | simulated and emulated | admission with 100,000 and 200,000 viewers |
