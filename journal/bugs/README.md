@@ -760,7 +760,7 @@ The design decisions are in [the journal](../README.md).
 | [door-own-calls](door-own-calls.md) | The origin's calls to its servers were outside `upload_mbps`. |
 | [door-office](door-office.md) | Viewers behind one address took each other's turns. |
 | [door-lost-turns](door-lost-turns.md) | Five ways in which a stall or a restart voided a turn. |
-| [door-put-off](door-put-off.md) | A turn could be put off without limit, and a segment was never reported. |
+| [door-put-off](door-put-off.md) | A viewer whose parents had been cut off with it took no turn at a full door, and never numbered its skips. |
 | [door-kept-source](door-kept-source.md) | A source that missed two turns out of order was kept for ever. |
 | [door-quiet-channels](door-quiet-channels.md) | UDP starved TCP, so a restarted tracker shut out its quiet channels. |
 | [door-stalled-children](door-stalled-children.md) | After a stall in a rush, the origin's children queued to get back to it. |

@@ -11,7 +11,7 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 | part | what happens |
 | --- | --- |
 | channels | A guessed name can be told from one that does not exist. |
-| the door | The violation of `explore --seed 61000284` is [hidden, and not mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
+| the door | The violation of `explore --seed 61000284` was hidden, and [is now mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
 | the loader | A slate still fixes a rendition's share of the origin's upload. A differing tail that lies inside one block is noticed only when the other blocks have come, which might stall a thin buffer. Shaka's error 3014 was seen once. A viewer that leaves in good order sends no last report. |
 | matches | With a stall of 5 s across `match end`, 4 s of pictures were in neither match, and no hole was listed there (seen once). Beside a member of 0.4, a match that starts before all of the last one's video has come gets that tail (read only). |
 | exports | Under 36 random faults, one export of six had 1,001 pictures for 40 s at 25 a second, and listed no hole (seen once, on idle cores; a take-over is the likely place). |

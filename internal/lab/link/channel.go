@@ -4,6 +4,7 @@ package link
 // the tracker's packets to real browsers, as the kernel counted them: see docs/developers/lab.md.
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/core/door"
@@ -40,6 +41,8 @@ const (
 	usualVisit     = 3000
 	talkShare      = 0.5
 	talkBurst      = time.Second
+	firstRTO       = 300 * time.Millisecond
+	mostRTO        = 3 * time.Second
 )
 
 // appointment is a door's answer to a knock.
@@ -155,22 +158,64 @@ func (t *trackerServer) reserve(from mesh.Addr, turn mesh.Time) {
 // come has a channel wait at the gate, unless the door refuses it.
 func (t *trackerServer) come(from mesh.Addr) {
 	t.drop(t.sockets[from])
-	if t.tendDoor(); t.door != nil && !t.door.Come(t.link.now, mesh.Source(from), door.Pass{}) {
+	if t.tendDoor(); t.door != nil && !t.lets(from) {
 		t.tell(from, turnedAway, 0)
 		return
 	}
 	t.arrive(&socket{addr: from, channel: true})
 }
 
-// mayTalk reports whether a message on a channel can leave without waiting for a turn at the gate. A real tracker drops what is beyond
-// their share, and sends it again later. So those who are in cannot take the whole upload from those who are coming.
+// lets puts a channel to the door, which is first told how far behind the gate is.
+func (t *trackerServer) lets(from mesh.Addr) bool {
+	now := t.link.now
+	t.door.Behind(now, int(t.arrivals.n), max(t.sctp.gate.free-now, 0))
+	return t.door.Come(now, mesh.Source(from), door.Pass{})
+}
+
+// talk sends a message on a channel, or holds it until it would be sent again.
+func (t *trackerServer) talk(s *socket, o outgoing) {
+	if len(s.dropped) == 0 {
+		if t.mayTalk(s, &o) {
+			t.post(s, o)
+			return
+		}
+		s.rto, s.resendAt = firstRTO, t.link.now+firstRTO
+		t.resending = append(t.resending, s)
+	}
+	if len(s.dropped) < socketQueue {
+		s.dropped = append(s.dropped, o)
+	}
+}
+
+// resend sends what was dropped, if it is time to, as package sctp would.
+func (t *trackerServer) resend() {
+	now := t.link.now
+	t.resending = slices.DeleteFunc(t.resending, func(s *socket) bool {
+		if t.sockets[s.addr] != s {
+			return true
+		}
+		if now < s.resendAt {
+			return false
+		}
+		for len(s.dropped) > 0 && t.mayTalk(s, &s.dropped[0]) {
+			t.post(s, s.dropped[0])
+			s.dropped, s.rto = s.dropped[1:], firstRTO/2
+		}
+		s.rto = min(2*s.rto, mostRTO)
+		s.resendAt = now + s.rto
+		return len(s.dropped) == 0
+	})
+}
+
+// mayTalk reports whether a message on a channel can leave. A tracker drops what is beyond
+// their share. So those who are in cannot take the whole upload from those who are coming.
 func (t *trackerServer) mayTalk(s *socket, o *outgoing) bool {
 	cost := o.left + datagramHeaders
 	if s.sent += cost; t.door == nil || s.sent <= usualVisit-channelBytes {
 		return true
 	}
 	now := t.link.now
-	if len(s.unsent) > 0 || t.talking > now {
+	if t.talking > now {
 		return false
 	}
 	t.talking = max(t.talking, now-talkBurst) + time.Duration(float64(t.sctp.gate.span(int(cost)))/talkShare)

@@ -21,6 +21,7 @@ type trackerServer struct {
 	door           *door.Door // nil if visitors have no limit
 	ticket         mesh.Addr  // a restart loses the key to earlier ones
 	inbox          quota      // the origin's own
+	resending      []*socket  // channels that have messages to send again
 	talking        mesh.Time  // until when the channels' share is spoken for
 
 	arrivals                 ring[*socket] // the gate's backlog
@@ -37,6 +38,9 @@ type socket struct {
 	told            bool          // it is let in only to be given its turn
 	admitted        bool          // it is no longer among the arrivals
 	unsent          []outgoing
+	dropped         []outgoing // by a channel, and to be sent again
+	rto             time.Duration
+	resendAt        mesh.Time
 	sent            int32 // bytes of messages, if it is a channel
 	heard           mesh.Time
 	used            bool // so its visitor knew it to be open, and any knock is for a new one
@@ -180,8 +184,9 @@ func (t *trackerServer) entriesPerRound() int32 {
 
 // send has a message wait for its socket's turn.
 func (t *trackerServer) send(s *socket, o outgoing) {
-	if s.channel && t.mayTalk(s, &o) {
-		t.post(s, o)
+	if s.channel {
+		t.resend()
+		t.talk(s, o)
 		return
 	}
 	if len(s.unsent) == 0 {
@@ -198,11 +203,7 @@ func (t *trackerServer) writeNext() {
 	if t.writers.pop(); len(s.unsent) == 0 {
 		return
 	}
-	if s.channel {
-		t.post(s, s.unsent[0])
-	} else {
-		t.sctp.post(&s.association, &s.unsent[0])
-	}
+	t.sctp.post(&s.association, &s.unsent[0])
 	if s.unsent = slices.Delete(s.unsent, 0, 1); len(s.unsent) > 0 {
 		*t.writers.push() = s
 	}
@@ -256,6 +257,7 @@ func (t *trackerServer) sweep(now mesh.Time) {
 	t.tendDoor()
 	t.acknowledge(now)
 	t.consent(now)
+	t.resend()
 	var silent []*socket
 	for _, s := range t.sockets {
 		if s.admitted && now >= s.heard+visitorSilence {

@@ -19,6 +19,9 @@ const (
 	originSilence = serving.Heartbeat + 200*time.Millisecond
 	// restartWait is how long the origin is expected back at any moment.
 	restartWait = 6 * time.Second
+	// After that, tries are one part in retryDivisor of the further wait apart, up to mostRetry.
+	retryDivisor = 32
+	mostRetry    = time.Second
 	// A child that a crowded member starves leaves it at one tick in crowdedOdds. All at once, they would crowd the next.
 	crowdedOdds = 8
 	// A relay that is turned away tries again ever less often, up to mostClaimWait. The origin may yet learn its key.
@@ -85,12 +88,16 @@ func (o *originLink) recalled() (_ dial, wanted bool) {
 func (o *originLink) awaited(now mesh.Time) bool { return o.via != 0 && now-o.lastSeen < restartWait }
 
 // retry dials a lost origin, if it is time to.
-func (o *originLink) retry(now mesh.Time) {
+func (o *originLink) retry(s *Situation) {
+	now := s.Now
 	if now < o.nextTry {
 		return
 	}
 	if o.via == 0 {
 		o.claimPlace(now)
+		return
+	}
+	if s.InLine && !o.awaited(now) { // the door would refuse the call
 		return
 	}
 	patience := o.dialer.takes/2 + originSlack + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
@@ -101,7 +108,7 @@ func (o *originLink) retry(now mesh.Time) {
 		o.via = o.NextTracker(now, o.via)
 	}
 	o.dial(now, o.via)
-	o.nextTry = now + originRetry
+	o.nextTry = now + min(max((now-o.lastSeen-restartWait)/retryDivisor, originRetry), mostRetry)
 }
 
 // claimPlace has a relay dial the origin without waiting for a tracker to send it there.

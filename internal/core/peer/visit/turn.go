@@ -27,14 +27,14 @@ type turn struct {
 }
 
 // Knock returns the tracker to ask for a turn now, or 0. That is when none will take the call of a viewer that needs one.
-// One that is calm takes no place in the queue, since the mesh will have met its need by then.
+// One that is calm takes no place in the queue while the mesh may yet meet its need.
 func (s *Schedule) Knock(now mesh.Time, need Need) mesh.Addr {
 	t := &s.turn
 	if t.refuser == 0 || s.Impatient(now) || !s.allLost() {
 		return 0
 	}
 	to := t.refuser
-	if t.refuser = 0; !need.Wanted || need.Calm {
+	if t.refuser = 0; !need.Wanted || need.Calm && !s.islanded(now, need) {
 		s.earliest = max(s.earliest, now+leastAway)
 		s.appointment = max(s.appointment, now+min(s.away/2, calmRetry))
 		return 0
@@ -44,6 +44,12 @@ func (s *Schedule) Knock(now mesh.Time, need Need) mesh.Addr {
 	}
 	*t = turn{knocked: now, tracker: to, at: min(now+knockPatience, max(s.earliest, now+FirstRetry))}
 	return to
+}
+
+// islanded reports whether the viewer has long had no word of the feed, from its parents or from a tracker. Then its parents
+// may know only each other, as after a partition. The larger the audience, the longer it waits: an outage looks the same to everyone.
+func (s *Schedule) islanded(now mesh.Time, need Need) bool {
+	return s.answeredAt <= need.Overdue && now-need.Overdue > max(need.Delay, min(s.away, calmRetry))
 }
 
 // untold returns how long a newcomer may leave between calls, given how long they have been refused.
