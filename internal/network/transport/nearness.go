@@ -56,6 +56,15 @@ func between(a, b netip.Addr) nearness {
 	return min(reach(a), reach(b))
 }
 
+// credence returns the nearest that a node takes anyone to be. To the origin, a port mapping makes everyone seem near,
+// and whoever truly is can send the first packet.
+func (e *Endpoint) credence() nearness {
+	if e.id.addr == mesh.Origin {
+		return sameAddress
+	}
+	return sameMachine
+}
+
 // believe returns how near a sender is, given what the line's tracker says.
 func (l *line) believe(from mesh.Addr, said nearness) nearness {
 	most := l.credence()
