@@ -127,6 +127,22 @@ func TestStories(t *testing.T) {
 	}
 }
 
+func TestAViewerThatHasHadAPicturePlaysEveryBaseThatItHolds(t *testing.T) {
+	v := arrive(roomy)
+	v.receive("33330000")
+	v.place = playout.Place{Aim: 1, EverQueued: true, Full: true}
+	if v.playOut("0000101"); v.reported != "333300000000101" {
+		t.Errorf("it reported %q", v.reported)
+	}
+}
+
+func TestABaseThatANewcomerHoldsAndMayNotStartWithIsNoMiss(t *testing.T) {
+	v := arrive(playout.Place{Aim: 1, Full: true})
+	if v.playOut("1111"); v.Dark() != 0 {
+		t.Errorf("it counts %d misses", v.Dark())
+	}
+}
+
 func TestAViewerKeepsItsPlaceThroughSixSkipsButNotSeven(t *testing.T) {
 	for story, keeps := range map[string]bool{"33000000": true, "330000000": false, "33000000100": false} {
 		v := arrive(roomy)

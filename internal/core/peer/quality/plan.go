@@ -7,6 +7,7 @@ import (
 	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -127,7 +128,9 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
 		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
-		if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
+		if v.finishes(slot, aim) {
+			aim = 1 // most of its cost has been paid
+		} else if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
@@ -170,6 +173,11 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 		return 1
 	}
 	return p.Layers()
+}
+
+// finishes reports whether the viewer has lost its place, and goes on with a base that it has aimed for.
+func (v Viewer) finishes(slot *serving.Slot, aim int) bool {
+	return v.Queued && v.Started && aim > 0 && window.Progress(slot, 0) >= halfDone
 }
 
 func (v Viewer) amidPlenty(f stream.Format) bool { return v.New && v.hasPlenty(f) }

@@ -105,6 +105,14 @@ func TestWhenTheTideFallsOnlyLayersThatAreWellUnderWayAreFinished(t *testing.T) 
 	}
 }
 
+func TestAWatcherThatIsQueuedFinishesTheBasesThatAreWellUnderWay(t *testing.T) {
+	v := watching(2, 1, 0.9, 0.5, 0.2, 0.1, 0, 0)
+	v.Queued = true
+	if got, want := v.follow(plenty), "11110000"; got != want {
+		t.Errorf("it aims for %s, want %s", got, want)
+	}
+}
+
 func TestTheLessOfTheBaseIsInHandTheFewerLayersAreAskedFor(t *testing.T) {
 	for gap, want := range []int{1, 1, 1, 3, all, all} {
 		held := []float64{5, 5, 5, 5, 5, 5, 1, 0}
