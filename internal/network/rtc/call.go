@@ -26,9 +26,9 @@ import (
 	"layermesh/internal/network/udp"
 )
 
-// A check is sent up to checkTries times, checkEvery apart. A reservation seldom has an answer, and is sent bookTries times at once.
+// A check is sent up to checkTries times, checkEvery apart, which outlasts a second knock. A reservation seldom has an answer, and is sent bookTries times at once.
 const (
-	checkTries, checkEvery = 6, 250 * time.Millisecond
+	checkTries, checkEvery = 12, 250 * time.Millisecond
 	bookTries              = 2
 )
 
@@ -86,7 +86,7 @@ func (c *Caller) book(d servers.Direct, t appointment) (favoured bool) {
 	if t.Wait() < door.LeastGain {
 		return false
 	}
-	defer time.AfterFunc(knockHedge+2*t.trip, func() { conn.Close() }).Stop()
+	defer time.AfterFunc(min(knockHedge+2*t.trip, longestBooking), func() { conn.Close() }).Stop()
 	_, from, err := conn.ReadFromUDPAddrPort(make([]byte, udp.MaxPacket))
 	return err == nil && udp.Unmapped(from) == t.Door
 }

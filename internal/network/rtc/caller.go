@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/visit"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/knock"
 	"layermesh/internal/network/node"
@@ -22,6 +23,10 @@ const (
 	// The channel then has openHedge to open, which allows for a wait inside the door.
 	knockHedge = 300 * time.Millisecond
 	openHedge  = 2500 * time.Millisecond
+	// A knock that took over longestTrip was held up or repeated, which says nothing of the next packet.
+	longestTrip = 400 * time.Millisecond
+	// The answer to a reservation has no more than longestBooking, or the viewer would call again before it was told its turn.
+	longestBooking = visit.FirstRetry - 100*time.Millisecond
 	// A quote is reserved only within quoteFresh, and a pass is shown from turnEarly before its turn until turnLate after.
 	quoteFresh = 2 * time.Second
 	turnEarly  = 250 * time.Millisecond
@@ -76,7 +81,7 @@ func (c *Caller) ask(d servers.Direct) (appointment, bool) {
 		c.noUDP.Store(false)
 	}
 	now := node.Now()
-	return appointment{Reply: reply, told: now, trip: now - began, reserved: reply.Booked()}, ok
+	return appointment{Reply: reply, told: now, trip: min(now-began, longestTrip), reserved: reply.Booked()}, ok
 }
 
 func (c *Caller) keep(d servers.Direct, t appointment) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/door"
+	"layermesh/internal/core/peer/visit"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/node"
@@ -148,6 +149,24 @@ func TestTurnsOutlastARestartWhicheverStreamsComeBackFirst(t *testing.T) {
 		time.AfterFunc(8*time.Second, func() { next.reception.Host(1, []byte("secret"), next.board) })
 		if _, told := queueUp(t.Context(), c, l.direct()); told || node.Now()-turn.at() > 11*time.Second {
 			t.Errorf("it came in %v after its turn, and was told another: %v", node.Now()-turn.at(), told)
+		}
+	})
+}
+
+// Otherwise it calls again, tries a socket, and books a second turn. A door that is slow to answer is then asked all the more.
+func TestAViewerIsToldItsTurnBeforeItWouldCallAgainHoweverSlowTheKnock(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		l, began := newLobby(t, "127.0.0.1:0", 100_000), time.Now()
+		l.crowd(12 * time.Second)
+		l.publish(Fingerprint([]byte("secret")), l.pathTo(0, func(bool, int) bool { return time.Since(began) < 500*time.Millisecond }))
+		c, told := callerAt(0), make(chan time.Duration, 1)
+		turn, ok := c.ask(l.direct())
+		c.keep(l.direct(), turn)
+		c.Reserve(l.direct(), func(wait time.Duration) { told <- wait })
+		select {
+		case <-told:
+		case <-time.After(visit.FirstRetry):
+			t.Errorf("it was not told. Its knock was answered: %v", ok)
 		}
 	})
 }

@@ -8,6 +8,8 @@ const PASS = / (?:(24[0-7]\.[\d.]+)|100::(f[0-7]\w\w):(\w+)) (\d+) typ srflx/, Q
 // An answer has KNOCKING ms to come, and each of a tracker's ports has HEAD_START over the next.
 export const KNOCKING = 2000;
 const HEAD_START = 150;
+// A knock that took over LONGEST_TRIP was held up or repeated, which says nothing of the next packet.
+const LONGEST_TRIP = 400;
 
 /**
  * @typedef {{ ip: string, port: number }} Port
@@ -46,7 +48,8 @@ export function knock(door) {
       if (!port) return;
       const address = ipv4 ? hex(ipv4.split(".").map(Number)).join("") : high + low.padStart(4, "0"), told = time();
       const pass = address + Number(port).toString(16).padStart(4, "0"), reserved = !(Number(pass[1]) & QUOTE_BIT);
-      resolve({ door, pass, reserved, told, at: told + (Number(port) - FIRST_PORT) * TURN_UNIT, trip: told - began });
+      const trip = Math.min(told - began, LONGEST_TRIP);
+      resolve({ door, pass, reserved, told, at: told + (Number(port) - FIRST_PORT) * TURN_UNIT, trip });
     };
     pc.createDataChannel("");
     pc.setLocalDescription().catch(reject);

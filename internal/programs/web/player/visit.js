@@ -12,6 +12,8 @@ const HEDGE = 300, OPENING = 2500;
 const FRESH = 2000, BOOKING = 120, EARLY = 250, LATE = 5000, LONGEST_LIFE = 30_000;
 // No shorter wait than LEAST_GAIN is brought forward: see core/door/streams.go.
 const LEAST_GAIN = 3000;
+// The door has LONGEST_BOOKING to say so. Any longer, and the peer would call again before it was told its turn.
+const LONGEST_BOOKING = 600;
 
 /** @typedef {import("./knock.js").Turn} Turn */
 
@@ -79,11 +81,12 @@ function recall(direct, suits) {
 function book(direct, turn) {
   return new Promise((resolve) => {
     const long = turn.at - turn.told >= LEAST_GAIN, booking = new Channel([], "", () => {});
+    const wait = long ? Math.min(HEDGE + 2 * turn.trip, LONGEST_BOOKING) : BOOKING;
     const end = (answered = false) => {
       booking.drop();
       resolve(answered);
     };
-    booking.show("book", direct, turn, (state) => state === "connected" ? end(true) : setTimeout(end, long ? HEDGE + 2 * turn.trip : BOOKING));
+    booking.show("book", direct, turn, (state) => state === "connected" ? end(true) : setTimeout(end, wait));
     setTimeout(end, KNOCKING);
     if (!long) resolve(false);
   });
