@@ -95,6 +95,11 @@ func TestHalfOfTheUploadIsKeptFromVisitorsJustAfterAnOutage(t *testing.T) {
 	m.Beyond = oldest + 3
 	s.Say(ann, m)
 	s.run(100 * time.Millisecond)
+	if spare := s.Spare(s.Now, s.upload, s.show.Format); spare != seeder.Spare(s.upload, s.show.Format) {
+		t.Errorf("for the sake of one child, visitors had only %.2f of the upload", spare/s.upload)
+	}
+	s.Say(ann+1, m)
+	s.Say(ann+2, m)
 	during := s.Spare(s.Now, s.upload, s.show.Format)
 	s.run(s.show.Format.Delay)
 	if after := s.Spare(s.Now, s.upload, s.show.Format); during != s.upload/2 || after != seeder.Spare(s.upload, s.show.Format) {

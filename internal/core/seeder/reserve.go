@@ -9,19 +9,23 @@ import (
 // Each block then still has a few ways into the mesh, and arrivals get the rest.
 const reservedCopies = 3
 
+// A child that makes up a whole delay in half of one takes backlogCopies of the stream. It has no use for more.
+const backlogCopies = 3
+
 // Spare returns the part of an upload that strangers may use, which is all but seeding's reserve.
 func Spare(upload float64, f stream.Format) float64 {
 	return upload - min(reservedCopies*f.Rate(stream.MaxLayers), upload/2)
 }
 
-// Spare is like the function, but keeps half of any upload for half a delay after an outage. Several segments
+// Spare is like the function, but keeps up to half of any upload for half a delay after an outage. Several segments
 // must leave at once then, just as the whole audience comes to ask the tracker what has happened. It keeps more while seeding is behind.
 func (s *Seeder) Spare(now mesh.Time, upload float64, f stream.Format) float64 {
 	if s.behind(now) {
 		return leastSpare * upload
 	}
 	if now < s.catchUp {
-		return upload / 2
+		usable := backlogCopies * float64(len(s.server.Children())) * f.Rate(stream.MaxLayers)
+		return min(max(upload/2, upload-usable), Spare(upload, f))
 	}
 	return Spare(upload, f)
 }
