@@ -118,6 +118,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [lone-trackers](lone-trackers.md) | Newcomers go to one standalone tracker each. It keeps a sample of older visitors, or the mesh would grow as a chain. |
 | [a-visit-by-udp](a-visit-by-udp.md) | A viewer visits a tracker by a data channel to its UDP port, for a third of the bytes. |
 | [the-door](the-door.md) | A tracker admits only what it can finish, and gives everyone else a turn. |
+| [one-queue-at-the-door](one-queue-at-the-door.md) | Pacing the door by the mesh lost to giving the first thousands of a rush four contacts. |
 | [one-greeter](one-greeter.md) | In a rush a newcomer is given one contact, and hangs up. Why no offers are parked, and why the door does not follow the mesh. |
 | [cost-of-an-arrival](cost-of-an-arrival.md) | Where a tracker's bytes and CPU time go, and what cut them. |
 | [small-origins](small-origins.md) | Contacts, handshakes and children are in proportion to the origin's upload. |

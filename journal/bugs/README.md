@@ -884,3 +884,9 @@ The design decisions are in [the journal](../README.md).
 | [channel-off-tail](channel-off-tail.md) | A channel that was off lost its last segment as the members were rebuilt. |
 | [summary-leavers](summary-leavers.md) | Viewers who left during a pause, or with no majority, left no doubt (partly open). |
 | [relay-presumed](relay-presumed.md) | A relay that presumes a match's end gives two entries for one place (open). |
+
+## Introductions
+
+| bug | in short |
+| --- | --- |
+| [rush-unmixed](rush-unmixed.md) | A tight mesh that grew from single contacts lost the base. |

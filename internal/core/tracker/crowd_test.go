@@ -66,7 +66,23 @@ func TestOnlyTheFirstOfACrowdAreGivenMoreThanOneContact(t *testing.T) {
 			several++
 		}
 	}
-	if several < mostFounders-fewContacts || several > mostFounders+founderRate {
+	if several < mostFounders-fewContacts || several > mostFounders+mostFounders/int(allowanceTime/time.Second) {
 		t.Errorf("%d were", several)
+	}
+}
+
+func TestAYoungMeshIsMixedWhileTheDoorHasNoQueue(t *testing.T) {
+	const upload, perSecond = 60 * mesh.Mbps, 1667
+	d := newFixture(t, upload)
+	var contacts [8]int // given in each second
+	for i := range len(contacts) * perSecond {
+		d.Run(time.Second / perSecond)
+		contacts[i/perSecond] += len(d.hello(mesh.Addr(1000+i), wire.Hello{Upload: 1e5, First: true, Seeded: true}).Contacts)
+	}
+	for second, n := range contacts {
+		each := float64(n) / perSecond
+		if second < 4 && each < 3.9 || second > 5 && each > 1.2 {
+			t.Errorf("in second %d, each newcomer was given %.1f", second, each)
+		}
 	}
 }
