@@ -21,6 +21,7 @@ type encoder struct {
 	line    time.Duration // how long each request takes to send
 	source  string        // the name of its input's clock
 	began   time.Duration // when its first picture came, if it says
+	unaware bool          // it dates what was held up as if it had just been made
 	stamps  bool          // it says when it sent each request, so the ingest adds the time on the way to its age
 	target  int           // the member that it sends to
 
@@ -75,6 +76,9 @@ func (e *encoder) handover(m made) ledger.Handover {
 	h.Source = ledger.Source{Name: e.source, Ticks: (1<<33 + int64(m.index-12)*90_000) % (1 << 33)}
 	if e.began > 0 {
 		h.Source.Making = m.ready - e.began - time.Duration(m.index)*e.w.format.Segment
+	}
+	if e.unaware {
+		h.Source.Making = e.w.format.Segment
 	}
 	if e.plain {
 		h.Skipped = 0

@@ -15,6 +15,7 @@ type pace struct {
 	ready  mesh.Time     // when that was
 	late   time.Duration // and how long it had been held up
 	making time.Duration // and how long before that its first picture was made
+	usual  time.Duration // that, by its encoder's date, of the last segment that was not held up
 	hasty  bool          // it came much sooner after the one before than it lasts
 	rested mesh.Time     // when it will have got over the last time that it was held up
 	steady mesh.Time     // when the feed was last keeping time
@@ -33,7 +34,7 @@ func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	} else if index >= 0 && index <= p.index {
 		return p
 	}
-	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, square: ready, rested: p.rested}
+	next := pace{index: index, ready: ready, hasty: ready < p.ready+f.Segment/2, steady: ready, square: ready, rested: p.rested, usual: p.usual}
 	slip := ready - p.ready - time.Duration(min(index-p.index, mostVoids))*f.Segment
 	// One that keeps time again, or never makes the time up, has left that much out.
 	if late := p.late + slip; index >= 0 && late > 0 && slip.Abs() > f.Segment/4 && ready < p.steady+f.Delay+f.Segment {

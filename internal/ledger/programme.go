@@ -131,7 +131,7 @@ func (s *state) isAfterStart(open programme.Match, next turn, p pace, noise bool
 	if open.Closing && !s.Doubt { // another may have been started since
 		started = min(started, open.Start)
 	}
-	underway := next.Feed == s.Turn.Feed && s.Turn.made() >= started
+	underway := next.Feed == s.Turn.Feed && s.Turn.dated() >= started
 	return next.Handed >= started && (underway || noise || next.Handed-max(p.making, next.Making) >= started)
 }
 

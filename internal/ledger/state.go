@@ -58,12 +58,15 @@ type turn struct {
 	Late   time.Duration `json:",omitzero"` // what its [pace] owed
 	Lags   int           `json:",omitzero"` // for how many segments in a row its line has not kept up
 	Source Source        `json:",omitzero"`
-	Making time.Duration `json:",omitzero"` // how long before it was ready its first picture was made, by the source or else by the pace
+	Making time.Duration `json:",omitzero"` // how long before it was ready its first picture was made, by the longer of the source and the pace
 	Taken  mesh.Time     // when it was taken
 }
 
 // made returns when the segment's first picture was.
 func (t turn) made() mesh.Time { return t.Handed - t.Making }
+
+// dated returns the same by its encoder's word alone, if that has given any.
+func (t turn) dated() mesh.Time { return t.Handed - min(cmp.Or(t.Source.Making, t.Making), t.Making) }
 
 // record is all that a segment's manifest depends on, apart from the video and the settings.
 type record struct {

@@ -75,7 +75,7 @@ func (t turn) after(last turn, f stream.Format, skipped int) (d time.Duration, p
 	case shared && d.Abs() <= furthestApart:
 		return d, true
 	case t.Source.Making > 0 && last.Source.Making > 0:
-		return t.made() - last.made(), t.Source.Captured && last.Source.Captured
+		return t.dated() - last.dated(), t.Source.Captured && last.Source.Captured
 	}
 	return 0, false
 }

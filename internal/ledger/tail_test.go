@@ -236,3 +236,21 @@ func TestAMemberThatReadAnOrderAsRelease04DoesIsGivenTheLeadersProgramme(t *test
 		t.Errorf("the next match has the number %d", next.ID)
 	}
 }
+
+// An encoder dates a picture by those that have come since, so it takes the first of a backlog for newer than they are.
+func TestABacklogWhoseDatesAreTooLateDoesNotSealAMatchAsWhole(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []time.Duration{1900 * ms, 3500 * ms, 5 * sec} {
+		w, e := lagging(t, 1, sec)
+		n := w.nodes[0]
+		e.stalled, e.unaware = w.now+stall, true
+		w.run(stall - 300*ms)
+		at := w.now
+		n.ask(w.order(programme.End, ""))
+		w.run(20 * sec)
+		m, _ := n.status().Programme.Latest()
+		if made := e.madeAt(m.Last); !m.Sealed() || made > at || (m.Short-max(at-made-sec, 0)).Abs() > sec/2 {
+			t.Errorf("after a stall of %v it was ended at %v, and its last segment is from %v: %+v", stall, at, made, m)
+		}
+	}
+}

@@ -58,6 +58,7 @@ type run struct {
 	labels       atomic.Pointer[[]extras.Label]    // of its sound
 	words        atomic.Pointer[subtitles]
 	opened       time.Time
+	oldest       time.Time // that its pictures can be: see [run.dated]
 	cues         timed.Queue
 	line         *timeline.Line
 	came         demux.Arrivals

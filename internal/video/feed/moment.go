@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"layermesh/internal/video/feed/demux"
 	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
+	"layermesh/internal/video/timed"
+	"layermesh/internal/video/timeline"
 )
 
 const (
@@ -26,13 +29,30 @@ func (r *run) place(b *block) bool {
 		m = media.Moment{}
 	case !found && r.Pace == source.Pushed: // only ffmpeg reads it
 		m.Made = time.Now()
-	case found && r.Pace != source.Playlist && m.Made.Before(r.opened): // it may be a short recording
-		m.Made = r.opened
+	case found && r.Pace != source.Playlist:
+		m.Made = r.dated(m)
 	}
 	b.lost = r.newOutage(ticks(b.at))
 	b.moment, b.events = m, r.cues.Take(ticks(b.at), ticks(b.at+captionSlack))
 	r.reached = r.reached || !r.isCut.Load() || !found && r.Pace == source.Playlist || found && r.Into+run >= r.part.From-time.Millisecond
 	return r.reached
+}
+
+// dated returns when a stream's picture was made. What comes at once as a stream is opened may be a short recording, which is no older than
+// the opening. But if its clock has run on from the last opening, it is the backlog of a stall, and keeps its age.
+func (r *run) dated(m media.Moment) time.Time {
+	if r.oldest.IsZero() {
+		r.oldest = r.opened
+		if last := r.newest.Load(); last != nil && timed.Since(last.Ticks, m.Ticks) > 0 {
+			ranOn := last.Made.Add(timeline.Duration(timed.Since(last.Ticks, m.Ticks)))
+			r.oldest = slices.MinFunc([]time.Time{r.opened, ranOn}, time.Time.Compare)
+		}
+	}
+	if m.Made.Before(r.oldest) {
+		m.Made = r.oldest
+	}
+	r.newest.Store(&m)
+	return m.Made
 }
 
 // newOutage returns for how long a live feed was away before the picture that has just been taken.

@@ -46,3 +46,32 @@ func TestWhatALiveFeedLosesBetweenOpeningsIsCounted(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogKeepsItsAgeThoughItsFeedWasOpenedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const stall, frame = 5 * time.Second, timed.Second / 25
+		for name, c := range map[string]struct {
+			from int64 // the second opening's first picture
+			age  time.Duration
+		}{
+			"its clock has run on":    {1001 * timed.Second, 4 * time.Second},
+			"it is another recording": {900 * timed.Second, 0},
+		} {
+			f := &feed{source: new(source.Source)}
+			open := func(from, pictures int64) (first block) {
+				r := &run{feed: f, Opening: source.Opening{Pace: source.Pushed}}
+				r.prepare()
+				for n := range pictures {
+					r.came.Note(from+n*frame, -from)
+				}
+				r.place(&first)
+				return first
+			}
+			open(1000*timed.Second, 1)
+			time.Sleep(stall)
+			if age := time.Since(open(c.from, 101).moment.Made); age != c.age {
+				t.Errorf("%s: the first of 4 s that came at once is %v old", name, age)
+			}
+		}
+	})
+}
