@@ -56,12 +56,6 @@ func (c *Clock) LastChance(due mesh.Time) mesh.Time {
 	return due - most - timerSlack
 }
 
-// GiveUpTime returns the local time at which to skip a segment whose base was not whole at its [Clock.PlayTime].
-// A picture that the player has too little time for is still better than none. But it must not hold up the next.
-func (c *Clock) GiveUpTime(due mesh.Time) mesh.Time {
-	return min(c.LastChance(due), c.PlayTime(due)+c.segment/2)
-}
-
 // InTime reports whether a segment whose [Clock.PlayTime] has come can still be played.
 func (c *Clock) InTime(now, due mesh.Time) bool {
 	return !c.Vague(now) && (c.Latest(now) <= due || now <= c.PlayTime(due)+timerSlack && c.Latest(now) <= due+lateRisk+timerSlack)

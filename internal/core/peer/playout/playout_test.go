@@ -11,7 +11,6 @@ import (
 	"layermesh/internal/core/peer/status"
 	"layermesh/internal/core/peer/timetable"
 	"layermesh/internal/core/serving"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/script"
 )
 
@@ -152,7 +151,7 @@ func TestAViewerKeepsItsPlaceThroughSixSkipsButNotSeven(t *testing.T) {
 	}
 }
 
-func TestABaseIsWaitedForUntilTheLastMoment(t *testing.T) {
+func TestOnlyAFirstBaseIsWaitedForUntilTheLastMoment(t *testing.T) {
 	for _, c := range []struct {
 		name, story string        // which ends when the 0 has a second left
 		early       time.Duration // how long before it is due its base comes
@@ -160,8 +159,8 @@ func TestABaseIsWaitedForUntilTheLastMoment(t *testing.T) {
 	}{
 		{"a first picture is just in time", "0333333", 100 * time.Millisecond, "1"},
 		{"it is too late", "0333333", 10 * time.Millisecond, ""},
-		{"a player that is running gets it with less in hand", "30333333", 100 * time.Millisecond, "31"},
-		{"but never late", "30333333", 10 * time.Millisecond, "30"},
+		{"a player that is running gets it in time to show it whole", "30333333", 260 * time.Millisecond, "31"},
+		{"or not at all", "30333333", 240 * time.Millisecond, "30"},
 	} {
 		v := arrive(roomy)
 		v.place.Since -= time.Minute // so that it takes any start
@@ -170,7 +169,7 @@ func TestABaseIsWaitedForUntilTheLastMoment(t *testing.T) {
 		base := slot.Upto(1)
 		v.wait(time.Second - c.early)
 		slot.Have = base
-		if v.poll(); v.reported != c.reported {
+		if v.wait(c.early); v.reported != c.reported {
 			t.Errorf("%s: it reported %q, want %q", c.name, v.reported, c.reported)
 		}
 	}
@@ -238,19 +237,14 @@ func TestANewcomerWithNoManifestIsWokenWhenItsPatienceEnds(t *testing.T) {
 	}
 }
 
-// Known issue half-segment (players): A base that comes just before its deadline counts as played, in reports and scores, although a browser
-// shows only half of its frames, or on a slow computer none.
-
 func TestABaseThatComesTooLateToBeShownWholeIsASkip(t *testing.T) {
-	if known.Bug(t, "half-segment", `counted as played`) {
-		return
-	}
 	v := arrive(roomy)
 	v.place.Since -= time.Minute
 	v.receive("30333333")
 	slot := v.buffer.Slot(v.buffer.next)
+	base := slot.Upto(1)
 	v.wait(time.Second - 100*time.Millisecond)
-	slot.Have = slot.Upto(1)
+	slot.Have = base
 	if v.poll(); v.reported != "30" {
 		t.Errorf("with 100 ms left, it was counted as played: %q", v.reported)
 	}
