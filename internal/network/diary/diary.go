@@ -102,7 +102,7 @@ func (d *Diary) Status(now mesh.Time, r status.Reason) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.catchUp(now)
-	d.offAir = r == status.Paused || d.offAir && (r.Interrupted() || r == status.Resuming)
+	d.offAir = r == status.Paused || d.offAir && r == status.Resuming // with no signal, a match may have begun
 	d.untimed = d.untimed || d.offAir
 }
 

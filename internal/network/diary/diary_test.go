@@ -21,7 +21,7 @@ func TestEachSecondIsAccountedForOnce(t *testing.T) {
 		"...............1":      "first 15s, watched 1s+0s, dark 5s, replayed 0s",
 		"................":      "first 0s, watched 0s+0s, dark 6s, replayed 0s",
 		".1uuuurrrr1":           "first 1s, watched 2s+0s, dark 0s, replayed 4s",
-		".o.............n...22": "first 0s, watched 0s+2s, dark 0s, replayed 0s",
+		".o.............n...22": "first 0s, watched 0s+2s, dark 4s, replayed 0s", // the origin takes out what was in no match
 		".11o.....11o.....":     "first 1s, watched 4s+0s, dark 0s, replayed 0s",
 	} {
 		d := New(time.Hour)

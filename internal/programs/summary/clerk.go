@@ -281,6 +281,7 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 		c.charge(a, matches, e)
 		return
 	}
+	e.Dark = c.darkOwed(a, matches, e)
 	e.Waited = c.stalled(a, matches, e)
 	c.divide(a, matches, e)
 	c.passEnds(matches, e)

@@ -1,7 +1,11 @@
 package summary
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -142,5 +146,32 @@ func TestARelaysReportsAreNotTakenForRepeatsAfterARestart(t *testing.T) {
 			c.HearRelay(Relayed{Uptime: time.Duration(2*run+i) * 5 * s, Span: 5 * s, Segments: [9]int64{1: 5}})
 		}
 		near(t, "seconds", 60*must(c.Sum(m)).Minutes, float64(10*(run+1)), 1e-6)
+	}
+}
+
+func TestAMinuteThatRelease05SavedCountsNoReportAgain(t *testing.T) {
+	m, folder := match(1, 0, 60*s), t.TempDir()
+	old, listed, fresh := watched(7*s, 0, 7*s), watched(7*s, 7*s, 14*s), watched(7*s, 8*s, 15*s)
+	old.ID, listed.ID, fresh.ID = 0x101, 0x102, 0x201
+	c := clerkOf(folder, m)
+	c.Hear(old)
+	c.Hear(listed)
+	must(0, c.save(time.Minute))
+	first := sheet{book{final, m.First}, int64(kickOff / time.Minute)}
+	saved := c.shelf.get(first)
+	if saved.Edge.From <= listed.Until {
+		t.Errorf("a member of 0.5 would count the last report again: %+v", saved.Edge)
+	}
+	saved.Edge = edge{}
+	theirs := fmt.Appendf(nil, `"edge":{"from":%d,"since":{"%d":%d}}`, kickOff+13*s, listed.ID, listed.Until)
+	text := bytes.Replace(must(json.Marshal(saved)), []byte(`"edge":{}`), theirs, 1)
+	must(0, os.WriteFile(filepath.Join(c.shelf.of(first.book), first.name()), text, 0o600))
+	for range 2 {
+		c = clerkOf(folder, m)
+		c.Hear(old)
+		c.Hear(listed)
+		c.Hear(fresh)
+		must(0, c.save(time.Minute))
+		near(t, "seconds", 60*must(c.Sum(m)).Minutes, 21, 1e-9)
 	}
 }

@@ -18,6 +18,11 @@ type edge struct {
 	Reports map[uint64][]byte `json:"reports,omitempty"` // their numbers, by their viewers' aliases
 	Relays  stints            `json:"relays,omitempty"`
 
+	// Release 0.5 names only the reports that ended about From or later, and claims all before. It needs From of this release's minutes too.
+	From    mesh.Time            `json:"from,omitzero"`
+	Since   map[uint64]mesh.Time `json:"since,omitempty"`
+	Claimed mesh.Time            `json:"claimed,omitzero"` // From, as this release took the minute over
+
 	// These are as in awaited.go.
 	Heard    reach     `json:"heard,omitempty"`
 	Gone     reach     `json:"gone,omitempty"`
@@ -33,7 +38,7 @@ func (g edge) lacks(e entry, part span) float64 {
 	if e.stint.length > 0 {
 		ticks := e.stint.during(part, e.span)
 		return float64(e.stint.without(g.Relays).left.Within(ticks).Len()) / float64(ticks.Last-ticks.First+1)
-	} else if alias, number := e.sender(); slices.Contains(g.Reports[alias], number) {
+	} else if alias, number := e.sender(); slices.Contains(g.Reports[alias], number) || e.id != 0 && e.to < g.Claimed {
 		return 0
 	}
 	return 1
@@ -47,11 +52,26 @@ func (g *edge) add(e entry) {
 	} else if g.Reports == nil {
 		g.Reports = map[uint64][]byte{}
 	}
-	g.Reports[alias] = append(g.Reports[alias], number)
+	if g.Reports[alias] = append(g.Reports[alias], number); !e.guessed {
+		g.From = max(g.From, e.to+timedWithin)
+	}
+}
+
+// takeOver converts one that release 0.5 saved last.
+func (g *edge) takeOver() {
+	if g.Reports == nil {
+		g.Claimed = g.From
+	}
+	for id, ended := range g.Since {
+		g.add(entry{id: id, span: span{to: ended}})
+	}
+	g.Since = nil
 }
 
 // clone returns one that no later report changes.
-func (g edge) clone() edge { return edge{Reports: maps.Clone(g.Reports), Relays: maps.Clone(g.Relays)} }
+func (g edge) clone() edge {
+	return edge{Reports: maps.Clone(g.Reports), Relays: maps.Clone(g.Relays), Claimed: g.Claimed}
+}
 
 // closeMinutes takes the viewers' aliases out of the minutes of which no report can come any longer. The caller holds the lock.
 func (c *Clerk) closeMinutes(now mesh.Time) {
@@ -63,7 +83,7 @@ func (c *Clerk) closeMinutes(now mesh.Time) {
 		if s.minute >= until {
 			continue
 		}
-		if m := c.shelf.get(s); m != nil && len(m.Edge.Reports)+len(m.Edge.Heard)+len(m.Edge.Awaited) > 0 {
+		if m := c.shelf.get(s); m != nil && len(m.Edge.Reports)+len(m.Edge.Since)+len(m.Edge.Heard)+len(m.Edge.Awaited) > 0 {
 			m.Unheard = m.Unheard || c.hasLostAny(s, m)
 			m.Edge, closed[s] = edge{Relays: m.Edge.Relays}, m
 		}

@@ -139,6 +139,7 @@ func (f *shelf) resume(s sheet) *minute {
 	m := f.get(s)
 	short := m.weight() < f.witnessed(s.hour())[s.minute%minutesAnHour]
 	m = cmp.Or(m, &minute{Groups: map[string]*group{}})
+	m.Edge.takeOver()
 	m.Short, m.resumed = m.Short || short, m.Edge.clone()
 	return m
 }

@@ -87,6 +87,23 @@ type heldTime struct {
 	Seconds [60]float64 `json:"seconds"` // viewers' time in each
 }
 
+// darkOwed returns as much of an entry's dark time as can have been in a match. A viewer that is cut off cannot tell whether one is on.
+func (c *Clerk) darkOwed(a Air, matches []programme.Match, e entry) float64 {
+	owed := 0.0
+	for _, m := range matches {
+		part := e.within(a.onScreen(m))
+		if owed += part.seconds(); isEndless(m) { // its gaps are held, and judged later
+			for _, gap := range c.runs.gaps(part, a) {
+				owed -= gap.within(part).seconds()
+			}
+		}
+	}
+	if e.many || owed >= e.seconds() {
+		return e.Dark
+	}
+	return min(e.Dark, max(owed-sum(e.Watched[:]), 0))
+}
+
 // stalled holds the time for which an entry's viewer waited for the feed. It returns the part that was within a match's video.
 // The caller holds the lock.
 func (c *Clerk) stalled(a Air, matches []programme.Match, e entry) (seconds float64) {

@@ -133,3 +133,17 @@ func testAWaitCountsOnce(t *testing.T) {
 		near(t, name, 60*must(clerks[1].Sum(airs[1].Matches()[0])).MinutesDark, 10, 1e-9)
 	}
 }
+
+func TestAViewerThatIsCutOffAcrossAMatchsEdgeIsDarkOnlyWithinIt(t *testing.T) {
+	for name, c := range map[string]struct{ from, seen, to, dark time.Duration }{
+		"at kick-off":  {-30 * s, 0, 20 * s, 20 * s},
+		"at full time": {50 * s, 6 * s, 150 * s, 4 * s},
+		"within it":    {10 * s, 5 * s, 40 * s, 25 * s},
+	} {
+		m, report := match(1, 0, 60*s), watched(c.seen, c.from, c.to)
+		report.Dark = c.to - c.from - c.seen
+		clerk := clerkOf(t.TempDir(), m)
+		clerk.Hear(report)
+		near(t, name, 60*must(clerk.Sum(m)).MinutesDark, c.dark.Seconds(), 1e-9)
+	}
+}
