@@ -196,6 +196,13 @@ func TestAChangeOfMembersIsRefusedWhileAChannelWithDataIsNotRunning(t *testing.T
 func TestAChannelThatHasLostItsFolderDoesNotBeginAgainByItself(t *testing.T) {
 	for name, lose := range map[string]func(t *testing.T, cfg *settings.Config, backup, north string){
 		"its own disk": func(_ *testing.T, cfg *settings.Config, _, _ string) { must(0, os.RemoveAll(folderOf(*cfg, "south"))) },
+		"all but its archive": func(_ *testing.T, cfg *settings.Config, _, _ string) {
+			for _, entry := range must(os.ReadDir(folderOf(*cfg, "south"))) {
+				if entry.Name() != settings.ArchiveDir {
+					must(0, os.RemoveAll(filepath.Join(folderOf(*cfg, "south"), entry.Name())))
+				}
+			}
+		},
 		"half of a rename": func(_ *testing.T, cfg *settings.Config, _, _ string) {
 			must(0, os.Rename(folderOf(*cfg, "south"), folderOf(*cfg, "east")))
 		},

@@ -28,6 +28,8 @@ import (
 const (
 	// restingPath is where a member lists its resting channels for the others. Under it are their archives, counts and ledgers.
 	restingPath = "/resting"
+	// broadcastPath, under a resting channel's, says which broadcast it has.
+	broadcastPath = "/broadcast"
 	// restingWithin is how long it has for the list. A dead member must not hold up its own replacement.
 	restingWithin = 2 * time.Second
 	// mirrorEvery is how often a member asks for those that it has yet to compare with its own.
@@ -54,7 +56,7 @@ var errUncopied = errors.New("it has yet to copy the recordings of the channels 
 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
 	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}}
-	if r.lack.Store(new(error)); len(r.kept()) > 0 && len(origin.Members) > 1 {
+	if r.lack.Store(new(error)); len(origin.Members) > 1 && (len(r.kept()) > 0 || len(folder.Peek(origin.Data).Stored()) == 0) {
 		r.lack.Store(&errUncopied)
 	}
 	return r
@@ -90,6 +92,13 @@ func (r *resting) mount(at *seat.Seat) {
 		own := http.NewServeMux()
 		own.Handle(archive.Path, archive.Handler(archive.Disk(cfg.ArchiveRoot())))
 		own.Handle("POST "+summary.SharePath, r.clerk(cfg).Shares())
+		own.HandleFunc("GET "+broadcastPath, func(w http.ResponseWriter, request *http.Request) {
+			if described, err := folder.Describe(r.origin, name); err != nil {
+				http.NotFound(w, request) // a failed disk must not make the others unwell
+			} else {
+				w.Write(described) // a member that misses it asks again
+			}
+		})
 		own.HandleFunc("GET "+closedPath+"{broadcast}", func(w http.ResponseWriter, request *http.Request) {
 			if broadcast := request.PathValue("broadcast"); settings.IsName(broadcast) {
 				json.NewEncoder(w).Encode(ledger.PeekClosed(store.Peek(ledgerPath(cfg, broadcast))))
@@ -157,13 +166,41 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 	var lack error
 	for _, m := range st.Members {
 		if m.InTouch && m.Address != at.Self() {
-			lack = cmp.Or(r.mirrorFrom(ctx, at, "http://"+m.Address), lack)
+			lack = cmp.Or(r.learnFrom(ctx, at, "http://"+m.Address), r.mirrorFrom(ctx, at, "http://"+m.Address), lack)
 		}
 	}
 	if lack == nil { // a folder that has a ledger no longer counts as blank
 		lack = r.catchUp(ctx, at)
 	}
 	r.lack.Store(&lack)
+}
+
+// learnFrom takes the names of the broadcasts that a member has resting, if this one's secrets were older than they are.
+func (r *resting) learnFrom(ctx context.Context, at *seat.Seat, member string) (lack error) {
+	job := [2]string{"", member}
+	if time.Now().Before(r.next[job]) {
+		return nil
+	}
+	theirs, err := askResting(ctx, at, member)
+	if err != nil {
+		return errUncopied
+	}
+	for _, name := range theirs {
+		if r.isRunning(name) || !folder.Misses(r.origin, name) {
+			continue
+		}
+		var described json.RawMessage
+		if found, err := askMember(ctx, at, member+restingPath+"/"+name+broadcastPath, &described); err != nil {
+			return errUncopied
+		} else if !found {
+			continue
+		}
+		if err := folder.Learn(r.origin, name, described); err != nil {
+			r.log.Warn("cannot copy a channel that is not running; check both disks", "channel", name, "from", member, "error", err)
+		}
+	}
+	r.next[job] = time.Now().Add(mirrorAgainAfter)
+	return nil
 }
 
 // mirrorFrom returns only what this member is to be waited for. A failed disk, at either end, must not make the others unwell.

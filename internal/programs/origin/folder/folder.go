@@ -41,6 +41,7 @@ const (
 	UnlistedFile     = "unlisted"           // is there if the link was once given only to those who had it, and does what that setting does
 	ServersFile      = "servers"            // what commands to the whole origin have done to the trackers and relays
 	RegisterFile     = "channels.known"     // each channel, and its broadcast
+	SeenFile         = "channels.seen"      // in a group, each channel that has ever had a folder here
 	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )
 

@@ -33,16 +33,18 @@ func (f Folder) register() map[string]string {
 	return all
 }
 
-// isEmpty reports whether a channel's folder has no sign of any broadcast.
-func (f Folder) isEmpty() bool { return !f.hasRun() && !f.Has(CurrentFile) && !f.Has(UsedFile) }
+// isEmpty reports whether a channel's folder has no sign of any broadcast. Its archive is none, since that may be a disk of its own.
+func (f Folder) isEmpty() bool {
+	return !f.Has(BroadcastsDir) && !f.Has(CurrentFile) && !f.Has(UsedFile)
+}
 
-// Register brings the RegisterFile up to date. If the data folder is a copy, or is standing in for one that was lost,
+// Register brings the RegisterFile up to date, or in a group the SeenFile. If the data folder is a copy, or is standing in for one that was lost,
 // it cannot tell that a channel is new.
 func (f Folder) Register(origin settings.Config, wasLost bool) error {
 	registering.Lock()
 	defer registering.Unlock()
 	if len(origin.Members) > 1 {
-		return nil
+		return f.noteSeen()
 	}
 	all, listed := f.register(), origin.Listed()
 	inDoubt := wasLost || f.Has(RegisterFile) && !f.isOriginal(RegisterFile, f.Birth(RegisterFile))
@@ -90,6 +92,6 @@ func CheckKept(own settings.Config) error {
 	if had == unknown {
 		why = "and a data folder that was lost or copied cannot tell whether the channel is new"
 	}
-	return fmt.Errorf("%s is empty, %s; put its files back, or set broadcast to the name in its link, "+
+	return fmt.Errorf("%s has no ledger, %s; put its files back, or set broadcast to the name in its link, "+
 		"or to begin another, delete its line from %s", own.Data, why, filepath.Join(home.Path, RegisterFile))
 }
