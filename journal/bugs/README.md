@@ -890,3 +890,12 @@ The design decisions are in [the journal](../README.md).
 | bug | in short |
 | --- | --- |
 | [rush-unmixed](rush-unmixed.md) | A tight mesh that grew from single contacts lost the base. |
+## Wrong answers that were left
+
+| bug | in short |
+| --- | --- |
+| [channel-archive-survived](channel-archive-survived.md) | A channel whose archive survived its disk went on air under another link. |
+| [channel-off-in-a-rebuild](channel-off-in-a-rebuild.md) | Rebuilds lost a channel that was turned off meanwhile, or that the saved secrets did not name. |
+| [summary-edges](summary-edges.md) | An outage across kick-off was left out, and one across full time was all charged to the match. |
+| [summary-upgrade](summary-upgrade.md) | An upgrade from 0.5 in a match counted reports twice. |
+| [match-edge-backlog](match-edge-backlog.md) | A stall across `match end` left pictures in neither match, and in no hole. |
