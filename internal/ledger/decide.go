@@ -167,7 +167,7 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	if last := m.book.now.Turn; l.paces[next.Feed] == (pace{}) && last.Feed == next.Feed && last.Index+1 == next.Index {
 		p.making = pace{index: last.Index, ready: last.Handed, steady: last.Handed, late: last.Late}.after(f, next.Index, next.Handed).making
 	}
-	if p.late == 0 {
+	if p.late == 0 && !h.Noise {
 		p.usual = h.Source.Making
 	}
 	l.paces[next.Feed], next.Late = p, p.owed
@@ -231,10 +231,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h, next.Index)
 	made.Filing = s.filing(f, at.Due, next, h.Skipped)
-	// A backlog's dates are too late until all of it has come. So they can keep a segment out of a match, but cannot show that the match is whole.
-	if p.usual > 0 && !h.Noise {
-		next.Making = max(next.Making, p.usual+p.late)
-	}
+	next.Making = p.longest(next.Making)
 	e := &entry{Format: f, Segment: &made, Turn: &next}
 	if s.Programme.IsTurning() {
 		e.Bulletin = s.bill(t, s.fed(e))

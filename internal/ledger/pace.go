@@ -55,6 +55,15 @@ func (p pace) after(f stream.Format, index int64, ready mesh.Time) pace {
 	return next
 }
 
+// longest returns how long its last segment may have taken to make, given how long that seems. A backlog's dates are too late until
+// all of it has come. So they can keep a segment out of a match, but cannot show that the match is whole.
+func (p pace) longest(making time.Duration) time.Duration {
+	if p.usual == 0 {
+		return making
+	}
+	return max(making, p.usual+p.late)
+}
+
 // Source says which moment of an encoder's input a segment shows. Its zero value says nothing.
 type Source struct {
 	Name     string        // of the input's clock, or several with commas between. Encoders that have one in common share that clock.
