@@ -49,7 +49,7 @@ within 5 s of its time, is added to those.
 
 Take two viewers whose last reports are the same, of which one then loads another file before its tab is closed or its line is cut. The origin
 receives the same from both, so it must be wrong about one. It counts neither, and the saving is low by at most one report's interval a viewer.
-One that leaves in good order could send a last report, and does not.
+One that leaves in good order could send a last report, and does not. That is the known issue `last-report`.
 
 ## Secrets
 

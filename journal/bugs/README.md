@@ -882,7 +882,7 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [summary-held-twice](summary-held-twice.md) | A wait for the feed counted twice if a member was away. |
 | [channel-off-tail](channel-off-tail.md) | A channel that was off lost its last segment as the members were rebuilt. |
-| [summary-leavers](summary-leavers.md) | Viewers who left during a pause, or with no majority, left no doubt (partly open). |
+| [summary-leavers](summary-leavers.md) | Viewers who left during a pause, or with no majority, left no doubt. |
 | [relay-presumed](relay-presumed.md) | A relay that presumes a match's end gives two entries for one place (open). |
 
 ## Introductions
@@ -894,6 +894,10 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [census-late](census-late.md) | A member that has been away can count viewers who have left (open). |
+| [late-stamp](late-stamp.md) | The audit dated a question too late on a starved machine. |
+| [passthrough-slow-slate](passthrough-slow-slate.md) | A slow slate made passthrough drop the video before it. |
+| [passthrough-upper-gap](passthrough-upper-gap.md) | Pictures that only the top rendition lost were in no hole. |
 | [channel-archive-survived](channel-archive-survived.md) | A channel whose archive survived its disk went on air under another link. |
 | [channel-off-in-a-rebuild](channel-off-in-a-rebuild.md) | Rebuilds lost a channel that was turned off meanwhile, or that the saved secrets did not name. |
 | [summary-edges](summary-edges.md) | An outage across kick-off was left out, and one across full time was all charged to the match. |

@@ -11,8 +11,8 @@ If none did, each viewer that was there must report up to the end of the break, 
 
 **Cost.** Such an outage now nearly always leaves a doubt with a real audience, as a restart does.
 
-**Still open.** A shorter pause is not noticed, since a clerk may wait 10 s for its disk, and that loses nothing. Whoever leaves in it is only guessed at.
-A clock of its own, apart from the saves, would tell the two apart.
+**Later.** A shorter pause was not noticed, since a clerk may wait 10 s for its disk, and that loses nothing. It may rest for 30 s after a slow save too, which passed for a break.
+It now has a pulse of its own, each second. A break is 4 s without one, or a report that finds the queue full.
 
 **Tests:** `TestAViewerThatLeftWhileTheOriginWasPausedOrHadNoMajorityLeavesADoubt`, `TestOneMembersPauseIsAnOutageOnlyIfNoOtherWentOnCounting`,
-and `TestAViewerThatLeftInAShortPauseLeavesADoubt`, which is expected to fail.
+`TestAViewerThatLeftInAShortPauseLeavesADoubt`, `TestAClerkThatOnlyWaitsForItsDiskLeavesNoDoubt`.

@@ -204,7 +204,7 @@ func (g originGroup) question(m int) {
 		}
 		asked := time.Now()
 		if h := healthAt(memberAdmin(m)); h.Read {
-			g.note(event{Kind: health, Node: memberName(m), Status: h.Code, Seq: h.Seq, Reason: h.Cause, Ms: time.Since(asked).Milliseconds()})
+			g.note(event{Kind: health, Node: memberName(m), Status: h.Code, Seq: h.Seq, Reason: h.Cause, asked: asked})
 		}
 		both.Wait()
 	}

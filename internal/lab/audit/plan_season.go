@@ -103,7 +103,7 @@ func (d *desk) ask(m int, e event, method, body string) event {
 	if json.Unmarshal(answer, &said) != nil {
 		e.Reason = string(answer)
 	}
-	e.Node, e.Status, e.Matches, e.Ms = memberName(m), status, said.Matches, time.Since(asked).Milliseconds()
+	e.Node, e.Status, e.Matches, e.asked = memberName(m), status, said.Matches, asked
 	d.note(e)
 	return e
 }

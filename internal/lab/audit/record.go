@@ -24,6 +24,8 @@ type event struct {
 	Kind string `json:"kind"`
 	Node string `json:"node,omitempty"` // a restarted viewer has a new name
 
+	asked time.Time // if it is an answer. Ms is then counted from that to the stamp, which may have waited for the recorder.
+
 	ID     string   `json:"id,omitempty"`     // FEED/INDEX
 	Hashes []string `json:"hashes,omitempty"` // of the first layer, the first two, and so on
 	IDs    []string `json:"ids,omitempty"`
@@ -109,10 +111,6 @@ const (
 // The origin, and a second one that has its key and name. Only viewers' names begin with v.
 const origin, twin = "origin", "twin"
 
-// Known issue late-stamp (tests): The audit stamps an answer only once it has its recorder's lock. On a starved machine it therefore
-// dates the question too late, and can report that a member was well at an old number. Eight copies of `make audit PLANS=bad-lines`
-// on two cores showed that four times.
-
 // recorder stamps events and writes them in order.
 type recorder struct {
 	mu  sync.Mutex
@@ -123,7 +121,9 @@ type recorder struct {
 func (r *recorder) note(e event) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.At = time.Now().UnixMilli()
+	if e.At = time.Now().UnixMilli(); !e.asked.IsZero() {
+		e.Ms = e.At - e.asked.UnixMilli()
+	}
 	if r.err == nil {
 		r.err = r.out.Encode(e)
 	}

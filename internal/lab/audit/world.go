@@ -235,10 +235,10 @@ func (w *world) signal(kind string, hosts ...int) {
 // countUploads notes every second what each host has sent. The encoder is on the router, so its answers are left out, as is what members send each other.
 func (w *world) countUploads() {
 	for range time.Tick(time.Second) {
-		asked := time.Now().UnixMilli()
+		asked := time.Now()
 		for _, c := range machine.Counts("set ip audit sent") {
 			if name, ok := w.residents.Load(c.Address); ok {
-				w.note(event{Kind: counted, Node: name.(string), Bytes: c.Bytes, Ms: time.Now().UnixMilli() - asked})
+				w.note(event{Kind: counted, Node: name.(string), Bytes: c.Bytes, asked: asked})
 			}
 		}
 	}

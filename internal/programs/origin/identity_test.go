@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/rtc"
@@ -176,6 +177,24 @@ func TestNoPublicPageGivesAwayAnUnlistedLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Known issue channel-guess (strangers): Whoever guesses an unlisted channel's name can tell that it exists, though not play it.
+func TestAnUnlistedChannelLooksLikeOneThatDoesNotExist(t *testing.T) {
+	if known.Bug(t, "channel-guess", `can be told apart`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		cfg := withChannels(t, "main", "rehearsal")
+		cfg.Tables[1]["unlisted"] = true
+		s := start(t, cfg, false)
+		for _, path := range []string{"/", streamlink.LinkPath, streamlink.TrackerPath} {
+			status, body := get(http.DefaultClient, s.public.URL+lineup.Path("rehearsal")+path)
+			if other, said := get(http.DefaultClient, s.public.URL+lineup.Path("nothing")+path); other != status || said != body {
+				t.Errorf("they can be told apart at %s: %d and %d", path, status, other)
+			}
+		}
+	})
 }
 
 func TestAChangeOfMembersIsRefusedWhileAChannelWithDataIsNotRunning(t *testing.T) {

@@ -19,8 +19,8 @@ const (
 	seenToGo = tracker.GoneAfter + 5*time.Second
 	// A report's end is known to within timedWithin.
 	timedWithin = 2 * time.Second
-	// A clerk that has not counted for brokenAfter was paused, or had no majority. One that only waits for its disk is back sooner.
-	brokenAfter = saveWaits + 2*saveEvery
+	// A clerk that has had no pulse for brokenAfter was paused, or had no majority. In less, it hears late, and misses nothing.
+	pulseEvery, brokenAfter = time.Second, 4 * time.Second
 )
 
 // reach says how far some viewers have got, by their aliases, in seconds from the start of a minute.
@@ -191,6 +191,14 @@ func (c *Clerk) countingSince(now mesh.Time) mesh.Time {
 		return 0
 	}
 	return mesh.Time(c.since.Load())
+}
+
+// pulse notes that the clerk is still hearing reports, which may wait for a slow disk. Only [Clerk.noteRestart] ends a break.
+func (c *Clerk) pulse() {
+	last := c.countedAt.Load()
+	if a := c.air(); !a.Stale && c.countingSince(a.Now) != 0 {
+		c.countedAt.CompareAndSwap(last, int64(a.Now))
+	}
 }
 
 // amend changes the fullest count of a minute, and this member's own. The caller holds the lock.

@@ -243,14 +243,38 @@ func TestASummaryWithNoDoubtsNeverChanges(t *testing.T) {
 	}
 }
 
-// Known issue summary-leavers (origin): If the whole origin is paused for under 12 s, or is that long out of date for want of a majority,
-// the last seconds of viewers who leave meanwhile are only guessed at, with no doubt.
 func TestAViewerThatLeftInAShortPauseLeavesADoubt(t *testing.T) {
-	if known.Bug(t, "summary-leavers", `its doubts are ""`) {
-		return
-	}
 	w := newStand(t, time.Hour, 34*s)
 	w.runTo(25 * s)
 	w.at += 10 * s
 	wantDoubt(t, w.runTo(100*s), "since the origin was down")
+}
+
+func TestAClerkThatOnlyWaitsForItsDiskLeavesNoDoubt(t *testing.T) {
+	w := newStand(t, time.Hour, 20*s)
+	w.runTo(25 * s)
+	for range 30 {
+		w.at += s
+		w.pulse()
+	}
+	wantDoubt(t, w.runTo(100*s), "")
+}
+
+// Known issue summary-unequal (origin): For up to 25 s after a match, a member that missed a viewer's last report can say that reports
+// are still due, while the others give the same figures with no doubt.
+func TestMembersAgreeOnWhetherReportsAreDue(t *testing.T) {
+	if known.Bug(t, "summary-unequal", `viewers have yet to report`) {
+		return
+	}
+	w, other := newStand(t, time.Hour), newStand(t, time.Hour)
+	for _, member := range []*stand{w, other} {
+		member.runTo(58 * s)
+		member.Hear(from(9, 1, watched(7*s, 51*s, 58*s)))
+		member.runTo(65 * s)
+	}
+	other.Hear(from(9, 2, watched(0, 58*s, 65*s)))
+	wantDoubt(t, other.runTo(72*s), "")
+	w.runTo(72 * s)
+	w.Gather(t.Context(), reaching(other.Clerk), theOther(), w.match.First)
+	wantDoubt(t, w.step(), "")
 }

@@ -18,6 +18,7 @@ import (
 	"layermesh/internal/ledger/store"
 	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
+	"layermesh/internal/programs/chore"
 )
 
 const (
@@ -140,6 +141,7 @@ func (c *Clerk) post(report func(Air) entry) {
 	select {
 	case c.inbox <- report:
 	default:
+		c.countedAt.Store(0) // which is a break in the count
 	}
 }
 
@@ -200,6 +202,9 @@ func (c *Clerk) HearRelay(sent Relayed) {
 // Run saves the count until the context ends.
 func (c *Clerk) Run(ctx context.Context, log *slog.Logger) {
 	var warn sync.Once
+	var pulsing sync.WaitGroup
+	defer pulsing.Wait()
+	pulsing.Go(func() { chore.Every(ctx, pulseEvery, c.pulse) })
 	store.Regularly(ctx, saveEvery, func() {
 		if err := c.save(saveWaits); err != nil {
 			warn.Do(func() { log.Warn("the match's summary cannot be saved; check the disk", "error", err) })

@@ -29,6 +29,7 @@ var otherCodecs = map[astits.StreamType]string{
 // picture is one coded picture.
 type picture struct {
 	decoded, shown int64
+	frame          int64        // from one picture to the next in its segment, since those in hand may be of several rates
 	data           []byte       // as MP4 holds it
 	sets           *codecs.H264 // if it is a key frame, which only an IDR picture is
 	broken         bool         // it follows a gap, or is from another source than the last

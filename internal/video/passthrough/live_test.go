@@ -40,6 +40,9 @@ func (p *packager) RoundTrip(r *http.Request) (*http.Response, error) {
 		now -= p.again
 	}
 	body, err := os.ReadFile(filepath.Join(p.dir, name))
+	if path.Dir(r.URL.Path) != "/" { // it has been spliced in
+		body, err = os.ReadFile(r.URL.Path)
+	}
 	moved := p.moves > 0 && now >= p.moves
 	if moved && name == "master.m3u8" {
 		body = bytes.ReplaceAll(body, []byte(".m3u8"), []byte(".m3u8?session"))
@@ -173,6 +176,32 @@ func TestALiveLadderTellsOfOneLostPicture(t *testing.T) {
 	}
 	if len(gaps) != 1 || gaps[0].Length != 40*ms {
 		t.Errorf("it tells of %v", gaps)
+	}
+}
+
+func TestTheRenditionBelowStandsInForOneThatHasLostPictures(t *testing.T) {
+	t.Parallel()
+	whole := recipe{video: "-fps_mode passthrough -force_key_frames expr:gte(t,2*n_forced)", hls: "-hls_time 2", apart: true}
+	for _, until := range []string{"6.6", "7.8"} {
+		whole.upper = `-filter:v:1 select=not(between(t\,6.3\,` + until + `))`
+		b, _ := packager{length: 2 * time.Second}.air(t, whole.make(t))
+		if got := len(sums(t, "-", b.recording(2))); got != 12*25 || strings.Count(b.log, "stands in") != 1 {
+			t.Errorf("with a gap until %s s, it has %d pictures: %s", until, got, b.log)
+		}
+	}
+}
+
+func TestASlowSlateInALiveLadderCostsNoVideoAndIsNoGap(t *testing.T) {
+	t.Parallel()
+	match := recipe{seconds: 30, video: "-g 50", hls: "-hls_time 6", apart: true}
+	slate := recipe{seconds: 12, fps: "5", video: "-g 10", hls: "-hls_time 6", apart: true}
+	b, _ := packager{length: 6 * time.Second}.air(t, splice(match.make(t), slate.make(t), match.make(t)))
+	var gaps []timed.Gap
+	for _, layers := range b.segments {
+		gaps = append(gaps, timed.Gaps(layers[0])...)
+	}
+	if len(b.segments) != 36 || b.health.Lost > 0 || len(gaps) > 0 {
+		t.Errorf("it has %d segments of 36, and tells of %v: %s", len(b.segments), gaps, b.log)
 	}
 }
 

@@ -109,7 +109,7 @@ func (l *Ladder) Run(ctx context.Context, emit func(layers [][]byte) error) erro
 		at.whole = abs(at.to-at.from-nominal) <= base.slack()+nominal/1000
 		l.enter(at)
 		length := l.Segment
-		if rate.isLong(at, nominal, base.frame) {
+		if rate.isLong(at, nominal, base.step()) {
 			length += length / 1000
 		}
 		at.number, at.start, at.length = at.number+1, at.start+at.length, int64(length*media.VideoScale/time.Second)
@@ -143,7 +143,7 @@ func (l *Ladder) next(ctx context.Context, at *slot, due time.Time) (n int, lost
 	base, nominal := l.renditions[0], ticks(l.Segment)
 	ready := func() (sure bool) {
 		for ; len(base.pictures) > 0 && !isKey(base.pictures[0]); base.pictures = base.pictures[1:] {
-			lost += base.frame
+			lost += base.step()
 		}
 		if len(base.pictures) > 0 {
 			at.from = base.pictures[0].shown
@@ -177,20 +177,23 @@ func (l *Ladder) catchUp(ctx context.Context) {
 		return
 	}
 	base.await(ctx, time.Now(), func() bool { return len(base.in) == 0 })
-	usual := int(max((sampled-1)*base.longest+max(base.longest, base.burst), 2*ticks(l.Segment)+base.slack()) / base.frame)
-	if len(base.pictures) <= usual+int((base.longest+mostSpare)/base.frame) {
+	usual := max((sampled-1)*base.longest+max(base.longest, base.burst), 2*ticks(l.Segment)+base.slack())
+	var held, passed int64
+	for _, p := range base.pictures {
+		held += p.frame
+	}
+	if held <= usual+base.longest+mostSpare {
 		return
 	}
-	from := len(base.pictures) - usual
 	// A key frame at the start of a segment is followed by another a segment later.
-	for ; from < len(base.pictures); from++ {
-		if p := base.pictures[from]; isKey(p) && base.keyNear(p.shown+ticks(l.Segment), base.slack()) >= 0 {
-			lost := duration(int64(from) * base.frame)
-			l.log.Error("video is left out, to catch up with the source", "lost", lost.Round(time.Millisecond))
-			l.health.add(&l.health.Lost, lost)
+	for from, p := range base.pictures {
+		if held-passed <= usual && isKey(p) && base.keyNear(p.shown+ticks(l.Segment), base.slack()) >= 0 {
+			l.log.Error("video is left out, to catch up with the source", "lost", duration(passed).Round(time.Millisecond))
+			l.health.add(&l.health.Lost, duration(passed))
 			base.pictures = base.pictures[from:]
 			return
 		}
+		passed += p.frame
 	}
 }
 
@@ -233,19 +236,15 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 		return late
 	}
 	var below []byte
-	gaps := l.gapsIn(base.pictures[:n], at)
+	bases := base.pictures[:n]
+	gaps := l.gapsIn(bases, at)
 	for j, r := range l.renditions {
 		end := at.to
 		if j > 0 {
 			n, end = r.seek(ctx, at, base.slack(), patience(r.missing))
-			if missing := n == 0; missing && !r.missing {
-				l.log.Error("a rendition is missing, or has no key frame here; the one below stands in for it", "in", r.name)
-			} else if !missing && r.missing {
-				l.log.Info("a rendition is back", "in", r.name)
-			}
-			r.missing = n == 0
+			n = r.usable(n, bases, at)
 		}
-		if !r.missing {
+		if n > 0 {
 			stretched := at.whole && abs(end-at.to) <= max(r.slack(), base.slack())
 			if below, err = place(r.pictures[:n], end, stretched, at).Append(nil, at.number); err != nil {
 				return nil, fmt.Errorf("%s cannot be packaged: %w", r.name, err)
@@ -268,19 +267,14 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 
 // gapsIn returns the events that tell of any pictures that a slot lacks, so that the one before is held.
 func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
-	base, damaged := l.renditions[0], slices.ContainsFunc(pictures, func(p picture) bool { return p.damaged })
-	times := []int64{at.to}
-	for _, p := range pictures {
-		times = append(times, p.shown)
-	}
-	slices.Sort(times)
-	usual := usualStep(times)
+	base, damaged, times := l.renditions[0], slices.ContainsFunc(pictures, isDamaged), timesOf(pictures, at)
+	usual, frame := usualStep(times), max(pictures[0].frame, pictures[len(pictures)-1].frame)
 	for i := 1; i < len(times); i++ {
 		var lost time.Duration
 		var doubted float64
 		switch step := times[i] - times[i-1]; {
-		case step > steadyShowings*base.frame+base.frame/2:
-			lost = duration(step - base.frame)
+		case step > steadyShowings*frame+frame/2:
+			lost = duration(step - frame)
 		case damaged && timed.IsSlip(float64(step)/usual):
 			lost = duration(step - int64(usual))
 		case base.live:
@@ -294,6 +288,32 @@ func (l *Ladder) gapsIn(pictures []picture, at slot) (events []timed.Event) {
 		}
 	}
 	return events
+}
+
+func isDamaged(p picture) bool { return p.damaged }
+
+// usable returns how many pictures an upper rendition gives to a slot, for which it has so many. With none, the one below stands in.
+func (s *source) usable(n int, bases []picture, at slot) int {
+	if missing := n == 0; missing && !s.missing {
+		s.log.Error("a rendition is missing, or has no key frame here; the one below stands in for it", "in", s.name)
+	} else if !missing && s.missing {
+		s.log.Info("a rendition is back", "in", s.name)
+	}
+	if s.missing = n == 0; !s.missing && s.lacksMore(n, bases, at) {
+		s.log.Error("a rendition has lost some pictures; the one below stands in for it", "in", s.name)
+		s.pictures = s.pictures[n:]
+		return 0
+	}
+	return n
+}
+
+// lacksMore reports whether the first so many pictures of an upper rendition would stand still in a slot, where the base's go on.
+// Only the base's gaps are told of. A film's may be a still, unless it shows damage.
+func (s *source) lacksMore(n int, bases []picture, at slot) bool {
+	times, damaged := timesOf(s.pictures[:n], at), slices.ContainsFunc(s.pictures[:n], isDamaged)
+	frame := min(usualStep(times), float64(s.step()))
+	more := float64(longestOf(times)) - max(float64(longestOf(timesOf(bases, at))), frame)
+	return damaged && timed.IsSlip(1+more/frame) || s.live && more > (steadyShowings-0.5)*frame
 }
 
 // seek moves a rendition on to the key frame at which a slot begins. It returns how many of its pictures are the slot's, if any, and when they end.

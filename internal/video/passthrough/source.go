@@ -172,6 +172,9 @@ func (s *source) add(p piece) {
 	if steps > 0 {
 		s.frame = total / steps
 	}
+	for i := len(s.pictures) - len(p.pictures); i < len(s.pictures); i++ {
+		s.pictures[i].frame = s.frame
+	}
 	for _, a := range p.packets {
 		if a.at = s.line.Unwrap(a.at); s.heard {
 			s.packets = append(s.packets, a)
@@ -179,8 +182,16 @@ func (s *source) add(p piece) {
 	}
 }
 
+// step returns the time between the pictures that are next.
+func (s *source) step() int64 {
+	if len(s.pictures) > 0 {
+		return s.pictures[0].frame
+	}
+	return s.frame
+}
+
 // slack is how far from its place a key frame may be: an encoder that is told a time takes the next picture.
-func (s *source) slack() int64 { return s.frame + s.frame/10 }
+func (s *source) slack() int64 { return s.step() + s.step()/10 }
 
 func abs(n int64) int64 { return max(n, -n) }
 
@@ -211,13 +222,13 @@ func (s *source) cut(at, slack int64) (n int, end int64, sure bool) {
 		if p.sets != nil && abs(p.shown-at) <= slack && (key == 0 || abs(p.shown-at) < abs(s.pictures[key].shown-at)) {
 			key = stop
 		}
-		sure = p.sets != nil && p.shown >= at-s.frame/2 || min(p.decoded, p.shown) > at+slack
+		sure = p.sets != nil && p.shown >= at-s.step()/2 || min(p.decoded, p.shown) > at+slack
 	}
 	if key > 0 {
 		return key, s.pictures[key].shown, sure || s.ended
 	}
-	for end = s.pictures[0].shown; n < stop && (n == 0 || s.pictures[n].shown < at-s.frame/2); n++ {
-		end = max(end, s.pictures[n].shown+max(s.frame, 1))
+	for end = s.pictures[0].shown; n < stop && (n == 0 || s.pictures[n].shown < at-s.step()/2); n++ {
+		end = max(end, s.pictures[n].shown+max(s.step(), 1))
 	}
 	return n, end, sure || s.ended
 }

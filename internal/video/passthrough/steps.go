@@ -53,3 +53,21 @@ func medianStep(times []int64, run int) float64 {
 	slices.Sort(lengths)
 	return float64(max(lengths[len(lengths)/2], 1)) / float64(run)
 }
+
+// timesOf returns when a slot's pictures are shown, in order, and when it ends.
+func timesOf(pictures []picture, at slot) []int64 {
+	times := []int64{at.to}
+	for _, p := range pictures {
+		times = append(times, p.shown)
+	}
+	slices.Sort(times)
+	return times
+}
+
+// longestOf returns the longest step between some times.
+func longestOf(times []int64) (longest int64) {
+	for i := 1; i < len(times); i++ {
+		longest = max(longest, times[i]-times[i-1])
+	}
+	return longest
+}
