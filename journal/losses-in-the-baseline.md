@@ -6,3 +6,4 @@
 ## Release 0.6
 
 - `origin-line/takers`: switches from 4.696 to 7.707. Viewers now climb back when the line does, which took efficiency from 0.316 to 0.414. See [the bug](bugs/mesh-sole-source.md).
+- `short-delay`: lost_% from 0.773 to 0.947, and a little more missed and skipped in all. A base that a browser would show only in part is now a skip. See [the bug](bugs/half-segment.md).

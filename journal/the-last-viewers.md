@@ -2,7 +2,7 @@
 
 **Decided.** Five small changes, of which one only deletes a rule. All figures are simulated, unless they say otherwise. The trial's switches are in 9ba20ad2, which is in the history but not in the code.
 
-- A base that is not whole when it should be handed over is waited for until it is nearly due.
+- A base that is not whole when it should be handed over is waited for until it is nearly due. That was [undone](bugs/half-segment.md).
 - On lanes, the last block of a base leaves its carrier's queue at 0.8 of the delay, and not 0.9.
 - In a mesh that is not roomy, those who take a second layer no longer keep six more parents.
 - A newcomer with a narrow download starts only with its second base in hand.

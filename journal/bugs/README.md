@@ -894,6 +894,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [half-segment](half-segment.md) | A base of which a browser showed half counted as played. |
 | [census-late](census-late.md) | A member that has been away can count viewers who have left (open). |
 | [late-stamp](late-stamp.md) | The audit dated a question too late on a starved machine. |
 | [passthrough-slow-slate](passthrough-slow-slate.md) | A slow slate made passthrough drop the video before it. |
