@@ -118,17 +118,15 @@ func (c Catalogue) Skipped() Spans {
 	return unite(all)
 }
 
-// untitled returns the segments that are known to be of no match with a title.
+// untitled returns the segments that are known to be of no match with a title. A match that a restore has forgotten is found by its manifests.
 func (c Catalogue) untitled() Spans {
 	p := c.Programme()
 	if len(p.Matches) == 0 && c.Unplanned {
-		// A ledger that has been in doubt may have lost a programme.
-		return unite([]Span{{c.Witnessed.Last() + 1, c.Last.Seq}})
+		return unite([]Span{{1, c.Last.Seq}})
 	}
 	var all []Span
 	for _, m := range p.Matches {
 		if span := (Span{m.First, cmp.Or(m.Last, c.Last.Seq)}); m.Title == "" && !m.Found {
-			span.First = max(span.First, c.Witnessed.Within(span).Last()+1)
 			all = append(all, unite([]Span{span}).Without(c.Others(m))...)
 		}
 	}

@@ -117,3 +117,13 @@ func TestALedgerThatKnowsOfNoMatchMakesNoTitledVideoUntitled(t *testing.T) {
 		t.Errorf("%v would go first", got)
 	}
 }
+
+// Otherwise all that is broadcast afterwards would rank below it, and a full archive would record nothing more.
+func TestARestoreMakesNoUntitledVideoTitled(t *testing.T) {
+	for name, c := range map[string]Catalogue{"no programme": told(90), "an untitled match": told(90, live(1, "", 1))} {
+		c.Witnessed = Spans{{20, 20}}
+		if got := c.untitled(); !slices.Equal(got, Spans{{1, 90}}) {
+			t.Errorf("with %s, %v would go first", name, got)
+		}
+	}
+}

@@ -127,11 +127,30 @@ func (all minutes) lacksAny(awaited map[uint64]mesh.Time) bool {
 		return false
 	}
 	for alias, t := range all.heard() {
-		if t <= awaited[alias] {
+		if due, is := awaited[alias]; is && (t <= due || all.skipsReport(alias, due)) {
 			return true
 		}
 	}
 	return false
+}
+
+// skipsReport reports whether a viewer's numbers have a gap, up to about a time. A standalone tracker answers a report before any member
+// has saved it, so the viewer may have forgotten some that a crash then took.
+func (all minutes) skipsReport(alias uint64, until mesh.Time) bool {
+	has, runs := map[byte]bool{}, 0
+	for at, m := range all {
+		if at <= int64(until/time.Minute)+1 {
+			for _, number := range m.Edge.Reports[alias] {
+				has[number] = true
+			}
+		}
+	}
+	for number := range has {
+		if !has[max(number+1, 1)] {
+			runs++
+		}
+	}
+	return runs > 1
 }
 
 // hasLostAny is [minutes.hasUnheard] for the viewers that one minute awaits.

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"reflect"
 	"strings"
 	"testing"
@@ -32,10 +33,11 @@ type stand struct {
 	began  time.Duration            // when the clerk did
 	leaves map[uint64]time.Duration // for each viewer
 	change func(alias uint64, t *tracker.Testimony)
+	sent   map[uint64]time.Duration // each viewer's last report. Any that it could not send after that come with the next.
 }
 
 func newStand(t *testing.T, leaves ...time.Duration) *stand {
-	w := &stand{folder: t.TempDir(), match: match(1, 0, 60*s), leaves: map[uint64]time.Duration{}}
+	w := &stand{folder: t.TempDir(), match: match(1, 0, 60*s), leaves: map[uint64]time.Duration{}, sent: map[uint64]time.Duration{}}
 	w.change = func(uint64, *tracker.Testimony) {}
 	for i, at := range leaves {
 		w.leaves[uint64(i+1)] = at
@@ -63,7 +65,10 @@ func (w *stand) step() Summary {
 	for alias, leaves := range w.leaves {
 		reports := func(at time.Duration) bool { return at > w.began && at < leaves && (at/s+time.Duration(alias))%7 == 0 }
 		if last := w.at - tracker.GoneAfter; reports(w.at) {
-			w.Hear(w.report(alias, w.at))
+			for at := cmp.Or(w.sent[alias], w.at-7*s) + 7*s; at <= w.at; at += 7 * s {
+				w.Hear(w.report(alias, at))
+			}
+			w.sent[alias] = w.at
 		} else if reports(last) && !reports(last+7*s) && last <= 60*s {
 			guess := from(alias, byte(2+last/(7*s)), w.report(alias, last))
 			guess.Until, guess.Viewers, guess.Guessed = guess.Until+7*s, 0.5, true
@@ -212,6 +217,19 @@ func TestOneMembersPauseIsAnOutageOnlyIfNoOtherWentOnCounting(t *testing.T) {
 			synctest.Wait()
 			wantDoubt(t, w.runTo(100*s), want)
 		})
+	}
+}
+
+func TestReportsThatAViewerForgotBeforeTheyWereSavedLeaveADoubt(t *testing.T) {
+	t.Parallel()
+	for forgets, want := range map[bool]string{false: "", true: "reports were lost"} {
+		w := newStand(t, time.Hour)
+		w.runTo(20 * s)
+		if w.at += 16 * s; forgets {
+			clear(w.sent)
+		}
+		w.start()
+		wantDoubt(t, w.runTo(100*s), want)
 	}
 }
 

@@ -51,7 +51,7 @@ func (all minutes) uncountable() string {
 		}
 	}
 	if all.hasUnheard() {
-		return "some viewers have not reported since the origin was down, so their last seconds are missing"
+		return "some viewers have not reported since the origin was down, or their reports were lost with it"
 	}
 	return ""
 }
