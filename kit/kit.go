@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"layermesh/internal/core/mesh"
@@ -20,6 +21,10 @@ import (
 
 // LeastUploadKbps is the lowest limit on upload. Under it, a viewer could not even ask for its own video.
 const LeastUploadKbps = 100
+
+// Refused begins the text of an error from [Tickets] if the site is working, and will not have this viewer. The viewer is shown the rest.
+// The broadcaster's dashboard takes any other error for an outage.
+const Refused = "refused: "
 
 // Tickets gets tickets for a broadcast that is not open to all.
 type Tickets interface {
@@ -117,11 +122,22 @@ func (s *Session) ticketSource() (ticket.Source, error) {
 	case s.link.Issuer == nil:
 		return nil, nil
 	case app != nil:
-		return func(r ticket.Request) (string, error) { return app.Ticket(r.Broadcast, ticket.KeyText(r.Key)) }, nil
+		return fromApp(app), nil
 	case s.link.TicketURL != "":
 		return ticket.FromSite(s.link.TicketURL), nil
 	}
 	return nil, errors.New("this broadcast needs a ticket, and its link does not say where to ask; call SetTickets first")
+}
+
+// fromApp goes by an error's text, since that is all that other languages can give one.
+func fromApp(app Tickets) ticket.Source {
+	return func(r ticket.Request) (string, error) {
+		token, err := app.Ticket(r.Broadcast, ticket.KeyText(r.Key))
+		if err != nil && strings.HasPrefix(err.Error(), Refused) {
+			err = ticket.Refusal(strings.TrimPrefix(err.Error(), Refused))
+		}
+		return token, err
+	}
 }
 
 // Start joins the stream, and returns the address of its HLS playlist without waiting for the network. The address is on loopback,

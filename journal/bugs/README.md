@@ -894,6 +894,10 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [export-between](export-between.md) | An export blamed the feed for the time between matches, and did not wait for a second that was closing. |
+| [app-refusal](app-refusal.md) | An app's refusal of one viewer turned the verdict red. |
+| [archive-restored-full](archive-restored-full.md) | After a restore, a full archive with no matches recorded nothing. |
+| [summary-lone-tracker](summary-lone-tracker.md) | With a standalone tracker, crashes lost reports, with no doubt. |
 | [half-segment](half-segment.md) | A base of which a browser showed half counted as played. |
 | [census-late](census-late.md) | A member that has been away can count viewers who have left (open). |
 | [late-stamp](late-stamp.md) | The audit dated a question too late on a starved machine. |

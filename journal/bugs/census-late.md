@@ -4,6 +4,8 @@
 
 **Cause,** by reading and by the test. Reports that members pass on have no time, so one that has waited in a socket is fresh when it comes.
 
+A later siege had such a reading a second after a relay's return. A relay is counted as a viewer until its first report gives its new address.
+
 **Not fixed.** It needs a time in that message, which members of 0.5 would have to ignore.
 
 **Test:** `TestAReportThatWasHeldUpDoesNotBringBackAViewerWhoHasLeft`, which is expected to fail.

@@ -5,5 +5,6 @@
 **Cause.** The viewer judged whether a match was on, which one with no signal cannot know. It went by the last that it had heard.
 
 **Fix.** It counts all time with no signal as dark. The origin, which knows the matches, keeps only as much as was in one. The same runs give 142 s for 137, and 18 for 16.
+A power cut of a whole group at its first kick-off, which gave 0 s for 128, now gives 132.
 
 **Tests:** `TestEachSecondIsAccountedForOnce`, `TestAViewerThatIsCutOffAcrossAMatchsEdgeIsDarkOnlyWithinIt`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 )
 
 const noon = 1_800_000_000 * time.Second
@@ -181,5 +182,20 @@ func TestAMatchThatALeaderOfRelease04LeftClosingTakesNoneOfTheNextOnesVideo(t *t
 	c.Programme, _ = c.Obey(Order{Action: Start, Title: "two"}, c.Air)
 	if first, _ := c.feed(2).want("1 one ended 1-2, 2 two live 3-0").Find(1); first.Sealed() {
 		t.Errorf("%+v is sealed", first)
+	}
+}
+
+// Known issue tail-from-04 (origin): In an upgrade from 0.4, if one match is ended and the next started before the first's video has all come,
+// a member of 0.4 gives that video to the second, and keeps it so.
+func TestATailThatAMemberOf04MetAfterTheNextStartStaysWithItsMatch(t *testing.T) {
+	if known.Bug(t, "tail-from-04", `the second match begins with`) {
+		return
+	}
+	c := newChannel(t).obey(Order{Action: Start, Title: "One"}).feed(5)
+	c.Abrupt = true
+	c.obey(Order{Action: End}, Order{Action: Start, Title: "Two"})
+	c.Abrupt, c.Reached = false, c.Now-time.Second
+	if two, _ := c.feed(1).Live(); two.First != 0 {
+		t.Errorf("the second match begins with %d, which was made before it", two.First)
 	}
 }

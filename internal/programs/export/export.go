@@ -48,6 +48,7 @@ const (
 	Away     Cause = "on a member that does not answer"
 	NotVideo Cause = "not video"
 	Pause    Cause = "the feed paused"
+	Between  Cause = "no match was live"
 	LeftOut  Cause = "left out by the encoder, or as another took over"
 	Frozen   Cause = "the feed lost pictures, so the last one stands still"
 	Unknown  Cause = "lost with a disk, or never made"
@@ -394,6 +395,8 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 func (w *writer) causeOfSilence(last, next *stream.Manifest) Cause {
 	if between := (archive.Span{First: last.Seq, Last: next.Seq - 1}); len(w.restores.Within(between)) > 0 {
 		return Unknown
+	} else if last.Match != 0 && last.Match != next.Match {
+		return Between
 	}
 	return Pause
 }

@@ -50,7 +50,7 @@ func (r recording) choose(t testing.TB, span archive.Span) *Selection {
 }
 
 // broadcast makes an archive from a letter for each second: video, video that was not kept, a place with none, noise, a pause, or a jump after a lost disk.
-// An m is video that begins a match, and so a run.
+// An m is video that begins a match, and so a run. An M is signed as that match's too.
 func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording {
 	root, label := t.TempDir(), archive.LabelOf(id)
 	a, f := archive.New(archive.Config{Root: root, Limit: 1 << 40}), stream.Format{Segment: time.Second, Delay: 8 * time.Second, Ladder: clip.Ladder()}
@@ -65,6 +65,9 @@ func broadcast(t testing.TB, story string, video func(n int) [][]byte) recording
 			continue
 		}
 		h := stream.Heading{Seq: last.Seq + 1, Due: time.Duration(kickOff.UnixNano()) + time.Duration(n+1)*f.Segment + f.Delay, Format: f}
+		if h.Match = last.Match; letter == 'M' {
+			h.Match, letter = h.Match+1, 'm'
+		}
 		var layers [][]byte
 		if letter == 'v' || letter == 'x' || letter == 'm' {
 			layers = video(n)
@@ -291,4 +294,11 @@ func TestASegmentThatCameWhileTheMembersWereAskedIsNoHole(t *testing.T) {
 	a.Last.Seq, a.Held = 6, archive.Spans{{First: 1, Last: 2}, {First: 4, Last: 4}}
 	got, _ := write(t, a.choose(t, archive.Span{First: 1}), 1)
 	wantHoles(t, got, "at 0:00:05, 1s is missing (segment 6, not in the archive)")
+}
+
+func TestTheTimeBetweenTwoMatchesIsNotBlamedOnTheFeed(t *testing.T) {
+	a := broadcast(t, "MvppvppMv", theClip)
+	read := func(_ context.Context, seq uint32) (stream.Segment, error) { return a.Read(seq) }
+	got, _ := write(t, must(Select(t.Context(), a.Stock, read, programme.Match{})), 1)
+	wantHoles(t, got, "at 0:00:02, 2s is missing (the feed paused)", "at 0:00:03, 2s is missing (no match was live)")
 }

@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/network/programme"
 	"layermesh/internal/programs/dashboard"
 	"layermesh/internal/programs/origin/control"
+	"layermesh/internal/programs/origin/library"
 )
 
 // The encoder's playlist is so far behind that it keeps giving video from before the start.
@@ -30,5 +31,19 @@ func testAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
 	await(t, "it is on air", func() bool {
 		_, err := s.intake.Submit(ledger.Handover{Feed: "playlist", Index: "0", Layers: ingest.Synthetic(format, 1), Source: ledger.Source{Making: time.Hour}})
 		return errors.Is(err, ledger.ErrBeforeStart) && time.Now().After(settled) && s.judge.Now().Status == dashboard.OnAir
+	})
+}
+
+func TestAnExportWaitsForAMatchThatIsClosingBehindAnother(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		cfg := testConfig(t)
+		client := must(control.NewClient(cfg, start(t, cfg, false).admin.URL))
+		for _, title := range []string{"Rehearsal", "Final"} {
+			must(client.Order(t.Context(), control.Order{Action: programme.Start, Title: title}))
+			must(client.Order(t.Context(), control.Order{Action: programme.End}))
+		}
+		if m, found := must(library.OpenMatch(t.Context(), cfg, "", "", 2)).Whole().Find(2); !found || m.Closing {
+			t.Errorf("it has not waited for %+v", m)
+		}
 	})
 }

@@ -119,7 +119,8 @@ func OpenMatch(ctx context.Context, cfg settings.Config, name, address string, i
 	for limit := time.Now().Add(closedWithin); ; time.Sleep(askAgainEvery) {
 		k, err := OpenArchive(ctx, cfg, name, address)
 		open, _ := k.Whole().Open()
-		awaited := k.running && open.Closing && (id == 0 || id == open.ID)
+		named, _ := k.Whole().Find(cmp.Or(id, open.ID)) // it may be closing behind another
+		awaited := k.running && named.Closing
 		if !awaited || time.Now().After(limit) || ctx.Err() != nil {
 			return k, err
 		}

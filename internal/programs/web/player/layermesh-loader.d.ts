@@ -64,7 +64,7 @@ export interface Options {
   bar?: Element | null;
   /** Where to POST for a ticket, in place of the link's address. */
   ticketUrl?: string;
-  /** Gets a ticket in place of that POST. */
+  /** Gets a ticket in place of that POST. To refuse the viewer, throw an error named `NotAllowedError`: any other counts as an outage. */
   getTicket?(request: { broadcast: string; key?: string }): string | Promise<string>;
 }
 

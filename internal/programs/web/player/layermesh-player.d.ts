@@ -185,6 +185,7 @@ export class LayermeshPlayer extends HTMLElement {
   hlsAddress(): Promise<string>;
   /**
    * Gets a ticket for a viewer's key or, with no key, a token for a television. The viewer is shown the message of what it throws.
+   * To refuse the viewer, throw an error named `NotAllowedError`. The dashboard takes any other for an outage.
    * Without this, the player posts the request, with cookies, to the attribute `ticket-url`, or else to the address in the link.
    */
   getTicket?: (request: { broadcast: string; key?: string }) => Promise<string> | string;
