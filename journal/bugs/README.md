@@ -894,6 +894,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [export-opener](export-opener.md) | An export had 1,001 pictures for 40 s: the black one that gives it its size (open). |
 | [export-between](export-between.md) | An export blamed the feed for the time between matches, and did not wait for a second that was closing. |
 | [app-refusal](app-refusal.md) | An app's refusal of one viewer turned the verdict red. |
 | [archive-restored-full](archive-restored-full.md) | After a restore, a full archive with no matches recorded nothing. |

@@ -10,14 +10,13 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 
 | part | what happens |
 | --- | --- |
-| channels | A guessed name can be told from one that does not exist. |
 | the door | The violation of `explore --seed 61000284` was hidden, and [is now mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
-| the loader | A slate still fixes a rendition's share of the origin's upload. A differing tail that lies inside one block is noticed only when the other blocks have come, which might stall a thin buffer. Shaka's error 3014 was seen once. A viewer that leaves in good order sends no last report. |
-| matches | With a stall of 5 s across `match end`, 4 s of pictures were in neither match, and no hole was listed there (seen once). Beside a member of 0.4, a match that starts before all of the last one's video has come gets that tail (read only). |
-| exports | Under 36 random faults, one export of six had 1,001 pictures for 40 s at 25 a second, and listed no hole (seen once, on idle cores; a take-over is the likely place). |
-| figures | Under faults, 2 readings of the audience in 423 were one too high. Members once disagreed for 25 s on whether viewers had yet to report. |
+| the loader | A slate still fixes a rendition's share of the origin's upload. A differing tail that lies inside one block is noticed only when the other blocks have come, which might stall a thin buffer. Shaka's error 3014 was seen once. |
 | the mesh | `hostile` at a delay of 3 s scores from 0.68 to 0.84 by its seed, and a third of the blocks that it misses were never offered. In a race of 40, loaders that the origin turns away dial it again every 12 s. |
 | the seeder | It sends blocks unasked for 300 ms, so near viewers kept 67 MB of 126. At 20 ms they kept 95 of 102 (one run each). |
+
+The stall across `match end` [is mended](../bugs/match-edge-backlog.md). The rest of the origin's leads are now the known issues
+`channel-guess`, `last-report`, `tail-from-04`, `export-opener`, `census-late` and `summary-unequal`.
 
 ## Not run since the mends
 

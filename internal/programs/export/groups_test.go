@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -89,5 +90,19 @@ func TestAMatchWhoseKeyFrameWasNotKeptIsStillConvertedAtFullSize(t *testing.T) {
 	// The black picture may take the place of one.
 	if got, want := converted("vvxmvv"), converted("vvvmvv"); got < want || got > want*76/75 {
 		t.Errorf("its pictures have %d bytes, and those of the top layer %d", got, want)
+	}
+}
+
+// Known issue export-opener (origin): If a match begins between key frames, just after video that was not broadcast,
+// its file has one picture too many: black, for 1/90,000 s, so that tools take its full size.
+func TestAMatchWhoseKeyFrameWasNotBroadcastHasOnlyItsOwnPictures(t *testing.T) {
+	if known.Bug(t, "export-opener", `76 pictures`) {
+		return
+	}
+	feed := mediatest.Groups(t, 0, 6, 108, 180)
+	a := broadcast(t, "vvxmvv", func(n int) [][]byte { return feed[n].Layers })
+	_, path := write(t, a.choose(t, archive.Span{First: 4, Last: 6}), stream.MaxLayers)
+	if got, want := len(mediatest.DigestsAt(t, path)), len(feed[3].Shows[0])+2*len(feed[4].Shows[3]); got != want {
+		t.Errorf("it has %d pictures, of %d", got, want)
 	}
 }

@@ -37,12 +37,17 @@ func testAMatchThatWaitsForItsFirstPictureRaisesNoAlarm(t *testing.T) {
 func TestAnExportWaitsForAMatchThatIsClosingBehindAnother(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		cfg := testConfig(t)
-		client := must(control.NewClient(cfg, start(t, cfg, false).admin.URL))
+		s := start(t, cfg, false)
+		await(t, "it has had video", func() bool {
+			_, err := s.intake.Submit(ledger.Handover{Feed: "main", Index: "0", Layers: ingest.Synthetic(ledger.WithLadder(s.seat.Status().Format), 1)})
+			return err == nil
+		})
+		client := must(control.NewClient(cfg, s.admin.URL))
 		for _, title := range []string{"Rehearsal", "Final"} {
 			must(client.Order(t.Context(), control.Order{Action: programme.Start, Title: title}))
 			must(client.Order(t.Context(), control.Order{Action: programme.End}))
 		}
-		if m, found := must(library.OpenMatch(t.Context(), cfg, "", "", 2)).Whole().Find(2); !found || m.Closing {
+		if m, found := must(library.OpenMatch(t.Context(), cfg, "", s.admin.URL, 3)).Whole().Find(3); !found || m.Closing {
 			t.Errorf("it has not waited for %+v", m)
 		}
 	})

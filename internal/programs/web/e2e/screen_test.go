@@ -211,7 +211,7 @@ func TestASkipCostsOnlyItsOwnSegment(t *testing.T) {
 	b.wantEachShown(o)
 }
 
-// The peer waits for a base that is not whole until it is nearly due, by when the video has run dry.
+// A peer whose timer is late hands a segment over when it is nearly due, by when the video has run dry.
 func TestASegmentThatComesAtTheLastMomentIsShownAndCostsNoOther(t *testing.T) {
 	t.Parallel()
 	o, b := filmClip(t, newLoneTab(t))
