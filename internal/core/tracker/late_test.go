@@ -18,8 +18,7 @@ func (nowhere) Send(mesh.Addr, mesh.Frame) {}
 func (nowhere) Dial(_, _ mesh.Addr)        {}
 func (nowhere) Hangup(mesh.Addr)           {}
 
-// Known issue census-late (relays): A member that has been paused or cut off dates the reports that were held up by when they come.
-// For up to 20 s it can then count viewers who have left.
+// Known issue census-late (relays): After a pause or a cut, a member can count departed viewers for 20 s.
 func TestAReportThatWasHeldUpDoesNotBringBackAViewerWhoHasLeft(t *testing.T) {
 	if known.Bug(t, "census-late", `the audience is 1`) {
 		return

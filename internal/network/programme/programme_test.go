@@ -185,8 +185,7 @@ func TestAMatchThatALeaderOfRelease04LeftClosingTakesNoneOfTheNextOnesVideo(t *t
 	}
 }
 
-// Known issue tail-from-04 (origin): In an upgrade from 0.4, if one match is ended and the next started before the first's video has all come,
-// a member of 0.4 gives that video to the second, and keeps it so.
+// Known issue tail-from-04 (origin): A member of 0.4 can give one match's last video to the next.
 func TestATailThatAMemberOf04MetAfterTheNextStartStaysWithItsMatch(t *testing.T) {
 	if known.Bug(t, "tail-from-04", `the second match begins with`) {
 		return

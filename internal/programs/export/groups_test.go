@@ -93,8 +93,7 @@ func TestAMatchWhoseKeyFrameWasNotKeptIsStillConvertedAtFullSize(t *testing.T) {
 	}
 }
 
-// Known issue export-opener (origin): If a match begins between key frames, just after video that was not broadcast,
-// its file has one picture too many: black, for 1/90,000 s, so that tools take its full size.
+// Known issue export-opener (origin): A match that begins between key frames may be exported with one black picture first.
 func TestAMatchWhoseKeyFrameWasNotBroadcastHasOnlyItsOwnPictures(t *testing.T) {
 	if known.Bug(t, "export-opener", `76 pictures`) {
 		return

@@ -37,8 +37,7 @@ func TestAViewerThatChangesRenditionIsCountedOnce(t *testing.T) {
 	})
 }
 
-// Known issue last-report (loader): A viewer that leaves sends no last report, so the saving leaves out up to 7 s of each.
-// A match's summary guesses at that time.
+// Known issue last-report (loader): A viewer that leaves sends no last report, so the saving lacks up to 7 s of each.
 func TestAViewerThatLeavesInGoodOrderReportsItsLastSeconds(t *testing.T) {
 	if known.Bug(t, "last-report", `never reported`) {
 		return

@@ -179,7 +179,7 @@ func TestNoPublicPageGivesAwayAnUnlistedLink(t *testing.T) {
 	}
 }
 
-// Known issue channel-guess (strangers): Whoever guesses an unlisted channel's name can tell that it exists, though not play it.
+// Known issue channel-guess (strangers): A guessed name shows whether an unlisted channel exists.
 func TestAnUnlistedChannelLooksLikeOneThatDoesNotExist(t *testing.T) {
 	if known.Bug(t, "channel-guess", `can be told apart`) {
 		return

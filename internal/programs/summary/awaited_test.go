@@ -246,8 +246,7 @@ func TestAPaywallsOutageLeavesADoubtOfNewcomers(t *testing.T) {
 	}
 }
 
-// Known issue summary-late (origin): A summary with no doubts still rises if a replay begins later, or if a viewer that was cut off
-// through the match's end, while others were not, comes back within ten minutes.
+// Known issue summary-late (origin): A summary with no doubts still rises for a later replay, or a cut-off viewer's late report.
 func TestASummaryWithNoDoubtsNeverChanges(t *testing.T) {
 	if known.Bug(t, "summary-late", `it rose`) {
 		return
@@ -278,8 +277,7 @@ func TestAClerkThatOnlyWaitsForItsDiskLeavesNoDoubt(t *testing.T) {
 	wantDoubt(t, w.runTo(100*s), "")
 }
 
-// Known issue summary-unequal (origin): For up to 25 s after a match, a member that missed a viewer's last report can say that reports
-// are still due, while the others give the same figures with no doubt.
+// Known issue summary-unequal (origin): For 25 s after a match, members can differ on whether reports are due.
 func TestMembersAgreeOnWhetherReportsAreDue(t *testing.T) {
 	if known.Bug(t, "summary-unequal", `viewers have yet to report`) {
 		return

@@ -157,8 +157,8 @@ func TestAnEmptyFalseStartDoesNotHideTheEndOfTheMatchBefore(t *testing.T) {
 	}
 }
 
-// Known issue relay-presumed (relays): A relay that misses both an encoder's restart and the match's end, and then cannot reach the origin,
-// lists the last places under other URLs than the other relays do, and changes them once it can.
+// Known issue relay-presumed (relays): A cut-off relay that misses an encoder's restart and the match's end lists the last places
+// under other URLs, until it reaches the origin.
 func TestAPresumedEndContradictsNoOtherServer(t *testing.T) {
 	if known.Bug(t, "relay-presumed", `has two entries`) {
 		return

@@ -59,7 +59,7 @@ func TestOnlyLostPicturesAreToldOfHoweverUnevenTheRestAre(t *testing.T) {
 	}
 }
 
-// Known issue feed-jitter (feed): If a sender's timestamps jitter by over half of a frame, some single pictures that it drops are in no hole.
+// Known issue feed-jitter (feed): Amid heavy jitter, some single dropped pictures are in no hole.
 func TestEachPictureThatIsLostAmidHeavyJitterIsToldOf(t *testing.T) {
 	if known.Bug(t, "feed-jitter", `of 50 are told of`) {
 		return
