@@ -24,7 +24,7 @@ We guessed that more dials at once would find parents sooner. The third row foun
 
 **The cost** is half a second on a strict viewer's first picture. A liar can call itself open, but is named only by viewers that it is serving, and a viewer's other contacts are still drawn at random.
 
-**What stays.** The first cause is untouched: in the rush, one strict viewer in ten waits 11 s. The tracker could name open viewers first, but only the few on its panel stay connected for long enough to learn that they are.
+**What stayed,** until [it was mended](bugs/walled-rush.md). The first cause was untouched: in the rush, one strict viewer in ten waits 11 s. The tracker could name open viewers first, but only the few on its panel stay connected for long enough to learn that they are.
 
 **On a fresh seed** (8701, the rush, once each, 48c69349's parent against 5193d270), watchers short fell from 16 to 2. But viewers under 99% rose from 400 to 478, probably since a long wait for a first picture counts there too.
 The slowest hundredth's first picture went from 11.0 to 12.8 s. The code of the options that lost was not kept.

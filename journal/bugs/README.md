@@ -909,3 +909,4 @@ The design decisions are in [the journal](../README.md).
 | [summary-edges](summary-edges.md) | An outage across kick-off was left out, and one across full time was all charged to the match. |
 | [summary-upgrade](summary-upgrade.md) | An upgrade from 0.5 in a match counted reports twice. |
 | [match-edge-backlog](match-edge-backlog.md) | A stall across `match end` left pictures in neither match, and in no hole. |
+| [walled-rush](walled-rush.md) | In a rush, a viewer behind a strict NAT waited up to half a minute. |

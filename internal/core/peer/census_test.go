@@ -51,6 +51,21 @@ func TestAViewerVouchesOnlyForAParentThatServesIt(t *testing.T) {
 	}
 }
 
+func TestAViewerTellsATrackerThatItIsWalledInOnlyIfMostOfItsDialsFail(t *testing.T) {
+	for _, walled := range []bool{false, true} {
+		v := newViewer(t, ann, bob, cat, dan)
+		for _, addr := range []mesh.Addr{bob, cat, dan} {
+			v.parent(addr).gone = walled
+		}
+		v.comeBack = time.Second
+		v.join(10).run(4 * time.Second)
+		said := script.Heard[*wire.Hello](v.Scene, mesh.Tracker(0))
+		if last := said[len(said)-1]; last.Walled != walled || last.Parent == 0 {
+			t.Errorf("walled in (%v), it said %+v", walled, last)
+		}
+	}
+}
+
 func TestAViewerSaysThatItIsStrandedOnlyOnceItsContactsHaveFailedIt(t *testing.T) {
 	for _, phantoms := range []bool{false, true} {
 		v := newViewer(t, ann, bob, cat)

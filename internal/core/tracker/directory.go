@@ -18,7 +18,7 @@ const (
 	// vouchedContacts is how many of a stranded viewer's contacts are vouched for, if so
 	// many are. The rest are for when none is yet, or liars have vouched for each other.
 	vouchedContacts = 9
-	// Of those, reachableContacts is vouched for by others who were stranded. No more, since liars can say that too.
+	// Of those, reachableContacts is vouched for by viewers that are walled in. No more, since liars can say that too.
 	reachableContacts = 1
 	// For one that has lost its parents, one contact in fellowDivisor may have said the same within fellowFresh. When nearly
 	// all of an audience has just vanished, nobody else is known to be there. Again no more, since anyone can say so.
@@ -51,7 +51,7 @@ func (v visitor) suits(to visitor) bool {
 type directory struct {
 	rng      *rand.Rand
 	visitors indexMap[mesh.Addr, visitor]
-	// Of everyone; of those that another viewer says have served it; and of those that a stranded one says
+	// Of everyone; of those that another viewer says have served it; and of those that one which is walled in says
 	// have. A viewer behind a strict NAT can reach few others, but the same few as the next such viewer.
 	everyone, vouched, reachable bySource
 	fellows                      []visitor // the last to lose their parents, one from each source, newest last
@@ -90,11 +90,11 @@ func (d *directory) remove(addr mesh.Addr) {
 }
 
 // vouch notes that a visitor has served someone. That holds for as long as it is listed.
-func (d *directory) vouch(addr mesh.Addr, byStranded bool) {
+func (d *directory) vouch(addr mesh.Addr, byWalled bool) {
 	if v := d.visitors.find(addr); v != nil {
 		d.vouched.add(*v)
 		d.elders.seat(*v)
-		if byStranded {
+		if byWalled {
 			d.reachable.add(*v)
 		}
 	}

@@ -272,13 +272,13 @@ func TestContactsLeanToFastViewersAndToThoseSeenLately(t *testing.T) {
 	}
 }
 
-func TestTheStrandedAreSentToThoseThatOthersWhoWereStrandedCouldReach(t *testing.T) {
+func TestTheStrandedAreSentToThoseThatWalledViewersCouldReach(t *testing.T) {
 	f := newFixture(t, 0)
 	for i := range mesh.Addr(500) {
 		f.hello(script.Crowd+i, wire.Hello{Upload: 1e5, Parent: script.Crowd + max(i, 1) - 1})
 	}
 	const open = script.Crowd + 123
-	f.hello(script.Ann, wire.Hello{Stranded: true, Parent: open})
+	f.hello(script.Ann, wire.Hello{Walled: true, Parent: open})
 	if got := f.hello(script.Bob, wire.Hello{Stranded: true}).Contacts; !slices.Contains(got, open) {
 		t.Errorf("it was given %v", got)
 	}

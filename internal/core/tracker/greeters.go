@@ -107,10 +107,15 @@ func (d *directory) greeters(now mesh.Time, list []mesh.Addr, most int, to visit
 	}
 	if to.stranded {
 		latest = now + d.pleas.overdraft(now, to.source)
-		for _, v := range d.likeliest(now, to) {
+		addIfFree := func(v visitor) {
 			if v.free(now) < latest {
 				add(v)
 			}
+		}
+		addIfFree(d.drawElderFor(now, to))
+		most = max(most, len(list)+1) // an elder is likely to be real, but not to be within reach
+		for _, v := range d.likeliest(now) {
+			addIfFree(v)
 		}
 	}
 	for try := 0; try < 2*most && len(list) < most; try++ {
@@ -119,10 +124,21 @@ func (d *directory) greeters(now mesh.Time, list []mesh.Addr, most int, to visit
 	return list
 }
 
-// likeliest draws a few visitors that others have vouched for, the most trusted first.
-func (d *directory) likeliest(now mesh.Time, to visitor) (some []visitor) {
-	if before := d.visitors.find(to.addr); before != nil && before.stranded {
-		some = append(some, d.drawElder(now))
+// drawElderFor draws an elder for a viewer that was stranded at its last visit too, or else returns the zero visitor.
+func (d *directory) drawElderFor(now mesh.Time, to visitor) visitor {
+	if before := d.visitors.find(to.addr); before == nil || !before.stranded {
+		return visitor{}
 	}
-	return append(some, d.drawBySource(now, &d.reachable), d.drawBySource(now, &d.vouched), d.drawBySource(now, &d.vouched))
+	return d.drawElder(now)
+}
+
+// likeliest draws a few visitors that others have vouched for. The first can be reached from behind a strict NAT, if any is known that can.
+func (d *directory) likeliest(now mesh.Time) []visitor {
+	reachable := d.drawBySource(now, &d.reachable)
+	for range greeterDraws - 1 {
+		if v := d.drawBySource(now, &d.reachable); v.free(now) < reachable.free(now) {
+			reachable = v
+		}
+	}
+	return []visitor{reachable, d.drawBySource(now, &d.vouched), d.drawBySource(now, &d.vouched)}
 }

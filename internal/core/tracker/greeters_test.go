@@ -114,3 +114,26 @@ func TestThoseWhoAreStrandedWithoutEndLeaveARealViewerForANewcomer(t *testing.T)
 		}
 	}
 }
+
+// A tenth of those who stay serve viewers that are walled in. The rest have served viewers whose first contact merely failed.
+func TestInARushTheStrandedAreGivenOneThatCanBeReachedPastAStrictNAT(t *testing.T) {
+	const staying, stranded = 340, 30
+	d := newRush(t)
+	d.Withdrawn = true // or they might be referred to the origin
+	isOpen := func(a mesh.Addr) bool { return a >= script.Crowd && a < script.Crowd+staying && a%10 == 0 }
+	for i := range mesh.Addr(staying) {
+		d.Run(5 * time.Millisecond)
+		parent := script.Crowd + i
+		d.hello(parent, wire.Hello{Upload: 1e6, Seeded: true})
+		d.hello(ann, wire.Hello{Stranded: !isOpen(parent), Walled: isOpen(parent), Parent: parent})
+	}
+	for visit := range 3 { // from the second, they are given elders too
+		for i := range mesh.Addr(stranded) {
+			d.Run(20 * time.Millisecond)
+			m := d.hello(firstNewcomer+i, wire.Hello{Stranded: true, Upload: 60_000})
+			if !slices.ContainsFunc(m.Contacts, isOpen) {
+				t.Fatalf("at visit %d, one was given %v", visit, m.Contacts)
+			}
+		}
+	}
+}

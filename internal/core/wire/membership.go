@@ -143,6 +143,7 @@ type Hello struct {
 	First    bool      // the viewer has not been introduced yet
 	Seeded   bool      // it is a child of the origin already
 	Stranded bool      // it has had time to find parents, and has hardly any
+	Walled   bool      // as in [AskContacts], so whoever serves it can be reached from behind a strict NAT
 	Parent   mesh.Addr // a viewer that is serving it, or 0
 	Floor    int       // that a tracker last named
 	State    mesh.State
@@ -164,7 +165,8 @@ type Hello struct {
 func (m *Hello) Append(b []byte) []byte {
 	end := len(b) + HelloLen
 	b = appendRate(be.AppendUint64(opening(b, KindHello, m.Stream), m.Nonce), m.Upload)
-	b = be.AppendUint64(append(b, flagByte(m.First)|byte(m.Circle)<<1, flagByte(m.Seeded)|flagByte(m.Follows)<<1, flagByte(m.Stranded)), uint64(m.Parent))
+	links := flagByte(m.Seeded) | flagByte(m.Follows)<<1 | flagByte(m.Walled)<<2
+	b = be.AppendUint64(append(b, flagByte(m.First)|byte(m.Circle)<<1, links, flagByte(m.Stranded)), uint64(m.Parent))
 	b = append(b, byte(m.Floor), byte(m.State), byte(m.Layers), fractionByte(m.Room))
 	b = m.Drawn.append(be.AppendUint32(append(b, flagByte(m.NoRoom)|byte(m.Lapse)<<1), m.Posted))
 	b = m.Experience.append(m.Means.append(b))
@@ -180,7 +182,7 @@ func (m *Hello) Decode(f mesh.Frame) error {
 	r.require(len(r.rest) >= HelloLen-1)
 	tag, nonce, upload, first, seeded := r.opening(), r.u64(), r.rate(), r.u8(), r.u8()
 	*m = Hello{
-		Stream: tag, Nonce: nonce, Upload: upload, Circle: Circle(first >> 1), Follows: seeded&2 != 0,
+		Stream: tag, Nonce: nonce, Upload: upload, Circle: Circle(first >> 1), Follows: seeded&2 != 0, Walled: seeded&4 != 0,
 		First: first&1 != 0, Seeded: seeded&1 != 0, Stranded: r.flag(), Parent: mesh.Addr(r.u64()),
 		Floor: r.upto(Ranks), State: mesh.State(r.upto(int(mesh.OffAir))), Layers: r.upto(stream.MaxLayers), Room: r.fraction(),
 	}

@@ -32,7 +32,7 @@ var (
 	// spareFlags has the bits of each kind that today's version gives no meaning, by their bytes' places.
 	spareFlags = map[wire.Kind]map[int]byte{
 		wire.KindSubscribe:    {13: 0xfc},
-		wire.KindHello:        {21: 0xfc, 22: 0xfe, 35: 0xf8},
+		wire.KindHello:        {21: 0xf8, 22: 0xfe, 35: 0xf8},
 		wire.KindIntroduction: {35: 0x80},
 		wire.KindRefusal:      {1: 0x80},
 		wire.KindTally:        {21: 0xe0},
