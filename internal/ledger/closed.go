@@ -36,6 +36,12 @@ func PeekClosed(fs store.FS) Closed {
 	return closed
 }
 
+// IsUsed reports whether one from [PeekClosed] has had a segment or a match.
+func (c Closed) IsUsed() bool {
+	best, sound := fullestClosed([]Closed{c})
+	return sound && (best.Book.tip().Last.Seq > 0 || best.Book.tip().Programme.Count > 0)
+}
+
 // ReadVideo returns one of a folder's, by the name that [CatchUpClosed] asks for.
 func ReadVideo(fs store.FS, name string) ([]byte, error) {
 	if !strings.HasSuffix(name, videoSuffix) || strings.ContainsAny(name, `/\`) {

@@ -7,6 +7,10 @@
 **Fix.** A member with no ledger of a channel that is off says `catching_up`, and why, while another still runs it. Each member records the channels that it has ever had, in `channels.seen`,
 and takes the name of any other that is resting at the rest. It then copies that as before.
 
+At first it waited for any member that gave no ledger, which would hold up a rolling upgrade from 0.5, or a channel that had never run. It now waits only if that member says that it has had a segment or a match,
+or is of 0.5 while this whole disk is blank.
+An independent test of the mend showed the first, and that a channel which was both still running and unknown to the secrets was lost. A blank disk now waits for that too.
+
 **Cost.** A new group is well about a second later. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
 
 **Tests:** `TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers`, `TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted`.

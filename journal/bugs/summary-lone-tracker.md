@@ -7,5 +7,6 @@
 **Fix.** After an outage of the whole origin, a gap in any viewer's numbers is a doubt. Both runs now have one, and with no such tracker both are still exact, with none.
 
 **Not built.** To keep those reports, the origin would have to tell its trackers how far it has saved, and each tracker remember when it heard each viewer. They are still lost.
+A bare "I am not saving" would not do: one member's bad disk would then have a sound group's viewers hold their reports, and leave with them.
 
-**Test:** `TestReportsThatAViewerForgotBeforeTheyWereSavedLeaveADoubt`.
+**Test:** `TestReportsThatAViewerForgotBeforeTheyWereSavedLeaveADoubt`. `TestAStandaloneTrackerLeavesReportsWithViewersWhileTheOriginSavesNone` is expected to fail.

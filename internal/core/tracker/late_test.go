@@ -38,3 +38,32 @@ func TestAReportThatWasHeldUpDoesNotBringBackAViewerWhoHasLeft(t *testing.T) {
 		t.Errorf("the audience is %d", got)
 	}
 }
+
+// lastAnswer is a network that keeps a tracker's.
+type lastAnswer struct {
+	nowhere
+	wire.Introduction
+}
+
+func (a *lastAnswer) Send(_ mesh.Addr, f mesh.Frame) { a.Decode(f) }
+
+// Known issue summary-lone-tracker (origin): With a standalone tracker, a crash loses reports that were not yet saved. The summary says so.
+func TestAStandaloneTrackerLeavesReportsWithViewersWhileTheOriginSavesNone(t *testing.T) {
+	if known.Bug(t, "summary-lone-tracker", `told to forget`) {
+		return
+	}
+	id, now, answer := script.Final().Identity, script.Start+time.Minute, new(lastAnswer)
+	member := tracker.New(script.Start, tracker.Config{Stream: id}, nowhere{}, script.Rand(1, 0))
+	member.AwaitSaving(func() mesh.Time { return script.Start })
+	lone := tracker.New(script.Start, tracker.Config{Stream: id, Replica: true}, answer, script.Rand(1, 0))
+	for number := range byte(3) {
+		now += 7 * time.Second
+		panel := member.Panel(now)
+		lone.Receive(now, mesh.Origin, mesh.Frame{Head: panel.Append(nil)})
+		hello := wire.Hello{Stream: id.Tag(), State: mesh.Playing, Experience: wire.Experience{Number: number + 1, Span: 7 * time.Second}}
+		lone.Receive(now, mesh.FirstViewer, mesh.Frame{Head: hello.Append(nil)})
+	}
+	if answer.OnPanel && !answer.Unheard {
+		t.Error("the viewer is told to forget a report that is on no disk")
+	}
+}

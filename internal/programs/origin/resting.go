@@ -44,6 +44,7 @@ type resting struct {
 	origin settings.Config
 	runs   []string
 	log    *slog.Logger
+	blank  bool // no channel had run on this disk before this start
 
 	counts sync.Map // a *summary.Clerk for each, by its name
 
@@ -56,7 +57,8 @@ var errUncopied = errors.New("it has yet to copy the recordings of the channels 
 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
 	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}}
-	if r.lack.Store(new(error)); len(origin.Members) > 1 && (len(r.kept()) > 0 || len(folder.Peek(origin.Data).Stored()) == 0) {
+	r.blank = len(folder.Peek(origin.Data).Stored()) == 0
+	if r.lack.Store(new(error)); len(origin.Members) > 1 && (len(r.kept()) > 0 || r.blank) {
 		r.lack.Store(&errUncopied)
 	}
 	return r
@@ -82,6 +84,7 @@ func (r *resting) kept() []string {
 // mount answers the other members.
 func (r *resting) mount(at *seat.Seat) {
 	at.Handle("GET "+restingPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.here()) }))
+	at.Handle("GET "+usedPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { json.NewEncoder(w).Encode(r.used()) }))
 	at.Handle(restingPath+"/{channel}/", http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		name := request.PathValue("channel")
 		if lineup.CheckName(name) != nil || r.isRunning(name) {
@@ -166,7 +169,12 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 	var lack error
 	for _, m := range st.Members {
 		if m.InTouch && m.Address != at.Self() {
-			lack = cmp.Or(r.learnFrom(ctx, at, "http://"+m.Address), r.mirrorFrom(ctx, at, "http://"+m.Address), lack)
+			member := "http://" + m.Address
+			if running := r.awaitStop(ctx, at, member); running != nil { // whatever it lists before that is not all
+				lack = running
+				continue
+			}
+			lack = cmp.Or(r.learnFrom(ctx, at, member), r.mirrorFrom(ctx, at, member), lack)
 		}
 	}
 	if lack == nil { // a folder that has a ledger no longer counts as blank

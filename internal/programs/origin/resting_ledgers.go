@@ -79,9 +79,6 @@ func (r *resting) catchUpWith(ctx context.Context, at *seat.Seat, name string) e
 			return fmt.Errorf("%w, such as %q: %w", errUncopied, name, err)
 		} else if found {
 			others[m.Address] = theirs
-		} else if own.Head == nil { // were that member rebuilt too, with the channel off, nothing of it would be left
-			return fmt.Errorf("%w, such as %q, which %s still runs, or has not been upgraded to give; turn it off there too, or on here",
-				errUncopied, name, m.Address)
 		}
 	}
 	save, err := ledger.CatchUpClosed(at.Self(), own, others, func(member, file string) ([]byte, error) {

@@ -25,29 +25,31 @@ func (o *operator) wantRecording(i int, c *modelChannel) {
 }
 
 func TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers(t *testing.T) {
-	memnet.Test(t, func(t *testing.T) {
-		o := newOperator(t, script.Rand(7, 3))
-		south := o.channels[1]
-		o.recordOn(south)
-		o.check()
-		south.off = true
-		o.edit()
-		o.members[0].stop()
-		o.cfgs[0].Data = t.TempDir()
-		o.share(o.cfgs[1], o.cfgs[0])
-		o.members[0] = o.launch(o.cfgs[0])
-		time.Sleep(20 * time.Second)
-		if now := o.members[0].on(t, lineup.Main).condition(); !strings.Contains(now.Problem, "still runs") {
-			t.Fatalf("with none of the channel on its disk, it says %+v", now)
-		}
-		for _, i := range []int{1, 2} {
-			o.members[i].stop()
-			o.members[i] = o.launch(o.cfgs[i])
-			o.awaitWell(i, o.channels[0])
-		}
-		o.awaitWell(0, o.channels[0])
-		o.wantRecording(0, south)
-	})
+	for name, secrets := range map[string][]string{"off": {lineup.Main, "south"}, "removed, and unknown to its secrets": {lineup.Main}} {
+		memnet.Run(t, name, func(t *testing.T) {
+			o := newOperator(t, script.Rand(7, 3))
+			south := o.channels[1]
+			o.recordOn(south)
+			o.check()
+			south.off, south.removed = true, len(secrets) == 1
+			o.edit()
+			o.members[0].stop()
+			o.cfgs[0].Data = t.TempDir()
+			o.share(o.cfgs[1], o.cfgs[0], secrets...)
+			o.members[0] = o.launch(o.cfgs[0])
+			time.Sleep(20 * time.Second)
+			if now := o.members[0].on(t, lineup.Main).condition(); !strings.Contains(now.Problem, "still runs") {
+				t.Fatalf("with none of the channel on its disk, it says %+v", now)
+			}
+			for _, i := range []int{1, 2} {
+				o.members[i].stop()
+				o.members[i] = o.launch(o.cfgs[i])
+				o.awaitWell(i, o.channels[0])
+			}
+			o.awaitWell(0, o.channels[0])
+			o.wantRecording(0, south)
+		})
+	}
 }
 
 func TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted(t *testing.T) {
@@ -80,4 +82,14 @@ func TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted(t *test
 			}
 		})
 	}
+}
+
+func TestAChannelThatHasHadNothingHoldsUpNoMemberWhereItIsOff(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		o.channels[1].off = true
+		o.edit()
+		o.rebuild(0)
+		o.awaitWell(0, o.channels[0])
+	})
 }
