@@ -915,4 +915,6 @@ The design decisions are in [the journal](../README.md).
 | bug | in short |
 | --- | --- |
 | [false-reach](false-reach.md) | A viewer that overstated its reach took whole parents, and every root (partly open). |
+| [lone-usurper](lone-usurper.md) | A liar who leads the whole audience holds it to the base (open). |
+| [unasked-copies](unasked-copies.md) | A small audience is sent blocks that it has already (open). |
 | [fuzzers-behind](fuzzers-behind.md) | The viewer's fuzzers sent none of the newer messages. |

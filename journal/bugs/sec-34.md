@@ -28,3 +28,18 @@ The last was seed 15's run. [K15](K15.md)'s mends dealt its luck afresh without 
 `TestLiarsWhoComeFirstCannotTakeTheOriginsPlacesWithLuck` is the one run of seeds 1 to 200 in which liars who keep their addresses take some.
 
 **Since then,** [one order of blocks](../one-order-of-blocks.md) has replaced the turns and what was owed by length of service. With a relay that the broadcaster vouches for, this attack takes nothing.
+
+## Another attempt with no relay
+
+Children who feed each other need fewer blocks at a time than those who swallow them. So a claimant's charge was multiplied by the part of the ripe base that it said it needed (commit 329b0fa4). Twelve viewers, in virtual time:
+
+| pictures | as it is | least need first |
+| --- | --- | --- |
+| 150 liars at 4 Mbps, eight seeds | none | 0 to 75%, with a mean of 32% |
+| 70 at 4 Mbps, eight seeds; 130 or 200 at 12 Mbps, four | all | all |
+| 100 at 12 Mbps and a freeze of 7 s ([sec-62](sec-62.md)), four seeds | 90 to 93% | 93% |
+
+The cube of the need, with the same for a block's rank, gave a mean of 34%. Giving the neediest child's place away first changed nothing.
+It was not kept. No run was watchable, a liar need only ask for fewer blocks at a time, and an honest child that has no other parent would go last.
+
+**The first row cannot be mended.** Those 150 can act as twelve audiences like the real one, each of which feeds itself from one copy of the base. The origin cannot tell which of the thirteen is real, and can send ten copies.
