@@ -72,3 +72,6 @@ Liars tip a mesh into this: they all claim the top layer, and so had half of its
 | A miss of a layer that under half of the parents aim for does not lower the yield | 0.825 (0.80 to 0.84) |
 | The origin doubts children for scarce layers too | 0.805 |
 | No lasting lots for a scarce layer | 0.800 |
+
+**The second was kept, at a short delay.** On twelve fresh seeds it took the efficiency from 0.820 to 0.841. In six honest scenarios at such a delay (114 runs a side) nothing changed beyond chance.
+Changes of layers went from 4.9 to 3.6 a minute in `short-delay/deep`. It was not tried at longer delays, where a scarce layer has time to spread, nor at full size.

@@ -115,6 +115,22 @@ func TestAViewerThatMissesItsAimVotesTheTideDownThoughNoChildIsLate(t *testing.T
 	}
 }
 
+func TestAtAShortDelayAMissOfALayerThatFewParentsHaveDoesNotLowerTheTide(t *testing.T) {
+	yield := func(holders int, fellShort bool) float64 {
+		v := newViewer(8-holders, usual/8, usual)
+		for i := range mesh.Addr(holders) {
+			v.parent(script.Crowd+100+i, wire.Report{Share: usual / 8, Supply: usual, Yield: FirstYield, Aim: 2})
+		}
+		v.Format.Delay, v.Aim = 3*time.Second, 2
+		return v.vote(time.Minute, fellShort).Yield
+	}
+	for holders, lowers := range map[int]bool{2: false, 4: true} {
+		if met, missed := yield(holders, false), yield(holders, true); (missed < met) != lowers {
+			t.Errorf("with %d holders of 8, it votes %v if it met its aim and %v if not", holders, met, missed)
+		}
+	}
+}
+
 func TestANewcomerWithPoorLinksBelievesThatARichMeshHasRoom(t *testing.T) {
 	base := format.Rate(1)
 	for started, want := range map[bool]float64{false: plainRoom * base, true: base} {
