@@ -28,6 +28,7 @@ func FuzzSeeder(f *testing.F) {
 
 func TestALongRiotLeavesNoMark(t *testing.T) {
 	s := fuzz(t, false, script.Noise(0, 180_000))
+	delete(s.children, ann) // who may have outlasted it, and would then have some of the blocks
 	s.run(10 * time.Second)
 	s.join(script.Me, 100_000)
 	first := s.next
