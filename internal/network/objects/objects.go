@@ -74,7 +74,8 @@ const (
 // ForHLS reports whether it is of an object that a playlist names.
 func (k Kind) ForHLS() bool { return k == HLS || k == WebVTT }
 
-// The segments of HLS that have only sound are numbered on from the layers. These two stand in for the commentaries.
+// The segments of HLS that have only sound are numbered on from the layers. These two stand in for the commentaries,
+// whose positions follow.
 const (
 	Silence = stream.MaxLayers + 1 + iota
 	MainSound
@@ -94,7 +95,7 @@ type Object struct {
 	Kind Kind
 	Seq  uint32
 	// Layer counts from 1, the base. It is 0 for a manifest or the whole video, and for the blank that stands in for a segment of HLS.
-	// A commentary or a track of subtitles has its number here: from 1, or in HLS its [TrackNumber].
+	// A commentary or a track of subtitles has its number here: from 1, or in HLS also its [TrackNumber].
 	Layer int
 	// Run is when the segment's run began. Only a segment of HLS has it.
 	Run mesh.Time
@@ -169,7 +170,7 @@ func (n Names) Parse(address string) (o Object, ok bool) {
 	} else if period, _ := strconv.ParseUint(run, 10, 32); period%PassSegments == 0 {
 		o.Period = uint32(period)
 	}
-	unused := o.Layer > MainSound && o.Layer < leastTrack
+	unused := o.Layer > MainSound+extras.MaxCommentaries && o.Layer < leastTrack
 	if unused || o.Layer < least || o.Layer > most || !hmac.Equal([]byte(address), []byte(n.Folder(o.Kind)+n.Name(o))) {
 		return Object{}, false
 	}

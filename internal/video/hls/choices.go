@@ -22,15 +22,47 @@ const mostKept = 2 * extras.MaxSubtitles
 type choices struct {
 	sounds    []extras.Label // the main one first
 	subtitles []extras.Label
-	// These are the latest that any segment has had.
-	keptSounds, keptTexts []extras.Label
+	// Players may still be reading the playlists of what earlier segments had.
+	keptSounds, keptTexts kept
 }
 
-// keep returns some labels with those of a segment at the end.
-func keep(kept, latest []extras.Label) []extras.Label {
-	kept = append(slices.DeleteFunc(kept, func(l extras.Label) bool { return slices.Contains(latest, l) }), latest...)
-	return kept[max(len(kept)-mostKept, 0):]
+// kept is the tracks of one kind that have playlists. Each has two: one by its label, and one by its position.
+type kept struct {
+	labels []extras.Label // the latest
+	most   int            // that any segment has had
 }
+
+// add takes those of a segment.
+func (k *kept) add(latest []extras.Label) {
+	k.labels = append(slices.DeleteFunc(k.labels, func(l extras.Label) bool { return slices.Contains(latest, l) }), latest...)
+	k.labels = k.labels[max(len(k.labels)-mostKept, 0):]
+	k.most = max(k.most, len(latest))
+}
+
+// numbers returns the number of each playlist, and which of a segment's tracks it has: from 1, or 0 for none.
+func (k kept) numbers(now []extras.Label) map[int]int {
+	numbers := map[int]int{}
+	for n := range k.most {
+		numbers[n+1] = 0
+	}
+	for n := range now {
+		numbers[n+1] = n + 1
+	}
+	for _, label := range k.labels {
+		numbers[objects.TrackNumber(label)] = 1 + slices.Index(now, label)
+	}
+	return numbers
+}
+
+// soundLayer returns the number of the segments that a commentary's playlist lists.
+func soundLayer(number int) int {
+	if number <= extras.MaxCommentaries {
+		return objects.MainSound + number
+	}
+	return number
+}
+
+func (c choices) commentaries() []extras.Label { return c.sounds[min(len(c.sounds), 1):] }
 
 // addChoices packages a segment's commentaries, the main sound that stands in for them, and its subtitles. The caller holds the lock.
 func (s *Server) addChoices(e entry, signed stream.Segment, base []byte) {
@@ -42,19 +74,20 @@ func (s *Server) addChoices(e entry, signed stream.Segment, base []byte) {
 	for _, track := range tracks {
 		c.subtitles = append(c.subtitles, track.Label)
 	}
-	c.keptSounds, c.keptTexts = keep(c.keptSounds, c.sounds[min(len(sounds), 1):]), keep(c.keptTexts, c.subtitles)
-	if len(c.keptSounds) > 0 {
+	c.keptSounds.add(c.commentaries())
+	c.keptTexts.add(c.subtitles)
+	if c.keptSounds.most > 0 {
 		s.addSounds(e, signed, sounds)
 	}
-	for _, label := range c.keptTexts {
+	for number, n := range c.keptTexts.numbers(c.subtitles) {
 		var data []byte
 		if e.into == 0 {
 			data = media.WebVTTHead(e.index, e.length)
 		}
-		if n := slices.Index(c.subtitles, label); n >= 0 {
-			data = media.AppendWebVTT(data, tracks[n].Cues, time.Duration(e.into)*e.length)
+		if n > 0 {
+			data = media.AppendWebVTT(data, tracks[n-1].Cues, time.Duration(e.into)*e.length)
 		}
-		s.extend(e.addressOf(objects.WebVTT, objects.TrackNumber(label)), e, data)
+		s.extend(e.addressOf(objects.WebVTT, number), e, data)
 	}
 }
 
@@ -66,14 +99,19 @@ func (s *Server) addSounds(e entry, signed stream.Segment, sounds []extras.Sound
 		return
 	}
 	s.extend(e.object(objects.MainSound), e, main)
-	for _, label := range s.choices.keptSounds {
-		o, n := e.object(objects.TrackNumber(label)), slices.Index(s.choices.sounds, label)
-		if n <= 0 || sounds[n].Size == 0 {
-			s.extend(o, e, main)
+	packaged := map[int][]byte{0: main}
+	for n := 1; n < len(sounds); n++ {
+		if sounds[n].Size == 0 {
+			packaged[n] = main
 		} else if n <= len(signed.Annex) && len(signed.Annex[n-1]) > 0 {
 			if data, err := media.MuxSound(media.Dubbed(signed, 1, n)[0], e.index, e.length); err == nil {
-				s.extend(o, e, data)
+				packaged[n] = data
 			}
+		}
+	}
+	for number, n := range s.choices.keptSounds.numbers(s.choices.commentaries()) {
+		if data, held := packaged[n]; held {
+			s.extend(e.object(soundLayer(number)), e, data)
 		}
 	}
 }
@@ -92,19 +130,15 @@ func soundList(n int) string { return fmt.Sprintf("sound-%d.m3u8", n) }
 func textList(n int) string { return fmt.Sprintf("text-%d.m3u8", n) }
 
 // lists returns the kind and the number of each playlist's segments, by its name.
-// A track is named by its label. The playlists from 1 up are for whichever is in that place now.
+// A playlist never lists other addresses for the same places, since players stop at that.
 func (c choices) lists() map[string]objects.Object {
 	lists := map[string]objects.Object{}
-	add := func(name func(int) string, kind objects.Kind, kept, now []extras.Label) {
-		for _, label := range kept {
-			o := objects.Object{Kind: kind, Layer: objects.TrackNumber(label)}
-			if lists[name(o.Layer)] = o; slices.Contains(now, label) {
-				lists[name(1+slices.Index(now, label))] = o
-			}
-		}
+	for number := range c.keptSounds.numbers(nil) {
+		lists[soundList(number)] = objects.Object{Kind: objects.HLS, Layer: soundLayer(number)}
 	}
-	add(soundList, objects.HLS, c.keptSounds, c.sounds[min(len(c.sounds), 1):])
-	add(textList, objects.WebVTT, c.keptTexts, c.subtitles)
+	for number := range c.keptTexts.numbers(nil) {
+		lists[textList(number)] = objects.Object{Kind: objects.WebVTT, Layer: number}
+	}
 	return lists
 }
 

@@ -51,15 +51,15 @@ func TestCommentariesAndSubtitlesAreListedWithTheVariantsParts(t *testing.T) {
 	}
 	pictures := s.ask("1.m3u8").Body.String()
 	sounds := strings.ReplaceAll(pictures, "v1/1/", "v1/"+number+"/")
-	if got := s.ask("sound-1.m3u8").Body.String(); got != sounds || s.ask("text-1.m3u8").Body.String() != strings.ReplaceAll(sounds, ".ts", ".vtt") {
+	if got := s.ask("sound-" + number + ".m3u8").Body.String(); got != sounds || s.ask("text-"+number+".m3u8").Body.String() != strings.ReplaceAll(sounds, ".ts", ".vtt") {
 		t.Errorf("the playlist is\n%s\nbeside\n%s", got, pictures)
 	}
-	if main, other := mediatest.Times(t, s.joined(t, "1.m3u8"), "a"), mediatest.Times(t, s.joined(t, "sound-1.m3u8"), "a"); !slices.Equal(main, other) {
+	if main, other := mediatest.Times(t, s.joined(t, "1.m3u8"), "a"), mediatest.Times(t, s.joined(t, "sound-"+number+".m3u8"), "a"); !slices.Equal(main, other) {
 		t.Errorf("the main sound is at %v, and the commentary at %v", main, other)
 	}
 	const cue = "\n&lt;b&gt;Gôl&lt;/b&gt; --&gt; &amp;\n"
 	want := "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:1350000,LOCAL:00:00:00.000\n\n00:00:00.250 --> 00:00:00.500" + cue + "\n00:00:01.250 --> 00:00:01.500" + cue
-	if resp, got := s.get(s.list("text-1.m3u8")[0]); string(got) != want || !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/vtt") {
+	if resp, got := s.get(s.list("text-" + number + ".m3u8")[0]); string(got) != want || !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/vtt") {
 		t.Errorf("the subtitles are\n%s", got)
 	}
 }
@@ -71,7 +71,7 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 	whole := newSite(all, nil)
 	all[7].Annex = nil
 	s := newSite(all, map[uint32]int{all[10].Seq: 0})
-	for list, want := range map[string]string{"sound-1.m3u8": "N 10 N 9 N N", "text-1.m3u8": "N N N 0 N N"} {
+	for list, want := range map[string]string{"sound-" + number + ".m3u8": "N 10 N 9 N N", "text-" + number + ".m3u8": "N N N 0 N N"} {
 		var got []string
 		for _, name := range s.list(list) {
 			resp, body := s.get(name)
@@ -85,7 +85,7 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 			t.Errorf("%s leads to %v", list, got)
 		}
 	}
-	mediatest.FFmpeg(t, s.joined(t, "sound-1.m3u8"), "-xerror", "-i", "-", "-f", "null", "-")
+	mediatest.FFmpeg(t, s.joined(t, "sound-"+number+".m3u8"), "-xerror", "-i", "-", "-f", "null", "-")
 }
 
 // A television reads the master playlist once. Another encoder then lists another language in the first place.
@@ -104,5 +104,24 @@ func TestAPlaylistKeepsItsLanguage(t *testing.T) {
 	name, _, _ = strings.Cut(name, `"`)
 	if !bytes.Equal(newSite(all, nil).joined(t, name), before.joined(t, name)) {
 		t.Errorf("%s has other sound", name)
+	}
+	first, after := before.ask("sound-1.m3u8").Body.String(), newSite(all, nil).ask("sound-1.m3u8").Body.String()
+	if first != after {
+		t.Errorf("the first position's playlist was\n%s\nand is\n%s", first, after)
+	}
+}
+
+// Relays of any release may be behind one cache.
+func TestThePlaylistsOfPositionsKeepTheirReleasedAddresses(t *testing.T) {
+	t.Parallel()
+	s := newSite(withChoices(t), nil)
+	for kind, folder := range map[string]string{"sound-": "v1/11/", "text-": "v1/1/"} {
+		want := strings.ReplaceAll(s.ask(kind+number+".m3u8").Body.String(), "v1/"+number+"/", folder)
+		if got := s.ask(kind + "1.m3u8").Body.String(); got != want {
+			t.Errorf("the playlist is\n%s\nand not\n%s", got, want)
+		}
+		if !bytes.Equal(s.joined(t, kind+"1.m3u8"), s.joined(t, kind+number+".m3u8")) {
+			t.Errorf("%s1 has other contents than its label's", kind)
+		}
 	}
 }
