@@ -41,6 +41,8 @@ const (
 	steadyShowings = 3
 	// A whole frame among fields lasts for two of those, so it takes over mostFields to show a loss.
 	mostFields = 2.5
+	// Pictures that keep coming up to slowestStep samples apart are of a slow source, such as a slate.
+	slowestStep = media.SampleRate / 2
 	// A long gap is told of in parts of gapPart, since the match or the feed may end before it does.
 	gapPart = 250 * time.Millisecond
 )
@@ -91,6 +93,7 @@ func (s *sieve) flush() {
 
 // pacer turns pictures and sound into even frames. The pictures set the clock, and sound is fetched as far as each frame needs.
 // It learns their rate from the first pictures, since ffmpeg cannot say in advance whether it will make a picture of each field or of each frame.
+// From then on it follows its [gauge].
 type pacer struct {
 	segment  time.Duration
 	mostFPS  float64
@@ -100,15 +103,21 @@ type pacer struct {
 	patience time.Duration // for sound that has stopped coming
 	excused  func() bool   // if set, reports whether that may only be waiting for its server
 	emit     func(f media.Frame, repeated, silent bool)
+	mayTurn  func() bool // if set, reports whether the next frame may have another cadence
 
 	cadence  media.Cadence // zero while the first pictures are studied
-	start    int64         // when the first frame begins, by the feed's clock
+	wanted   media.Cadence // to replace that, if any is
+	gauge    gauge
+	turned   int64         // the number of the cadence's first frame
+	before   time.Duration // how long those before it last
+	start    int64         // when it begins, by the feed's clock
 	next     int64         // the number of the next frame
 	waiting  []block
 	shown    []byte
 	showings int   // of that picture
 	shownAt  int64 // its time
-	isStill  bool  // it is a film's, and is meant to stay
+	step     int64 // from the one before it
+	isStill  bool  // it is meant to stay
 	slips    timed.Slips
 	stoodIn  int64         // frames of a gap, which no event has yet told of
 	skipped  time.Duration // of the source, since the last frame
@@ -136,6 +145,7 @@ func (p *pacer) play(ctx context.Context, pictures, sounds <-chan block, comment
 		if p.waiting = append(p.waiting, b); p.cadence.Frames == 0 && len(p.waiting) == studied {
 			p.settle()
 		}
+		p.measure(b)
 		for p.closeJump(); p.cadence.Frames > 0 && p.frameTime(p.next+1) <= b.at && ctx.Err() == nil; p.closeJump() {
 			p.frame()
 		}
@@ -193,7 +203,7 @@ func (p *pacer) settle() {
 			least = min(least, w[i+reach].at-w[i].at)
 		}
 		// Ten timestamps cannot tell 29.97 from 30, so ffmpeg's guess is taken if it fits them.
-		if fps = float64(reach) * media.SampleRate / float64(max(least, 1)); fps < 1.5*rate && rate <= 4*MostFPS {
+		if fps = float64(reach) * media.SampleRate / float64(max(least, 1)); fps < 1.5*rate && math.Round(rate) <= 4*MostFPS {
 			fps = rate / math.Round(rate/fps)
 		} else {
 			fps = math.Round(fps)
@@ -206,11 +216,46 @@ func (p *pacer) settle() {
 	if fps < leastMoving {
 		fps = max(fps, min(rate/2, MostFPS), 1)
 	}
-	p.cadence = media.NewCadence(fps/math.Ceil(math.Round(fps)/p.mostFPS), p.segment)
+	p.cadence = p.cadenceFor(fps)
 	p.start, p.shown = w[0].at, w[0].data
 }
 
-func (p *pacer) frameTime(n int64) int64 { return p.start + p.cadence.Ticks(n, media.SampleRate) }
+func (p *pacer) cadenceFor(fps float64) media.Cadence {
+	return media.NewCadence(fps/math.Ceil(math.Round(fps)/p.mostFPS), p.segment)
+}
+
+// measure takes each picture, and sees whether the feed's rate calls for another cadence.
+func (p *pacer) measure(b block) {
+	fps := p.gauge.add(b)
+	if p.cadence.Frames == 0 || fps == 0 || fps < min(leastMoving, muchFaster*p.cadence.FPS()) {
+		return
+	}
+	p.wanted = media.Cadence{}
+	if suited := p.cadenceFor(fps); p.gauge.prefers(suited, p.cadence) {
+		p.wanted = suited
+	}
+}
+
+// turn has the next frame begin any cadence that is wanted, if it may.
+func (p *pacer) turn() {
+	if p.wanted.Frames == 0 || p.mayTurn == nil || !p.mayTurn() {
+		return
+	}
+	p.start, p.before, p.turned = p.frameTime(p.next), p.played(p.next), p.next
+	p.cadence, p.wanted, p.gauge.other = p.wanted, media.Cadence{}, 0
+}
+
+func (p *pacer) frameTime(n int64) int64 {
+	return p.start + p.cadence.Ticks(n-p.turned, media.SampleRate)
+}
+
+// played returns how long the frames before one last.
+func (p *pacer) played(n int64) time.Duration {
+	if n == p.turned {
+		return p.before
+	}
+	return p.before + time.Duration(p.cadence.Ticks(n-p.turned, int64(time.Second)))
+}
 
 // lateness returns by how many frames the next one would show a picture late.
 func (p *pacer) lateness(b block) float64 {
@@ -244,6 +289,7 @@ func (p *pacer) frame() {
 	f.Events = append(f.Events, p.noteGap(repeated)...)
 	p.emit(f, repeated, silent)
 	p.skipped = 0
+	p.turn()
 }
 
 // noteSlip takes a picture that is about to be shown, and returns any event that tells of the loss of one or two.
@@ -251,6 +297,7 @@ func (p *pacer) noteSlip(b block) []timed.Event {
 	var missing time.Duration
 	repeats, seconds := p.showings-2, float64(b.at-p.shownAt)/media.SampleRate
 	isSlip := timed.IsSlip(seconds*p.cadence.FPS()) && seconds*b.rate > mostFields
+	p.step = b.at - p.shownAt
 	if p.shownAt = b.at; repeats > 0 && repeats < steadyShowings && isSlip && (!p.stored || b.damaged) {
 		missing = time.Duration(p.cadence.Ticks(int64(repeats), int64(time.Second)))
 	}
@@ -263,9 +310,17 @@ func (p *pacer) noteSlip(b block) []timed.Event {
 // isGap reports whether the frame in hand stands in for one of many lost pictures. In a film, something must show that they were lost.
 func (p *pacer) isGap() bool {
 	if p.showings == steadyShowings+1 {
-		p.isStill = p.stored && (len(p.waiting) == 0 || !p.isDropout(p.waiting[0]))
+		p.isStill = p.isSlow() || p.stored && (len(p.waiting) == 0 || !p.isDropout(p.waiting[0]))
 	}
 	return p.showings > steadyShowings && !p.isStill
+}
+
+// isSlow reports whether the next picture comes in its turn, by the pace of the last.
+func (p *pacer) isSlow() bool {
+	if len(p.waiting) == 0 || p.waiting[0].damaged || p.step > slowestStep {
+		return false
+	}
+	return !timed.IsSlip(float64(p.waiting[0].at-p.shownAt) / float64(p.step))
 }
 
 // isDropout reports whether a film is damaged before its next picture, or its sound stops there too.

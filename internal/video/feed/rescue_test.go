@@ -32,7 +32,7 @@ func TestTimedDataStaysInOrderWhenFramesAreDropped(t *testing.T) {
 			time.Sleep(time.Second / 25)
 		}
 		close(a.frames)
-		if a.consumer.Wait(); frames != 75 || len(got) != 100 || !slices.IsSorted(got) {
+		if <-a.consumed; frames != 75 || len(got) != 100 || !slices.IsSorted(got) {
 			t.Errorf("%d frames had the events %v", frames, got)
 		}
 	})
