@@ -130,6 +130,7 @@ type Handover struct {
 	Noise       bool          `json:",omitzero"` // it is the origin's own, and shows nothing
 	Long        bool          // as in [stream.Run]
 	Coding      stream.Coding `json:",omitzero"`
+	Sound       string        `json:",omitzero"` // its format, if it has any. Televisions take up another only at a break.
 	Age         time.Duration // how long ago the segment was ready
 	Source      Source        `json:",omitzero"`
 	Ahead       bool          `json:",omitzero"` // it is sent before the one before it has an answer; see ahead.go

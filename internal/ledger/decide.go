@@ -158,6 +158,7 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	m, h := &l.member, r.Handover
 	t := m.clock.time(now)
 	next := turn{Feed: feedName(h.Feed), Index: -1, Handed: m.clock.time(r.ready).Truncate(time.Millisecond), Taken: t, Source: h.Source}
+	next.Sound = h.Sound
 	if n, err := strconv.ParseUint(h.Index, 10, 63); err == nil {
 		next.Index = int64(n)
 	}

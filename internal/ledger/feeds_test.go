@@ -197,3 +197,18 @@ func TestDueTimesStayEvenAndAFastFeedIsHeldBack(t *testing.T) {
 		t.Errorf("a fast feed got %v, and %v ahead", err, lead)
 	}
 }
+
+func TestAnotherFormatOfSoundBeginsARun(t *testing.T) {
+	w, n := quietOrigin()
+	var counts []uint32
+	for i, sound := range []string{"", "44100/2", "44100/2", "48000/2", "48000/2"} {
+		h := segment(i)
+		h.Sound = sound
+		got, _ := n.submit(h)
+		counts = append(counts, got.Run.Count)
+		w.run(sec)
+	}
+	if fmt.Sprint(counts) != "[1 2 3 1 2]" {
+		t.Errorf("the runs had %v segments", counts)
+	}
+}

@@ -60,6 +60,7 @@ type turn struct {
 	Source Source        `json:",omitzero"`
 	Making time.Duration `json:",omitzero"` // how long before it was ready its first picture was made, by the longer of the source and the pace
 	Taken  mesh.Time     // when it was taken
+	Sound  string        `json:",omitzero"` // as in [Handover]
 }
 
 // made returns when the segment's first picture was.

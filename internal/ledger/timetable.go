@@ -130,6 +130,7 @@ func (s *state) jump(opened, natural mesh.Time) (slot, error) {
 // fill completes the record of a new segment, in a slot and a format.
 func (s *state) fill(r *record, at slot, f stream.Format, h *Handover, index int64) {
 	at.broke = at.broke || h.Coding.Group.Place > 0 && (index != s.Turn.Index+1 || s.Programme.Opens()) // its group began in video that was dropped, or in another match
+	at.broke = at.broke || s.Turn.Sound != "" && s.Turn.Sound != h.Sound
 	before := Receipt{Mark: s.Last, Format: stream.Format{Clock: s.Format.Clock}, Breaks: s.Breaks, Run: s.Run}
 	last := before.heading()
 	if s.Doubt {

@@ -3,6 +3,7 @@ package media
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -50,6 +51,16 @@ type Fragment struct {
 type SoundFormat struct {
 	Rate     int
 	Channels uint8
+}
+
+// SoundOf names the format of a base layer's sound, or returns "" if it is not video.
+func SoundOf(base []byte) string {
+	_, sound, err := choose([][]byte{base})
+	if err != nil {
+		return ""
+	}
+	aac := sound.Codec.(*codecs.MPEG4Audio).Config
+	return fmt.Sprint(aac.SampleRate, "/", aac.ChannelConfig)
 }
 
 // A Cut is a place at which the rest of a fragment can be left out. What comes before it plays, and leaves no hole.

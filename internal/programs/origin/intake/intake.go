@@ -73,6 +73,7 @@ func (in *Intake) submitLayers(h ledger.Handover) (ledger.Receipt, error) {
 	st, began := in.Status(), node.Now()
 	if len(h.Layers) > 0 {
 		h.Long = media.IsLong(h.Layers[0], st.Format.Segment)
+		h.Sound = media.SoundOf(h.Layers[0])
 		if err := describe(&h); err != nil {
 			return ledger.Receipt{}, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 		}
