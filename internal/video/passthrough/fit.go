@@ -65,15 +65,22 @@ func audible(s, base *source) error {
 		}
 		return nil
 	}
-	switch f := s.packets[0].sound; {
+	isNear := func(a packet) bool { return abs(a.at-base.pictures[0].shown) <= sampled*max(s.longest, base.longest) }
+	if err := s.packets[0].sound.fault(); err != nil || slices.ContainsFunc(s.packets, isNear) {
+		return err
+	}
+	return errors.New("its sound has other timestamps than its pictures")
+}
+
+// fault says what, if anything, keeps players from decoding a format.
+func (f sound) fault() error {
+	switch {
 	case f.kind != mpeg4audio.ObjectTypeAACLC:
 		return errors.New("its sound is HE-AAC, or another kind that is not AAC-LC")
 	case !media.IsSampleRate(f.rate):
 		return fmt.Errorf("its sound is at %d Hz, or is HE-AAC at twice that", f.rate)
 	case f.channels != 1 && f.channels != 2:
 		return errors.New("its sound has more than two channels")
-	case !slices.ContainsFunc(s.packets, func(a packet) bool { return abs(a.at-base.pictures[0].shown) <= sampled*max(s.longest, base.longest) }):
-		return errors.New("its sound has other timestamps than its pictures")
 	}
 	return nil
 }

@@ -220,7 +220,9 @@ func TestAFilmsStillIsPassedThroughWhole(t *testing.T) {
 
 // splice returns a ladder that is some others in turn, with discontinuities between.
 func splice(masters ...string) string {
-	for _, list := range []string{"0.m3u8", "1.m3u8", "2.m3u8"} {
+	lists := must(filepath.Glob(filepath.Join(filepath.Dir(masters[0]), "?.m3u8")))
+	for _, path := range lists {
+		list := filepath.Base(path)
 		for _, next := range masters[1:] {
 			more := string(must(os.ReadFile(filepath.Join(filepath.Dir(next), list))))
 			more = strings.ReplaceAll(more[strings.Index(more, "#EXTINF"):], ",\n", fmt.Sprintf(",\n%s/", filepath.Dir(next)))

@@ -306,7 +306,8 @@ func (l *Ladder) findSound(ctx context.Context, choice string, lowest playlist.V
 		s, err := l.audibleIn(ctx, r)
 		if s != nil {
 			l.log.Info("passing the sound through", "sound", r.Name, "of", cmp.Or(strings.Join(names, ", "), "1"))
-			l.hear(s)
+			l.ignoreAllBut(s)
+			l.track = newSoundTrack(s)
 			return nil
 		}
 		if errors.Is(err, playlist.ErrEncrypted) {
@@ -320,8 +321,8 @@ func (l *Ladder) findSound(ctx context.Context, choice string, lowest playlist.V
 	if len(names) > 0 || strings.Contains(lowest.Codecs, "mp4a") {
 		return errors.New("its playlist names sound, but its first segments have none; try again once they have")
 	}
-	l.log.Warn("the ladder has no sound, so the broadcast is silent")
-	l.hear(nil)
+	l.log.Warn("the ladder has no sound, so the broadcast is silent until it has")
+	l.track = newSoundTrack(nil)
 	return nil
 }
 
@@ -356,14 +357,13 @@ func (l *Ladder) firstAudible(sources ...*source) (_ *source, unfit error) {
 	return nil, unfit
 }
 
-// hear takes the sound of one source, if of any, and lets go of the others'.
-func (l *Ladder) hear(from *source) {
+// ignoreAllBut lets go of the sound of every other source.
+func (l *Ladder) ignoreAllBut(from *source) {
 	for _, r := range l.renditions {
 		if r != from {
 			r.heard, r.packets = false, nil
 		}
 	}
-	l.track = newSoundTrack(from)
 }
 
 // mergeCues has the base give the timed data of every list that is read.

@@ -109,3 +109,19 @@ func TestSoundIsNotTakenFromAfterTheClockHasGoneBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAMatchIsHeardWhateverSoundCameBeforeIt(t *testing.T) {
+	t.Parallel()
+	for name, advert := range map[string]recipe{"44.1 kHz": {sound: "-ar 44100"}, "mono": {sound: "-ac 1"}, "none": {mute: true}} {
+		t.Run(name, func(t *testing.T) {
+			advert.seconds, advert.video, advert.hls = 4, "-g 25", "-hls_time 1"
+			match := recipe{seconds: 5, video: "-g 25", hls: "-hls_time 1"}
+			b := pass(t, Config{Input: splice(advert.make(t), match.make(t)), Segment: time.Second})
+			if b.err != nil || len(b.segments) != 9 || b.Health().Silent > 100*ms {
+				t.Fatal(b.err, len(b.segments), b.Health(), b.log)
+			}
+			b.segments = b.segments[4:]
+			inStep(t, "the match", b.recording(1), 4, 15*ms)
+		})
+	}
+}

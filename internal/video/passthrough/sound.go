@@ -15,9 +15,9 @@ import (
 // Sound runs on, packet after packet, while it is within astray of its pictures, or a frame if that is more. Then it is put back in step.
 const astray = second / 20
 
-// soundTrack is the broadcast's sound. It has one format and no holes, since players stall at those.
+// soundTrack is the broadcast's sound. It has no holes, since players stall at those, and one format in each segment.
 type soundTrack struct {
-	from    *source // if there is any
+	from    *source // if there has been any
 	format  sound
 	at      int64 // when the next packet begins, in samples
 	until   int64 // the source's time at the end of the last slot
@@ -45,9 +45,42 @@ func (t *soundTrack) kbps() int {
 	return int(int64(bytes) * 8 * second / t.format.packets(len(t.from.packets)) / 1000)
 }
 
+// follow takes up the format that most of a slot's sound has, if players can decode that.
+func (t *soundTrack) follow(packets []packet, at slot) {
+	counts, most := map[sound]int{}, t.format
+	for _, p := range packets {
+		if p.at < at.from || p.at >= at.to || p.sound.fault() != nil {
+			continue
+		}
+		if counts[p.sound]++; counts[p.sound] > counts[most] {
+			most = p.sound
+		}
+	}
+	if was := int64(t.format.rate); most != t.format {
+		t.at = (t.at*int64(most.rate) + was - 1) / was
+		t.format, t.running = most, false
+	}
+}
+
+// listen finds the sound of a ladder that has had none before a slot.
+func (l *Ladder) listen(at slot) {
+	if l.track.from != nil {
+		return
+	}
+	for _, r := range l.renditions {
+		r.packets = passed(r.packets, at.from, r.live, func(p packet) int64 { return p.at })
+		if slices.ContainsFunc(r.packets, func(p packet) bool { return p.at < at.to && p.sound.fault() == nil }) {
+			l.log.Info("the ladder now has sound", "in", r.name)
+			l.track.from = r
+			l.ignoreAllBut(r)
+			return
+		}
+	}
+}
+
 // take returns the packets that begin within a slot, and for how long silence stands in for any that are missing.
 func (t *soundTrack) take(ctx context.Context, at slot, base *source, until time.Time) (_ media.Track, silence time.Duration) {
-	s, rate, one, slack := t.from, int64(t.format.rate), t.format.packets(1), max(base.slack(), astray)
+	s, slack := t.from, max(base.slack(), astray)
 	if s == nil {
 		s = &source{}
 	} else {
@@ -56,6 +89,8 @@ func (t *soundTrack) take(ctx context.Context, at slot, base *source, until time
 			return len(s.packets) >= mostHeld && !s.live || slices.ContainsFunc(s.packets, func(p packet) bool { return p.at > at.to+slack })
 		})
 	}
+	t.follow(s.packets, at)
+	rate, one := int64(t.format.rate), t.format.packets(1)
 	if i := slices.IndexFunc(s.packets, func(p packet) bool { return p.at >= at.from }); i >= 0 && at.number == 1 {
 		t.at = (s.packets[i].at - at.from) % one * rate / second
 	}
