@@ -124,32 +124,3 @@ func (l list) markRanges(cues []Cue) {
 		}
 	}
 }
-
-// eventStream is one of a period's.
-type eventStream struct {
-	Scheme string `xml:"schemeIdUri,attr"`
-	Scale  int64  `xml:"timescale,attr"`
-	Offset int64  `xml:"presentationTimeOffset,attr"`
-	Event  []event
-}
-
-type event struct {
-	At     int64 `xml:"presentationTime,attr"`
-	Length int64 `xml:"duration,attr"`
-}
-
-// breakLeft returns for how long after a moment of a manifest an event of SCTE-35 goes on. One may cover several adverts' periods.
-func (e element) breakLeft(starts []span, at time.Duration) (left time.Duration) {
-	for i, period := range e.Period {
-		for _, s := range period.EventStream {
-			for _, ev := range s.Event {
-				scale := span(max(s.Scale, 1))
-				since, length := at-(starts[i]+span(ev.At-s.Offset)/scale).duration(), (span(ev.Length) / scale).duration()
-				if strings.Contains(s.Scheme, "scte35") && since >= 0 && length <= LongestBreak {
-					left = max(left, length-since)
-				}
-			}
-		}
-	}
-	return left
-}

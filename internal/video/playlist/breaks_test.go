@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"fmt"
 	"net/url"
 	"strings"
 	"testing"
@@ -41,7 +42,7 @@ func FuzzFilesAsTheyAre(f *testing.F) {
 		`<SegmentTemplate media="$Number$" duration="2"/><Representation id="1"/></AdaptationSet></Period></MPD>`)
 	f.Fuzz(func(t *testing.T, text string) {
 		hlsFiles([]byte(text), route{address: atCDN.address}, atCDN)
-		all, _ := dashListings([]byte(text), atCDN.address, atCDN)
+		all, _ := dashListings([]byte(text), atCDN.address, atCDN, nil)
 		for _, l := range latest(all, 2) {
 			if files, _ := dashFiles([]byte(text), l.Name, atCDN); len(files.All) > mostFiles {
 				t.Errorf("%d files", len(files.All))
@@ -65,5 +66,64 @@ func TestAnEventOfDASHCoversLaterPeriods(t *testing.T) {
 	}
 	if err != nil || got != "----########----" {
 		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+// period returns one of two files, with pictures of a height, and any message of SCTE-35 at its start.
+func period(height int, event string) string {
+	if event != "" {
+		event = `<EventStream schemeIdUri="urn:scte:scte35:2013:xml"><Event` + event + `</Event></EventStream>`
+	}
+	return fmt.Sprintf(`<Period duration="PT4S">%s<AdaptationSet contentType="video"><SegmentTemplate media="$Number$" duration="2"/>`+
+		`<Representation id="1" height="%d"/></AdaptationSet></Period>`, event, height)
+}
+
+// breaksIn follows a live manifest that holds one period at a time, and then one that holds them all.
+func breaksIn(t *testing.T, periods ...string) (got string) {
+	var breaks Breaks
+	for _, held := range append(periods, strings.Join(periods, "")) {
+		files, err := dashFiles([]byte("<MPD>"+held+"</MPD>"), "360p", atCDN)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, f := range files.All {
+			got += map[bool]string{true: "#", false: "-"}[breaks.Next(f)]
+		}
+	}
+	return got
+}
+
+func TestABreakOfDASHWithNoLengthLastsUntilItsSpliceIn(t *testing.T) {
+	const insert = `><s:SpliceInfoSection><s:SpliceInsert outOfNetworkIndicator="%s"/></s:SpliceInfoSection>`
+	const signal = `><SpliceInfoSection><TimeSignal/><SegmentationDescriptor segmentationTypeId="%d"/></SpliceInfoSection>`
+	in := fmt.Sprintf(insert, "false")
+	for out, in := range map[string]string{
+		fmt.Sprintf(insert, "true"): in,
+		fmt.Sprintf(signal, 0x34):   fmt.Sprintf(signal, 0x35),
+	} {
+		if got := breaksIn(t, period(360, ""), period(360, out), period(360, ""), period(360, in)); got != "--####----####--" {
+			t.Errorf("%s: got %s", out, got)
+		}
+	}
+}
+
+func TestABreakOfDASHHasTheLengthThatItsMessagePlans(t *testing.T) {
+	// This is the splice_insert among the standard's samples.
+	e := event{Text: "\n/DAvAAAAAAAA///wFAVIAACPf+/+c2nALv4AUsz1AAAAAAAKAAhDVUVJAAABNWLbowo=\n"}
+	if s := e.splice(); s.Way != "out" || int(s.Duration.Seconds()) != 60 {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestABreakOfDASHIsSeenThoughItsPicturesHaveOtherSizes(t *testing.T) {
+	advert := period(480, ` duration="4">`)
+	if got := breaksIn(t, period(360, ""), advert, period(360, ""), period(480, "")); got != "--##----##--" {
+		t.Errorf("got %s", got)
+	}
+	s := NewSession(new(Client), atCDN.address)
+	for _, held := range []string{period(360, ""), advert} {
+		if all, err := s.dashListings([]byte("<MPD>"+held+"</MPD>"), atCDN); err != nil || all[0].Name != "360p" {
+			t.Errorf("got %v, %v", all, err)
+		}
 	}
 }

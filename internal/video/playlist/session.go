@@ -32,6 +32,7 @@ type Session struct {
 
 	mu   sync.Mutex
 	read map[string]reading // the last of each listing, by its name
+	dash []Listing          // the last that a manifest had
 }
 
 // reading spares a list that has not changed from being parsed again. One that goes back for hours takes a while.
@@ -106,7 +107,7 @@ func (s *Session) Listings(ctx context.Context) ([]Listing, error) {
 	if err != nil {
 		return nil, fromWeb(err)
 	} else if IsDASH(text) {
-		return dashListings(text, s.address, from)
+		return s.dashListings(text, from)
 	}
 	d, err := readDocument(text, s.address, from.address, nil)
 	if err != nil {
@@ -133,6 +134,16 @@ func (s *Session) Listings(ctx context.Context) ([]Listing, error) {
 		return slices.ContainsFunc(video, func(v Listing) bool { return slices.ContainsFunc(v.routes, other.routes[0].is) })
 	})
 	return append(video, others...), d.err
+}
+
+func (s *Session) dashListings(text []byte, from provenance) ([]Listing, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all, err := dashListings(text, s.address, from, s.dash)
+	if err == nil {
+		s.dash = slices.Clone(all)
+	}
+	return all, err
 }
 
 // videoName goes by the picture's height, since a packager may give another rate at each reading.

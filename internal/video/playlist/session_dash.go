@@ -39,22 +39,29 @@ func (e element) representations() (all []representation) {
 	return all
 }
 
-// dashListings returns those of the latest period that has begun, and is not a break.
-func dashListings(text []byte, asked *url.URL, from provenance) (all []Listing, _ error) {
+// dashListings returns those of the latest period that has begun, and is not a break. If a break has filled the manifest, they are those from before.
+func dashListings(text []byte, asked *url.URL, from provenance, before []Listing) (all []Listing, _ error) {
 	manifest, err := readManifest(text)
 	if err != nil {
 		return nil, err
 	}
-	present := manifest.Period[0]
+	present := 0
 	starts, ends := manifest.periods()
-	for i, period := range manifest.Period {
-		if manifest.window(starts[i], ends[i], from.clock()).to > 0 && manifest.breakLeft(starts, starts[i].duration()) == 0 {
-			present = period
+	marks := manifest.marks(starts)
+	isBreak := func(i int) bool { return marks.left(starts[i].duration()) > 0 }
+	for i := range manifest.Period {
+		if manifest.window(starts[i], ends[i], from.clock()).to > 0 && !isBreak(i) {
+			present = i
 		}
 	}
-	for _, r := range present.representations() {
-		r.routes = []route{{address: cmp.Or(manifest.moved(from.address), asked), part: r.Name}}
+	for _, r := range manifest.Period[present].representations() {
 		all = append(all, r.Listing)
+	}
+	if isBreak(present) && len(before) > 0 {
+		all = slices.Clone(before)
+	}
+	for i, l := range all {
+		all[i].routes = []route{{address: cmp.Or(manifest.moved(from.address), asked), part: l.Name}}
 	}
 	if len(all) == 0 || !all[0].Video {
 		return nil, Refusal{errors.New("it has no picture")}
@@ -70,6 +77,16 @@ func (e element) moved(base *url.URL) *url.URL {
 	return locate(base, strings.TrimSpace(e.Location))
 }
 
+// nearest returns the period's representation of a name. If it has none, as an advert may not, any other shows how its time goes by.
+func (e element) nearest(name string) (r representation, isOwn bool) {
+	for _, r = range slices.Backward(e.representations()) {
+		if r.Name == name {
+			return r, true
+		}
+	}
+	return r, false
+}
+
 func dashFiles(text []byte, name string, from provenance) (Files, error) {
 	manifest, err := readManifest(text)
 	if err != nil {
@@ -77,34 +94,29 @@ func dashFiles(text []byte, name string, from provenance) (Files, error) {
 	}
 	files := Files{Ended: manifest.Type != "dynamic"}
 	starts, ends := manifest.periods()
+	marks := manifest.marks(starts)
 	for i, period := range manifest.Period {
-		all := period.representations()
-		at := slices.IndexFunc(all, func(r representation) bool { return r.Name == name })
-		if at < 0 {
-			continue
-		}
-		levels := []element{manifest, period, all[at].set, all[at].own}
+		r, isOwn := period.nearest(name)
+		levels := []element{manifest, period, r.set, r.own}
 		for j, level := range levels {
 			levels[j].ContentProtection = nil
-			files.Parts = files.Parts || level.SegmentTemplate.Complete == "false"
+			files.Parts = files.Parts || isOwn && level.SegmentTemplate.Complete == "false"
 		}
 		t, err := newTrack(from.address, levels...)
-		if err != nil {
+		if err != nil && isOwn {
 			return files, Refusal{fmt.Errorf("%w, so it cannot be followed live", err)}
 		}
-		if t.Length == 0 && t.Timeline == nil { // its timeline has yet to have a first segment
+		if err != nil || t.Length == 0 && t.Timeline == nil { // its timeline has yet to have a first segment
 			continue
 		}
 		w := manifest.window(starts[i], ends[i], from.clock())
 		w.most = mostFiles
 		for _, e := range t.entries(w) {
-			var cue Cue
-			if left := manifest.breakLeft(starts, starts[i].duration()+e.at+e.length/2); left > 0 { // its period may go before it is over
-				cue = Cue{InBreak: true, begins: left + e.length/2, firm: true}
+			if cue := marks.cue(starts[i].duration()+e.at, e.length); isOwn || cue.InBreak {
+				files.All = append(files.All, fileOf(e, cue))
 			}
-			files.All = append(files.All, fileOf(e, cue))
 		}
-		files.Foreseen = files.Foreseen || t.isForeseen()
+		files.Foreseen = files.Foreseen || isOwn && t.isForeseen()
 	}
 	files.All = latest(files.All, mostFiles)
 	return files, nil
