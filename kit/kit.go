@@ -153,11 +153,12 @@ func (s *Session) Start() (string, error) {
 	if err != nil {
 		return "", err
 	}
+	hls := output.NewSecretHLS()
 	cfg := watch.Config{
 		Link: s.link, Tickets: tickets, SoundTrack: s.soundTrack,
 		Network: rtc.Config{Listen: ":0", ICE: s.link.ICE, Loopback: s.link.IsLocal()},
-		Video:   watch.Video{HLS: output.NewSecretHLS()},
-		Outputs: []watch.Output{&reporter{board: &s.board}},
+		Video:   watch.Video{HLS: hls},
+		Outputs: []watch.Output{&reporter{board: &s.board, hls: hls}},
 	}
 	cfg.Peer.Upload, cfg.Peer.MostKbps = s.upload(), s.mostKbps
 	cfg.Peer.Ahead = watch.InHand // or a player that begins with the only segment listed runs dry. See journal/a-kit-for-apps.md

@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/peer"
 	"layermesh/internal/programs/explain"
 	"layermesh/internal/programs/watch"
+	"layermesh/internal/video/output"
 )
 
 // The states of a session.
@@ -103,7 +104,9 @@ func (b *board) tell() {
 type reporter struct {
 	board  *board
 	teller explain.Teller
+	hls    *output.HLS
 	kbps   int
+	title  string
 }
 
 func (r *reporter) Play(_ mesh.Time, p peer.Play) error {
@@ -122,8 +125,11 @@ func (r *reporter) Status(at mesh.Time, s watch.Status) error {
 	if s.State != mesh.Playing && s.State != mesh.BaseOnly {
 		r.kbps = 0
 	}
+	if !r.hls.Lingers() { // an app that is told of the next match will load the playlist again
+		r.title = s.Showing.Title
+	}
 	r.board.post(Status{
-		State: s.State.String(), Reason: s.Reason.String(), Message: s.Message(at, &r.teller).String(), Title: s.Showing.Title,
+		State: s.State.String(), Reason: s.Reason.String(), Message: s.Message(at, &r.teller).String(), Title: r.title,
 		Ticket: s.Ticket.State.String(), TicketProblem: s.Ticket.Message,
 		Kbps: r.kbps, Played: s.Played, Skipped: s.Skipped, Parents: s.Parents, Children: s.Children,
 		FromOriginBytes: s.FromOrigin, FromPeersBytes: s.FromPeers, FromCDNBytes: s.FromCDN, SharedBytes: s.ServedBytes, SentBytes: s.SentBytes,

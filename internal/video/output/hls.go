@@ -37,12 +37,12 @@ const headerTimeout = 10 * time.Second
 
 // HLS serves the latest fragments as a live playlist.
 type HLS struct {
-	pages   []string      // the origins of the web pages that may read it
-	secret  string        // its folder, if that is what admits a reader
-	started chan struct{} // closed by the first fragment
+	pages  []string // the origins of the web pages that may read it
+	secret string   // its folder, if that is what admits a reader
 
 	mu     sync.Mutex
-	target float64 // the target duration, in seconds, which changes only if an encoder with groups takes over from one without
+	begun  chan struct{} // closed once the latest playlist has a fragment
+	target float64       // the target duration, in seconds, which changes only if an encoder with groups takes over from one without
 	listed int
 	first  int // the number of kept[0]
 	kept   []served
@@ -65,10 +65,10 @@ type served struct {
 
 // NewHLS returns a server with nothing to serve yet. Web pages may read it only if they are
 // from one of these origins, such as https://example.org.
-func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, started: make(chan struct{})} }
+func NewHLS(pages ...string) *HLS { return &HLS{pages: pages, begun: make(chan struct{})} }
 
 // NewSecretHLS returns one whose folder cannot be guessed. Any program or page that has been told it may read it, and no other.
-func NewSecretHLS() *HLS { return &HLS{secret: "/" + rand.Text(), started: make(chan struct{})} }
+func NewSecretHLS() *HLS { return &HLS{secret: "/" + rand.Text(), begun: make(chan struct{})} }
 
 // Listen serves at a TCP address until stop is called, and returns the playlist's URL.
 func (h *HLS) Listen(address string) (playlist string, stop func(), err error) {
@@ -112,14 +112,13 @@ func (h *HLS) flush() {
 
 func (h *HLS) list(f media.Fragment) {
 	next := served{Fragment: f}
-	if h.kept == nil {
-		close(h.started)
-	} else if last := h.kept[len(h.kept)-1]; h.ended || f.Sound != last.Sound {
-		next.run = last.run + 1
-	} else {
-		next.Init, next.run = last.Init, last.run
+	if n := len(h.kept); n > 0 && (h.ended || f.Sound != h.kept[n-1].Sound) {
+		next.run = h.kept[n-1].run + 1
+	} else if n > 0 {
+		next.Init, next.run = h.kept[n-1].Init, h.kept[n-1].run
 	}
 	if h.kept == nil || h.ended {
+		close(h.begun)
 		h.start, h.ended, h.target = h.first+len(h.kept), false, 0
 	}
 	if target := max(1, math.Round(h.longest.Seconds())); h.target == 0 || target > h.target && h.group.Length > 1 {
@@ -136,18 +135,49 @@ func (h *HLS) list(f media.Fragment) {
 func (h *HLS) End() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.flush()
-	h.ended = h.kept != nil
+	h.end()
+}
+
+// end reports whether there was a playlist to end. The caller holds the lock.
+func (h *HLS) end() bool {
+	if h.flush(); h.kept == nil || h.ended {
+		return false
+	}
+	h.ended, h.begun = true, make(chan struct{})
+	return true
 }
 
 // EndNow is End for when the next fragment is at hand. Players are given a few more to see the end.
 func (h *HLS) EndNow() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.flush()
-	if h.kept != nil && !h.ended {
-		h.ended, h.linger = true, 0
+	if h.end() {
+		h.linger = 0
 		h.final, h.linger = h.playlist(), h.listed/2
+	}
+}
+
+// Lingers reports whether the last playlist is still served, after [HLS.EndNow].
+func (h *HLS) Lingers() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.linger > 0
+}
+
+// await holds a request until there is a picture, and reports whether it is still wanted. One for the playlist also waits
+// for a match whose first group is being gathered, since the last match's would only tell its player to stop.
+func (h *HLS) await(r *http.Request, isPlaylist bool) bool {
+	h.mu.Lock()
+	begun, waits := h.begun, h.kept == nil || isPlaylist && h.ended && h.gathering && h.linger <= 0
+	h.mu.Unlock()
+	if !waits {
+		return true
+	}
+	select {
+	case <-begun:
+		return true
+	case <-r.Context().Done():
+		return false
 	}
 }
 
@@ -167,12 +197,11 @@ func (h *HLS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		httpd.Preflight(w, r.Header.Get("Origin"))
 		return
 	}
-	select {
-	case <-h.started:
-	case <-r.Context().Done():
+	name := r.URL.Path[len(folder):]
+	if !h.await(r, name == PlaylistPath) {
 		return
 	}
-	body, kind := h.find(r.URL.Path[len(folder):])
+	body, kind := h.find(name)
 	if body == nil {
 		http.NotFound(w, r)
 		return

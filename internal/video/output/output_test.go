@@ -14,8 +14,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/stream"
+	"layermesh/internal/lab/bubble"
 	"layermesh/internal/video/clip"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
@@ -180,4 +182,19 @@ func TestAPlaylistIsSeenToEndThoughTheNextBeginsAtOnce(t *testing.T) {
 	if next, _ := h.find(PlaylistPath); !bytes.HasSuffix(ended, []byte("\n1.m4s\n#EXT-X-ENDLIST\n")) || bytes.Count(next, []byte("#EXTINF")) != 3 {
 		t.Errorf("it was\n%sand then\n%s", ended, next)
 	}
+}
+
+func TestARequestWaitsForTheFirstGroupOfTheNextMatch(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h, second := NewHLS(), media.Fragment{Length: time.Second}
+		h.Add(second, stream.Group{})
+		h.End()
+		h.Add(second, stream.Group{Length: 2})
+		time.AfterFunc(time.Second, func() { h.Add(second, stream.Group{Length: 2, Place: 1}) })
+		w := httptest.NewRecorder()
+		h.ServeHTTP(w, httptest.NewRequest("GET", "http://127.0.0.1"+PlaylistPath, nil))
+		if got := w.Body.String(); !strings.HasSuffix(got, "#EXTINF:2.000,\n1.m4s\n") {
+			t.Errorf("the playlist is\n%s", got)
+		}
+	})
 }
