@@ -142,6 +142,27 @@ func TestAPageWithoutAGoodTicketGetsNothingAndSaysWhy(t *testing.T) {
 	}
 }
 
+func TestABrowserWithNoMediaSourceIsToldOfItsTicket(t *testing.T) {
+	b := startPaywall(t).visit(`delete window.MediaSource; window.expected = () => true;
+		HTMLElement.prototype.getTicket = () => Promise.reject(new Error("Please pay."));`)
+	b.awaitWords("heading", "version for televisions")
+	b.click("start")
+	b.awaitWords("words", "Please pay.")
+	eval[any](b, "delete HTMLElement.prototype.getTicket")
+	b.click("start")
+	b.until("video.src")
+}
+
+func TestTheFallbackPlaysOnceASiteThatFailedHasGivenATicket(t *testing.T) {
+	p := startPaywall(t)
+	own, sign := startBackup(t), serveTickets(p)
+	b := own.open(t, p.origin, fmt.Sprintf(`HTMLElement.prototype.getTicket = ({ key }) => window.mended
+		? fetch(%q + "?valid=1h&key=" + key).then((r) => r.text()) : Promise.reject(new Error("The site is down."));`, sign))
+	b.awaitWords("words", "The site is down.")
+	eval[any](b, `spoils = () => true, window.mended = true`)
+	b.watchBackup()
+}
+
 func TestATelevisionPlaysOnAfterItsTicketHasExpired(t *testing.T) {
 	p := startPaywall(t)
 	b := p.visit("")

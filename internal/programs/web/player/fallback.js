@@ -26,7 +26,7 @@ export class Fallback {
   #lostAt = Infinity; #steadyAt = Infinity; #returnedAt = -Infinity;
   #trial = SHORTEST_TRIAL;
   #retryAt = 0; // or 0 if it has not failed since the mesh had a picture
-  #refused = false; // the viewer's ticket has been, since then
+  #refused = false; // the viewer has lacked a ticket since then, and been given none
 
   /**
    * @param {import("./screen.js").Screen} screen
@@ -47,6 +47,11 @@ export class Fallback {
   // skipped is told of each segment that the mesh lacks.
   skipped() {
     this.#steadyAt = Infinity;
+  }
+
+  // admitted is told when the site has given a ticket.
+  admitted() {
+    this.#refused = false;
   }
 
   /**

@@ -20,6 +20,7 @@ const OWN = {
   unsupported: ["unsupported", "Stopped", "This browser cannot play the broadcast", "Update it, or try a recent Chrome, Edge, Firefox or Safari."],
   hls_offered: ["unsupported", "Not started", "This browser can play only the version for televisions", "It runs a little further behind."],
   hls_failed: ["unsupported", "Stopped", "The version for televisions is not reaching you", "If your internet is working, try again in a moment."],
+  hls_refused: ["no_ticket", "No ticket", "You need a ticket to watch"],
   hls: ["hls", "TV version"],
   forbidden: ["failed", "Stopped", "This site does not let the player run", "Open the broadcaster's own link, or tell the site's owner."],
   failed: ["failed", "Stopped", "The player has stopped", "Reload the page to try again."],
@@ -47,6 +48,8 @@ export class Status {
   standing;
   /** Whether the page has played without a peer, and did not give up before there was one. */
   prelude = false;
+  /** Why it was given no ticket for a relay's HLS. */
+  refusal = "";
   #skips = 0; // in a row, of the latest segments
   #own = 0; // the latest of those that came, and that the screen could not show
   /** @type {Fault} Why the screen showed less than came. */
@@ -79,6 +82,7 @@ export class Status {
    */
   describe(peer, paused, held) {
     if (this.standing === "resting") return this.#rested;
+    if (this.standing === "hls_refused") return { ...own(this.standing), advice: this.refusal };
     let said = peer && this.#describeBroadcast(peer);
     if (said && said.state !== "joining") this.prelude = false;
     if (this.prelude && this.#skips < SKIPS_EXPLAINED) said = own(this.#fault === "no_video" ? "no_video" : "base_only", "base_only");
