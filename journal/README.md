@@ -164,6 +164,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [second-commentary](second-commentary.md) | Further audio tracks are signed with the segment, and served by relays and the CDN. |
 | [commentaries-and-subtitles](commentaries-and-subtitles.md) | The encoder finds both by itself. Subtitles ride in the base, and no commentary may hold up a picture. |
 | [one-reader-of-ladders](one-reader-of-ladders.md) | Encoding and passthrough share one reader, whose followers hold a track and not an address. |
+| [a-rate-that-changes](a-rate-that-changes.md) | The broadcast keeps the frame rate that its feed has mostly had. |
 | [keeping-the-place](keeping-the-place.md) | Each stage of the feed knows its place. |
 | [one-timeline](one-timeline.md) | Every track is put on the pictures' clock, with its jumps taken out, before a decoder sees it. |
 | [tracks-by-what-they-are](tracks-by-what-they-are.md) | A track is known by its ID, language and role, and silence is the answer in any doubt. |

@@ -918,3 +918,14 @@ The design decisions are in [the journal](../README.md).
 | [lone-usurper](lone-usurper.md) | A liar who leads the whole audience holds it to the base (open). |
 | [unasked-copies](unasked-copies.md) | A small audience is sent blocks that it has already (open). |
 | [fuzzers-behind](fuzzers-behind.md) | The viewer's fuzzers sent none of the newer messages. |
+
+## Feeds and players that change
+
+| bug | in short |
+| --- | --- |
+| [feed-rate-stays](feed-rate-stays.md) | The frame rate of a feed's first ten pictures stayed for the whole match. |
+| [passthrough-silent-match](passthrough-silent-match.md) | Passthrough that began in an advert left the match silent. |
+| [relay-upgrade-commentary](relay-upgrade-commentary.md) | Upgrading relays from 0.5 stopped a television on a commentary. |
+| [asis-dash-breaks](asis-dash-breaks.md) | A DASH break with no length stopped all sharing, and one in other sizes was `no_feed`. |
+| [app-last-match](app-last-match.md) | An app that reloaded for the next match was given the last. |
+| [screen-ticket-faults](screen-ticket-faults.md) | A paywall's hiccup turned the fallback off, and a refusal of a relay's HLS was blamed on the internet. |

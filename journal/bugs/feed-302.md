@@ -10,4 +10,4 @@
 
 **Test.** `TestAPlaylistKeepsItsLanguage`.
 
-**Cost.** Commentaries and subtitles have new addresses. A track whose label changes is a new track.
+**Cost.** Commentaries and subtitles have new addresses, [besides the old](relay-upgrade-commentary.md). A track whose label changes is a new track.

@@ -1,0 +1,12 @@
+# feed-rate-stays: the frame rate of a feed's first ten pictures stayed for the whole match
+
+**Found** by an independent test of the operator's tools. After a slate at 5 frames a second, a match at 50 went out at 5. The other way, a match at 15 after a slate at 60 listed 15 false holes a second.
+
+**Cause.** The pacer chose its cadence once for each opening, and took every fourth showing of a picture for a loss.
+
+**Fix.** A gauge reads the rate each second. The cadence changes at a segment's edge, and a new encoder takes over, with nothing lost: see [the design](../a-rate-that-changes.md). A picture that comes at the pace of the last, up to 0.5 s apart, is no loss.
+A file of 120 frames a second went out at 40, because ffmpeg's guess of 240.00001 was over a limit of 240. That is rounded now.
+
+**Tests:** `TestTheCadenceFollowsTheFeedsRate`, `TestEachRateHasAConsumerOfWholeSegments`.
+
+**Cost.** The first 3 or 4 s at a new rate keep the old cadence. With `low_delay`, the new encoder's run-up is a hole of a second or more. The first long step of a slow slate is still listed as a hole.
