@@ -87,6 +87,17 @@ func (e element) nearest(name string) (r representation, isOwn bool) {
 	return r, false
 }
 
+// track returns the representation's, whatever its DRM, and whether its files are offered bit by bit.
+func (r representation) track(address *url.URL, manifest, period element) (_ dashTrack, parts bool, _ error) {
+	levels := []element{manifest, period, r.set, r.own}
+	for j, level := range levels {
+		levels[j].ContentProtection = nil
+		parts = parts || level.SegmentTemplate.Complete == "false"
+	}
+	t, err := newTrack(address, levels...)
+	return t, parts, err
+}
+
 func dashFiles(text []byte, name string, from provenance) (Files, error) {
 	manifest, err := readManifest(text)
 	if err != nil {
@@ -97,12 +108,8 @@ func dashFiles(text []byte, name string, from provenance) (Files, error) {
 	marks := manifest.marks(starts)
 	for i, period := range manifest.Period {
 		r, isOwn := period.nearest(name)
-		levels := []element{manifest, period, r.set, r.own}
-		for j, level := range levels {
-			levels[j].ContentProtection = nil
-			files.Parts = files.Parts || isOwn && level.SegmentTemplate.Complete == "false"
-		}
-		t, err := newTrack(from.address, levels...)
+		t, parts, err := r.track(from.address, manifest, period)
+		files.Parts = files.Parts || isOwn && parts
 		if err != nil && isOwn {
 			return files, Refusal{fmt.Errorf("%w, so it cannot be followed live", err)}
 		}
