@@ -95,6 +95,10 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 // complete takes a want whose manifest has come one step on.
 func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	inFlight := s.gather(w.file)
+	if w.edgeDiffers() { // the player will need all the time that it has
+		s.differ(w)
+		return
+	}
 	waits := v.Fed && inFlight && s.trust > 0 && s.Clock.Known()
 	if waits && !w.begun() && w.review() {
 		s.buy(now, w, s.early(w, v), w.have)
@@ -130,9 +134,14 @@ func (s *Shelf) handOver(w *want) {
 	if s.settle(w) {
 		s.finish(w, Result{Blocks: slices.Clone(w.Pieces[1:]), FromMesh: w.fromMesh()})
 	} else {
-		s.finish(w, Result{Verdict: Differs})
-		s.Close()
+		s.differ(w)
 	}
+}
+
+// differ ends a want whose bytes from the CDN are not as signed, and then every other.
+func (s *Shelf) differ(w *want) {
+	s.finish(w, Result{Verdict: Differs})
+	s.Close()
 }
 
 // notePressure notes if a file is late, or has had to be bought. One that is bought only to vouch for more says nothing, unless it is the first.

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"math/bits"
 	"slices"
 
@@ -145,6 +146,11 @@ func (w *want) setAside(r request, body []byte) []byte {
 		w.before = body[len(body)-part:]
 	}
 	return body
+}
+
+// edgeDiffers reports whether the edge is held, and ends otherwise than the CDN has sent.
+func (w *want) edgeDiffers() bool {
+	return len(w.within) > 0 && w.have&w.edge() != 0 && !bytes.HasSuffix(w.Pieces[w.edge().First()], w.within)
 }
 
 // answered closes one, if it is open.

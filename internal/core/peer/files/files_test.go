@@ -214,6 +214,15 @@ func TestADifferenceInOneTailEndsEveryWaitOnce(t *testing.T) {
 	}
 }
 
+func TestADifferenceInTheTailShowsBeforeTheOtherBlocksCome(t *testing.T) {
+	h := proven(t)
+	seg := h.sign(size)
+	h.cdn[seg.File()][size-1]++
+	if r, took := h.get(h.bring(seg, all&^0b100), 3*s); r.Verdict != files.Differs || took > s/2 {
+		t.Errorf("after %v, the verdict is %d", took, r.Verdict)
+	}
+}
+
 func TestFilesOfEverySizeComeWhole(t *testing.T) {
 	h := proven(t)
 	for _, bytes := range []int{1, 9, 5000, 5_250_000, stream.MaxSegmentBytes} {

@@ -3,7 +3,6 @@ package files
 // The files that are held, and those that the player waits for.
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -197,8 +196,7 @@ func (s *Shelf) Answer(now mesh.Time, to Range, outcome Outcome, body []byte) {
 		s.finish(w, Result{Verdict: NoRanges}) // the body may be the file, or only the range
 		s.Close()
 	case !s.take(w, r, body):
-		s.finish(w, Result{Verdict: Differs})
-		s.Close()
+		s.differ(w)
 	case whole:
 		s.trust = vouched
 	}
@@ -231,7 +229,7 @@ func (s *Shelf) settle(w *want) bool {
 		return s.keep(w.file, piece, w.before, w.within)
 	}
 	s.stats.Duplicate += int64(len(w.within))
-	return bytes.HasSuffix(w.Pieces[piece], w.within)
+	return !w.edgeDiffers()
 }
 
 // keep takes a block from the CDN, for the player and for children, and reports whether it is as signed.
