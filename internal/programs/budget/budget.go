@@ -27,9 +27,9 @@ type Budget struct {
 type Share struct {
 	budget *Budget
 	whole  *Share // of which it is a division, or nil
-	given  float64
 
 	// Guarded by budget.mu.
+	given  float64
 	weight float64
 	demand float64
 	held   float64 // all of these together are never more than the upload
@@ -44,6 +44,14 @@ func (b *Budget) Join(weight float64) *Share { return b.add(&Share{budget: b, gi
 // Divide adds a share that is made out of this one's part, so that no other's shrinks. Its divisions have that in proportion to their weights.
 func (s *Share) Divide(weight float64) *Share {
 	return s.budget.add(&Share{budget: s.budget, whole: s, given: weight})
+}
+
+// Reweigh gives a share another weight. What each holds changes only as it claims.
+func (s *Share) Reweigh(weight float64) {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	s.given = weight
+	s.budget.weigh()
 }
 
 func (b *Budget) add(s *Share) *Share {

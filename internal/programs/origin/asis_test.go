@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -288,6 +289,23 @@ func TestRenditionsComeAndGoAndChange(t *testing.T) {
 			return track.Segment == 4*time.Second && track.Delay == 6*time.Second
 		})
 		joinSwarm(t, track).wantAll(t, p, 1080)
+	})
+}
+
+func TestARenditionsPartOfTheUploadFollowsItsRate(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		r := start(t, ordinary(t), false)
+		for _, kbps := range []int{100, 900} { // after a slate
+			offer := ingest.Offer{Tracks: []ingest.Track{{Name: "360p", SegmentMs: 2000, Kbps: 100}, {Name: "720p", SegmentMs: 2000, Kbps: kbps}}}
+			await(t, fmt.Sprint("the parts are as 100 to ", kbps), func() bool {
+				r.takeOffer(offer) // which a ledger that is starting may refuse
+				var parts []float64
+				for _, sl := range r.lodgers.all() {
+					parts = append(parts, sl.house.share.Part())
+				}
+				return len(parts) == 2 && math.Round(100*slices.Max(parts)/slices.Min(parts)) == float64(kbps)
+			})
+		}
 	})
 }
 

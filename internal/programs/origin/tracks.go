@@ -11,6 +11,7 @@ import (
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/ingest"
 	"layermesh/internal/network/streamlink"
+	"layermesh/internal/programs/budget"
 	"layermesh/internal/programs/origin/condition"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/settings"
@@ -52,6 +53,7 @@ type parent struct {
 // swarm is a [swarms.Swarm].
 type swarm struct {
 	*slot
+	share   *budget.Share
 	stop    context.CancelFunc
 	stopped chan struct{}
 }
@@ -75,13 +77,14 @@ func (c *Channel) startSwarm(t swarms.Track, o Options) *swarm {
 	}
 	cfg := c.cfg.Track(t.Swarm, t.Segment, t.Delay, t.Members, c.roster.Wanted(st).Addresses(servers.Tracker))
 	o.Log = c.log.With("track", t.Name)
-	sl := newSlot(cfg, c.house.share.Divide(float64(t.Kbps)), c.house.port.Beside(), o.Log)
+	share := c.house.share.Divide(float64(t.Kbps))
+	sl := newSlot(cfg, share, c.house.port.Beside(), o.Log)
 	common := c.house
 	common.parent = &parent{c.broadcast, c.swarms}
 	sl.moveIn(common, c.house.stack.Share())
 	c.house.lodgers.add(sl)
 	asked, stop := context.WithCancel(context.Background())
-	s := &swarm{sl, stop, make(chan struct{})}
+	s := &swarm{sl, share, stop, make(chan struct{})}
 	go func() {
 		defer close(s.stopped)
 		sl.run(asked, context.Background(), o, func() {})
@@ -95,6 +98,8 @@ func (s *swarm) Parts() *swarms.Parts {
 	}
 	return nil
 }
+
+func (s *swarm) Weigh(kbps int) { s.share.Reweigh(float64(kbps)) }
 
 func (s *swarm) Stop() {
 	s.stop()

@@ -40,6 +40,8 @@ const (
 type Swarm interface {
 	// Parts returns nil while it is starting, or has failed.
 	Parts() *Parts
+	// Weigh tells it its track's latest rate, by which it shares the upload.
+	Weigh(kbps int)
 	Stop()
 }
 
@@ -118,6 +120,7 @@ func (k *Keeper) follow(tasks *sync.WaitGroup) bool {
 			v.running[t.Swarm] = &running{Swarm: k.cfg.Start(t, isNew), began: time.Now()}
 		}
 		v.running[t.Swarm].wanted = time.Now()
+		v.running[t.Swarm].Weigh(t.Kbps)
 	}
 	for name, r := range v.running {
 		if time.Since(r.wanted) > farewell {
