@@ -929,3 +929,4 @@ The design decisions are in [the journal](../README.md).
 | [asis-dash-breaks](asis-dash-breaks.md) | A DASH break with no length stopped all sharing, and one in other sizes was `no_feed`. |
 | [app-last-match](app-last-match.md) | An app that reloaded for the next match was given the last. |
 | [screen-ticket-faults](screen-ticket-faults.md) | A paywall's hiccup turned the fallback off, and a refusal of a relay's HLS was blamed on the internet. |
+| [feed-still-ladder](feed-still-ladder.md) | A lone rendition that begins with a still keeps the still's bitrate (open). |

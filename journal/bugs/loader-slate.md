@@ -4,6 +4,6 @@
 
 **Cause.** The guard for narrow lines used the list's rate, which was the first that the encoder offered.
 
-**Mend.** A viewer takes the rate from its own last five files, and needs no new list for it. The list follows the stream too. A swarm's sure part of the origin's upload is still set when it starts, and it borrows the rest.
+**Mend.** A viewer takes the rate from its own last five files, and needs no new list for it. The list follows the stream too. So does a swarm's sure part of the origin's upload, which at first stayed as it was when the swarm started.
 
-**Test.** `TestTheLoaderGivesWayToThePlayersLineAndBuffer` (`slate`), `TestARenditionsRateFollowsTheStreamInTheSameSwarm`.
+**Test.** `TestTheLoaderGivesWayToThePlayersLineAndBuffer` (`slate`), `TestARenditionsRateFollowsTheStreamInTheSameSwarm`, `TestARenditionsPartOfTheUploadFollowsItsRate`.

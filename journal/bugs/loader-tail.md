@@ -10,6 +10,6 @@ If the block does not come, the rest of it is bought, and the two parts are chec
 **What failed.** The origin first moved the start of the last slice, so that a block ended at the tail. Blocks are evened out, so each move changed their length, and one slice could end up with two slices' bytes.
 Moving it by under a block (f0e6db5e) found a place in 5 to 100% of files, by their rate and tail. Not evening out the last slice would always do, but members of two releases would then sign one segment in two ways.
 
-**Tests.** `TestOnlyTheTailIsBoughtOfAFileThatTheMeshBrings`, `TestTheRestOfTheTailsFirstBlockIsBoughtIfTheMeshFailsToBringIt`, `TestADifferenceInOneTailEndsEveryWaitOnce`.
+**Tests.** `TestOnlyTheTailIsBoughtOfAFileThatTheMeshBrings`, `TestTheRestOfTheTailsFirstBlockIsBoughtIfTheMeshFailsToBringIt`, `TestADifferenceInOneTailEndsEveryWaitOnce`, `TestADifferenceInTheTailShowsBeforeTheOtherBlocksCome`.
 
-**Cost.** The mesh carries one more block of each file. A difference in that part of the tail shows when the wait ends, and not when the range does.
+**Cost.** The mesh carries one more block of each file. A difference in that part of the tail shows once the mesh has brought that block, and not when the range ends. At first it showed only when every block had come, as a reading of the code found.

@@ -11,7 +11,7 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 | part | what happens |
 | --- | --- |
 | the door | The violation of `explore --seed 61000284` was hidden, and [is now mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
-| the loader | A slate still fixes a rendition's share of the origin's upload. A differing tail that lies inside one block is noticed only when the other blocks have come, which might stall a thin buffer. Shaka's error 3014 was seen once. |
+| the loader | Shaka's error 3014 was seen once. |
 | the mesh | `hostile` at a delay of 3 s scores from 0.68 to 0.84 by its seed, and a third of the blocks that it misses were never offered. In a race of 40, loaders that the origin turns away dial it again every 12 s. |
 | the seeder | It sends blocks unasked for 300 ms, so near viewers kept 67 MB of 126. At 20 ms they kept 95 of 102 (one run each). |
 

@@ -205,6 +205,23 @@ func TestASlowSlateInALiveLadderCostsNoVideoAndIsNoGap(t *testing.T) {
 	}
 }
 
+// Known issue feed-still-ladder (feed): With `--passthrough`, a playlist that declares no bitrate and begins with a still
+// is given the still's, so the mesh plans for too little and figures are wrong. Give its master playlist, or `--layers-kbps`.
+func TestALoneRenditionThatBeginsWithAStillIsGivenTheMatchsRate(t *testing.T) {
+	if known.Bug(t, "feed-still-ladder", `its ladder is`) {
+		return
+	}
+	still := recipe{seconds: 4, video: "-g 25 -vf drawbox=t=fill", hls: "-hls_time 1", mute: true}
+	match := recipe{seconds: 4, video: "-g 25", hls: "-hls_time 1", mute: true}
+	b := pass(t, Config{Input: filepath.Join(filepath.Dir(splice(still.make(t), match.make(t))), "1.m3u8")})
+	if b.err != nil {
+		t.Fatal(b.err)
+	}
+	if kbps := len(b.segments[6][0]) * 8 / 1000; float64(kbps) > overRate*float64(b.Kbps[0]) {
+		t.Errorf("its ladder is %v, and the match has %d kbit/s", b.Kbps, kbps)
+	}
+}
+
 // Known issue feed-passed-still (feed): With `--passthrough`, a film's still is listed as a hole, and a long one is cut short with its sound.
 
 func TestAFilmsStillIsPassedThroughWhole(t *testing.T) {

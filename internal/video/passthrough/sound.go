@@ -69,7 +69,7 @@ func (l *Ladder) listen(at slot) {
 	}
 	for _, r := range l.renditions {
 		r.packets = passed(r.packets, at.from, r.live, func(p packet) int64 { return p.at })
-		if slices.ContainsFunc(r.packets, func(p packet) bool { return p.at < at.to && p.sound.fault() == nil }) {
+		if slices.ContainsFunc(r.packets, func(p packet) bool { return p.at < at.to-astray && p.sound.fault() == nil }) {
 			l.log.Info("the ladder now has sound", "in", r.name)
 			l.track.from = r
 			l.ignoreAllBut(r)

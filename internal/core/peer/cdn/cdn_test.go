@@ -419,6 +419,27 @@ func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
 	}
 }
 
+// Known issue cdn-requests (players): A viewer that cannot reach the mesh makes 2.2 requests of a CDN for each segment of 1 s,
+// where the target is two. If the CDN is late with one file, as it can be when a broadcast begins, the viewer makes 3.2 for the
+// next 30 s. `make audit PLANS=cdn` fails by that in some runs, even on a machine with idle cores.
+// See journal/cdn-ranges.md#the-options.
+func TestOneLateFileCostsACDNOnlyAFewMoreRequests(t *testing.T) {
+	if known.Bug(t, "cdn-requests", `it made \d+ requests`) {
+		return
+	}
+	o := newOffice(t).join(paid)
+	o.allow(servers.Allowance{Upper: 1e6 * mesh.Kbps})
+	o.run(60 * s)
+	o.tamper = func(r cdn.Request, a *answer) {
+		if r.IsVideo() {
+			a.delay, o.tamper = mesh.Never, nil
+		}
+	}
+	if asked := len(o.asked(40 * s)); asked > 2*40+5 {
+		t.Errorf("in 40 s it made %d requests", asked)
+	}
+}
+
 // Known issue split-purchase (quality): Under a narrow cap on a CDN, a viewer with no parents buys some segments in two parts
 // for its first 100 s. That is up to 2.5 requests a segment, where two are promised.
 
