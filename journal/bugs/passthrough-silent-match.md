@@ -11,3 +11,4 @@ Keeping the format that had lasted longest was rejected: after an hour's slate, 
 **Tests:** `TestAMatchIsHeardWhateverSoundCameBeforeIt`, `TestAnotherFormatOfSoundBeginsARun`.
 
 **Cost.** An advert in another format, which was silent, is now heard, and gives televisions two discontinuities. An origin of 0.5 marks none.
+`watch -o` begins another file at each change. An export stays one file, which Chromium and ffmpeg played through.
