@@ -206,7 +206,7 @@ func TestASlowSlateInALiveLadderCostsNoVideoAndIsNoGap(t *testing.T) {
 }
 
 // Known issue feed-still-ladder (feed): With `--passthrough`, a playlist that declares no bitrate and begins with a still
-// is given the still's, so the mesh plans for too little and figures are wrong. Give its master playlist, or `--layers-kbps`.
+// is given the still's, so figures are too low. Give `--layers-kbps`.
 func TestALoneRenditionThatBeginsWithAStillIsGivenTheMatchsRate(t *testing.T) {
 	if known.Bug(t, "feed-still-ladder", `its ladder is`) {
 		return

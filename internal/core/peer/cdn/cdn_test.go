@@ -420,8 +420,7 @@ func TestACDNIsAskedOnceForEachManifestAndOnceForAllOfItsVideo(t *testing.T) {
 }
 
 // Known issue cdn-requests (players): A viewer that cannot reach the mesh makes 2.2 requests of a CDN for each segment of 1 s,
-// where the target is two. If the CDN is late with one file, as it can be when a broadcast begins, the viewer makes 3.2 for the
-// next 30 s. `make audit PLANS=cdn` fails by that in some runs, even on a machine with idle cores.
+// where the target is two. After one late file, it makes 3.2 for 30 s, which can fail `make audit PLANS=cdn`.
 // See journal/cdn-ranges.md#the-options.
 func TestOneLateFileCostsACDNOnlyAFewMoreRequests(t *testing.T) {
 	if known.Bug(t, "cdn-requests", `it made \d+ requests`) {

@@ -54,6 +54,8 @@ func (s *Shelf) Round(now mesh.Time, v Viewer) {
 			w.meet(s.find(w.name))
 		}
 		switch {
+		case w.file != nil && s.tailDiffers(w): // the player will need all the time that it has
+			s.differ(w)
 		case w.file != nil:
 			s.missed = ""
 			s.complete(now, w, v)
@@ -95,10 +97,6 @@ func (s *Shelf) lastMoment(w *want, bytes int) mesh.Time {
 // complete takes a want whose manifest has come one step on.
 func (s *Shelf) complete(now mesh.Time, w *want, v Viewer) {
 	inFlight := s.gather(w.file)
-	if w.edgeDiffers() { // the player will need all the time that it has
-		s.differ(w)
-		return
-	}
 	waits := v.Fed && inFlight && s.trust > 0 && s.Clock.Known()
 	if waits && !w.begun() && w.review() {
 		s.buy(now, w, s.early(w, v), w.have)
@@ -136,6 +134,14 @@ func (s *Shelf) handOver(w *want) {
 	} else {
 		s.differ(w)
 	}
+}
+
+// tailDiffers reports whether what the mesh has brought so far shows that a want's tail is not as signed.
+func (s *Shelf) tailDiffers(w *want) bool {
+	if len(w.within) > 0 {
+		s.gather(w.file)
+	}
+	return w.edgeDiffers()
 }
 
 // differ ends a want whose bytes from the CDN are not as signed, and then every other.
