@@ -930,3 +930,11 @@ The design decisions are in [the journal](../README.md).
 | [app-last-match](app-last-match.md) | An app that reloaded for the next match was given the last. |
 | [screen-ticket-faults](screen-ticket-faults.md) | A paywall's hiccup turned the fallback off, and a refusal of a relay's HLS was blamed on the internet. |
 | [feed-still-ladder](feed-still-ladder.md) | A lone rendition that begins with a still keeps the still's bitrate (open). |
+## The door after a stall
+
+| bug | in short |
+| --- | --- |
+| [frozen-rush](frozen-rush.md) | The door was slow to recover from a stall, and could collapse. |
+| [slow-greeter](slow-greeter.md) | A newcomer whose one contact failed it waited up to 5 s to ask again. |
+| [door-renewals](door-renewals.md) | Invitations took much of a small origin's upload. |
+| [door-cdn-http1](door-cdn-http1.md) | A full door reset a new address of a CDN that offers only HTTP/1.1. |

@@ -32,3 +32,4 @@ names. [docs/results.md](../../docs/results.md) has the current figures.
 | [leads-for-0.6](leads-for-0.6.md) | real | what independent tests of 0.6 found, and what is open or has not been run |
 | [extra-time](extra-time.md) | simulated | where the time goes with 300,000 viewers three seconds behind live, and what the quicker design gains |
 | [release-0.6](release-0.6.md) | simulated and emulated | admission with 100,000 and 200,000 viewers |
+| [the-door-after-stalls](the-door-after-stalls.md) | real | every run of `make stalls`, `make rush` and the audit's `rush` while frozen-rush was mended |

@@ -11,9 +11,8 @@ import (
 	"layermesh/internal/lab/rig"
 )
 
-// Known issue slow-greeter (arrivals): A viewer that is let in at its turn can wait 5 s more for a picture, if its one contact gives it no video.
-// `make audit PLANS=rush` failed by that in one run of four. It has not been traced further. `make rush` has failed two runs
-// of three at 10,000 a second, by a picture that was 4 s late, perhaps for the same cause. At 3,333 it fell 20 a second short in one of three.
+// Known issue thin-turns (arrivals): After an origin restarts in a rush, its door can admit a tenth to a fifth fewer than planned for 5 s at a time.
+// `make audit PLANS=rush` fails by that. Turns that were booked too far apart cannot be brought forward.
 
 // rush offers twice as many browsers as the door admits, and kills the origin in the midst of them. Eight viewers are there
 // already, and eight come with the crowd. That is the one of `make rush`, which calls only loopback, so all are on the origin's host.

@@ -23,9 +23,6 @@ const (
 	runUp = 20
 )
 
-// Known issue frozen-rush (arrivals): After a stall of 5 s in a rush, refusals can take all of the door's upload for 2 to 4 s, and `make stalls` fails.
-// If the test's crowd is short of CPU too, it hears no answer in time, and almost nobody gets in again. See journal/a-door-after-a-stall.md.
-
 // A stall of the crowd is how an origin sees an outage of its line. One of both is a virtual machine's, on a busy host.
 func TestADoorIsBackAtItsRateSoonAfterAStall(t *testing.T) {
 	for _, who := range []string{"origin", "crowd", "both"} {
