@@ -437,9 +437,7 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 		w.sctp.signal(&c.association, l.self, from, firstTurn, 0)
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
 		w.fail(c)
-	case s != offer:
-	case mesh.Bars(l.machine, l.Clock(l.now), from):
-		w.decline(via, from)
+	case s != offer, w.bars(via, from):
 	case (offering || c != nil && c.answering()) && !c.hopeless(l.now) && c.outranks(via, offering && l.self < from):
 	case !w.roomToAnswer(via):
 		w.through(via, from, busy)
@@ -450,11 +448,14 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 	}
 }
 
-// decline answers an offer that is barred, if the machine would.
-func (w *webrtc) decline(via, from mesh.Addr) {
-	if l := w.link; mesh.Declines(l.machine, l.Clock(l.now), via, from) {
+// bars reports whether the machine does an offer, and tells its sender if the machine would.
+func (w *webrtc) bars(via, from mesh.Addr) bool {
+	m, now := w.link.machine, w.link.Clock(w.link.now)
+	barred := mesh.Bars(m, now, from)
+	if barred && mesh.Declines(m, now, via, from) {
 		w.through(via, from, busy)
 	}
+	return barred
 }
 
 // roomToAnswer lets a neighbour bring only a few of the handshakes being answered. One that has had a fair
