@@ -16,6 +16,8 @@ import (
 const (
 	// needsEvery is how often the origin is told, while there is anything to tell.
 	needsEvery = 250 * time.Millisecond
+	// In a backlog the origin offers only what is said to be needed, and that changes with each manifest.
+	backlogNeedsEvery = 60 * time.Millisecond
 	// A block is needed from unseenAge if no parent that serves has it. A late block
 	// of the base is needed even if some have.
 	unseenAge = 0.2
@@ -24,7 +26,11 @@ const (
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 	origin := f.Parents.Index(mesh.Origin)
-	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*needsEvery {
+	every := needsEvery
+	if p.CatchingUp {
+		every = backlogNeedsEvery
+	}
+	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*every {
 		return
 	}
 	var serving parents.Set

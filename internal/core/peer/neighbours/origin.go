@@ -48,8 +48,9 @@ func (o *originLink) dial(now mesh.Time, via mesh.Addr) {
 
 // silent reports whether the origin has missed a heartbeat while others were heard. To get back
 // takes a dozen round trips, in which nobody has anything new, so this does not wait for a review.
+// A narrow download may be holding the heartbeat up, but not once the stream has stopped.
 func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
-	return !s.Narrow && origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
+	return (!s.Narrow || s.Starved) && origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
 }
 
 // lose notes that a node is about to be forgotten without having said goodbye.

@@ -30,3 +30,14 @@ func TestAFormerChildDialsTheOriginEverLessOftenAndNotWhileItWaitsForATurn(t *te
 		t.Errorf("it dialled %d times before its turn", n)
 	}
 }
+
+func TestANarrowViewerGivesASilentOriginLongerOnlyWhileTheStreamRuns(t *testing.T) {
+	for _, stopped := range []bool{false, true} {
+		v := newViewer(t, fast, 5)
+		v.parent(mesh.Origin, usual).Deliver()
+		v.silent, v.fares.Narrow, v.fares.Starved = []mesh.Addr{mesh.Origin}, true, stopped
+		if v.run(1500 * time.Millisecond); (v.dials(mesh.Origin) > 0) != stopped {
+			t.Errorf("stopped=%t, and it dialled %d times", stopped, v.dials(mesh.Origin))
+		}
+	}
+}
