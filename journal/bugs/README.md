@@ -938,3 +938,8 @@ The design decisions are in [the journal](../README.md).
 | [slow-greeter](slow-greeter.md) | A newcomer whose one contact failed it waited up to 5 s to ask again. |
 | [door-renewals](door-renewals.md) | Invitations took much of a small origin's upload. |
 | [door-cdn-http1](door-cdn-http1.md) | A full door reset a new address of a CDN that offers only HTTP/1.1. |
+## The explorer's failures
+
+| bug | in short |
+| --- | --- |
+| [outage-blame](outage-blame.md) | Viewers left good parents, and forgot their download's limit, just as a backlog began. |
