@@ -11,6 +11,6 @@ At first it waited for any member that gave no ledger, which would hold up a rol
 or is of 0.5 while this whole disk is blank.
 An independent test of the mend showed the first, and that a channel which was both still running and unknown to the secrets was lost. A blank disk now waits for that too.
 
-**Cost.** A new group is well about a second later. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
+**Cost.** Any member is well up to a second later, since a restored one said 200 before it had asked. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
 
 **Tests:** `TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers`, `TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted`.

@@ -50,6 +50,7 @@ type resting struct {
 
 	mirroring sync.Mutex
 	next      map[[2]string]time.Time // when to compare again, by channel and member
+	learnt    bool                    // some member has said which channels there are
 	lack      atomic.Pointer[error]   // see [resting.lacks]
 }
 
@@ -58,7 +59,7 @@ var errUncopied = errors.New("it has yet to copy the recordings of the channels 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
 	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}}
 	r.blank = len(folder.Peek(origin.Data).Stored()) == 0
-	if r.lack.Store(new(error)); len(origin.Members) > 1 && (len(r.kept()) > 0 || r.blank) {
+	if r.lack.Store(new(error)); len(origin.Members) > 1 { // any disk may be older than a channel
 		r.lack.Store(&errUncopied)
 	}
 	return r
@@ -190,7 +191,9 @@ func (r *resting) learnFrom(ctx context.Context, at *seat.Seat, member string) (
 		return nil
 	}
 	theirs, err := askResting(ctx, at, member)
-	if err != nil {
+	if err != nil && r.learnt { // its disk may have hung
+		return nil
+	} else if err != nil {
 		return errUncopied
 	}
 	for _, name := range theirs {
@@ -207,7 +210,7 @@ func (r *resting) learnFrom(ctx context.Context, at *seat.Seat, member string) (
 			r.log.Warn("cannot copy a channel that is not running; check both disks", "channel", name, "from", member, "error", err)
 		}
 	}
-	r.next[job] = time.Now().Add(mirrorAgainAfter)
+	r.next[job], r.learnt = time.Now().Add(mirrorAgainAfter), true
 	return nil
 }
 

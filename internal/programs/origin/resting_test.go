@@ -2,7 +2,9 @@ package origin
 
 import (
 	"bytes"
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -91,5 +93,26 @@ func TestAChannelThatHasHadNothingHoldsUpNoMemberWhereItIsOff(t *testing.T) {
 		o.edit()
 		o.rebuild(0)
 		o.awaitWell(0, o.channels[0])
+	})
+}
+
+func TestARestoredMemberIsNotWellUntilItHasAChannelThatItsBackupIsOlderThan(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		south, backup := o.channels[1], t.TempDir()
+		o.recordOn(south)
+		o.check()
+		south.removed = true
+		o.restartEach(nil)
+		o.members[0].stop()
+		must(0, os.CopyFS(backup, os.DirFS(o.cfgs[0].Data)))
+		o.cfgs[0].Data = backup
+		must(0, errors.Join(os.RemoveAll(folderOf(o.cfgs[0], "south")), os.Remove(filepath.Join(backup, folder.SeenFile))))
+		if newResting(o.cfgs[0], quiet).lacks() == nil {
+			t.Error("it lacks nothing, before it has asked")
+		}
+		o.members[0] = o.launch(o.cfgs[0])
+		o.awaitWell(0, o.channels[0])
+		o.wantRecording(0, south)
 	})
 }
