@@ -4,6 +4,6 @@
 
 **Causes.** Any time with no segment was a pause. And only the oldest match that was closing was waited for, so the next "has had no video yet".
 
-**Fix.** A hole between two matches' segments says that no match was live. The match that is named is waited for.
+**Fix.** A hole between two matches' segments says that no match was live, unless either lacked its feed there, which an independent test of this mend found. The match that is named is waited for.
 
-**Tests:** `TestTheTimeBetweenTwoMatchesIsNotBlamedOnTheFeed`, `TestAnExportWaitsForAMatchThatIsClosingBehindAnother`.
+**Tests:** `TestTheTimeBetweenTwoMatchesIsBlamedOnTheFeedOnlyIfOneLackedIt`, `TestAnExportWaitsForAMatchThatIsClosingBehindAnother`.

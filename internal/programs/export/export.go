@@ -244,6 +244,7 @@ func nominalSize(m *stream.Manifest, layer int) float64 {
 // Write writes the pictures of one layer, of which the base is 1, or else of the top one, with the sound. It closes up every hole, after which it has the base until a key frame.
 func (s *Selection) Write(ctx context.Context, layer int, file File) (Result, error) {
 	w := writer{movie: media.NewMovie(file), next: s.want.First, length: s.sample.Length(), witnessed: s.known.Witnessed, skipped: s.known.Skipped(), restores: s.known.Restores()}
+	w.matches = s.known.Whole()
 	synced := int64(0)
 	for seq := range s.held.Numbers {
 		seg, err := s.read(ctx, seq)
@@ -302,7 +303,7 @@ func (s *Selection) before(seg stream.Segment) []Hole {
 		return []Hole{{Length: first.Due - s.from, Cause: Pause}}
 	}
 	m := s.match
-	gap := first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag
+	gap := waitFor(first, m)
 	switch {
 	case m.ID == 0 || m.First != first.Seq:
 		return nil
@@ -341,6 +342,7 @@ type writer struct {
 	next   uint32           // the first number that is not accounted for
 	last   *stream.Manifest // that was read
 
+	matches  programme.Programme
 	playhead stream.Playhead
 	cut      time.Duration // within the last
 
@@ -395,10 +397,22 @@ func (w *writer) explainGap(last, next *stream.Manifest) {
 func (w *writer) causeOfSilence(last, next *stream.Manifest) Cause {
 	if between := (archive.Span{First: last.Seq, Last: next.Seq - 1}); len(w.restores.Within(between)) > 0 {
 		return Unknown
-	} else if last.Match != 0 && last.Match != next.Match {
+	} else if w.isBreak(last, next) {
 		return Between
 	}
 	return Pause
+}
+
+// isBreak reports whether two segments are of different matches, neither of which lacked its feed there.
+func (w *writer) isBreak(last, next *stream.Manifest) bool {
+	ended, _ := w.matches.Find(last.Match)
+	begun, _ := w.matches.Find(next.Match)
+	return ended.Sealed() && ended.Short <= leastPause && begun.First == next.Seq && waitFor(next, begun) <= 2*next.Length()
+}
+
+// waitFor returns how long after a match's start its first segment was begun.
+func waitFor(first *stream.Manifest, m programme.Match) time.Duration {
+	return first.Due - first.Format.Delay - first.Length() - m.Start - m.Lag
 }
 
 func (w *writer) leaveOut(seq uint32, why Cause) {

@@ -296,9 +296,19 @@ func TestASegmentThatCameWhileTheMembersWereAskedIsNoHole(t *testing.T) {
 	wantHoles(t, got, "at 0:00:05, 1s is missing (segment 6, not in the archive)")
 }
 
-func TestTheTimeBetweenTwoMatchesIsNotBlamedOnTheFeed(t *testing.T) {
-	a := broadcast(t, "MvppvppMv", theClip)
+func TestTheTimeBetweenTwoMatchesIsBlamedOnTheFeedOnlyIfOneLackedIt(t *testing.T) {
+	a := broadcast(t, "MvppvppppMv", theClip)
 	read := func(_ context.Context, seq uint32) (stream.Segment, error) { return a.Read(seq) }
-	got, _ := write(t, must(Select(t.Context(), a.Stock, read, programme.Match{})), 1)
-	wantHoles(t, got, "at 0:00:02, 2s is missing (the feed paused)", "at 0:00:03, 2s is missing (no match was live)")
+	start := a.Matches[1].Start
+	for _, c := range []struct {
+		short, early time.Duration
+		want         Cause
+	}{{0, 0, Between}, {3 * time.Second, 0, Pause}, {0, 3 * time.Second, Pause}} {
+		a.Matches = []programme.Match{
+			{ID: 1, State: programme.Ended, Stop: start - 3*time.Second, First: 1, Last: 3, Short: c.short},
+			{ID: 2, State: programme.Live, Start: start - c.early, First: 4},
+		}
+		got, _ := write(t, must(Select(t.Context(), a.Stock, read, programme.Match{})), 1)
+		wantHoles(t, got, "at 0:00:02, 2s is missing (the feed paused)", "at 0:00:03, 4s is missing ("+string(c.want)+")")
+	}
 }

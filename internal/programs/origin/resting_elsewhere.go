@@ -41,7 +41,7 @@ func (r *resting) hasNone(name string) bool {
 func (r *resting) awaitStop(ctx context.Context, at *seat.Seat, member string) (lack error) {
 	job, kept := [2]string{usedPath, member}, r.kept()
 	missing := slices.IndexFunc(kept, r.hasNone)
-	if time.Now().Before(r.next[job]) || missing < 0 && !r.blank {
+	if time.Now().Before(r.next[job]) {
 		return nil
 	}
 	var theirs []string
@@ -52,7 +52,7 @@ func (r *resting) awaitStop(ctx context.Context, at *seat.Seat, member string) (
 		return fmt.Errorf("%w, such as %q; turn it on, or upgrade %s, which cannot give it", errUncopied, kept[missing], member)
 	}
 	for _, name := range theirs {
-		if r.hasNone(name) && (r.blank || slices.Contains(kept, name)) {
+		if r.hasNone(name) && (slices.Contains(kept, name) || name == lineup.Main || folder.Misses(r.origin, name)) { // or else it was deleted
 			return fmt.Errorf("%w, such as %q, which %s still runs; turn it off there too, or on here", errUncopied, name, member)
 		}
 	}

@@ -38,10 +38,13 @@ func TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers(t *test
 			o.members[0].stop()
 			o.cfgs[0].Data = t.TempDir()
 			o.share(o.cfgs[1], o.cfgs[0], secrets...)
-			o.members[0] = o.launch(o.cfgs[0])
-			time.Sleep(20 * time.Second)
-			if now := o.members[0].on(t, lineup.Main).condition(); !strings.Contains(now.Problem, "still runs") {
-				t.Fatalf("with none of the channel on its disk, it says %+v", now)
+			for start := range 2 {
+				o.members[0].stop()
+				o.members[0] = o.launch(o.cfgs[0])
+				time.Sleep(20 * time.Second)
+				if now := o.members[0].on(t, lineup.Main).condition(); !strings.Contains(now.Problem, "still runs") {
+					t.Fatalf("at start %d, with none of the channel on its disk, it says %+v", start, now)
+				}
 			}
 			for _, i := range []int{1, 2} {
 				o.members[i].stop()
