@@ -910,6 +910,7 @@ The design decisions are in [the journal](../README.md).
 | [summary-upgrade](summary-upgrade.md) | An upgrade from 0.5 in a match counted reports twice. |
 | [match-edge-backlog](match-edge-backlog.md) | A stall across `match end` left pictures in neither match, and in no hole. |
 | [walled-rush](walled-rush.md) | In a rush, a viewer behind a strict NAT waited up to half a minute. |
+| [few-parents](few-parents.md) | A viewer in a poor corner kept too few parents (partly open). |
 ## Dishonest viewers
 
 | bug | in short |

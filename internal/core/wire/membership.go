@@ -35,7 +35,7 @@ type Subscribe struct {
 	Stream uint64
 	Aim    int
 	Upload float64
-	Needy  bool   // it has few other parents
+	Needy  bool   // it has few other parents, or they can carry little
 	Unfed  bool   // none has sent it a block for some seconds
 	Beyond uint32 // one more than the number of the newest manifest held, or 0
 	Posted uint32 // a digest of the bulletins held, or 0 for none
