@@ -5,7 +5,7 @@
 ## The problem
 
 The first ten pictures set the cadence for good, so [a slate could hold a match to 5 frames a second](bugs/feed-rate-stays.md). But x264 is told its rate when it starts, so each change needs new workers.
-Those cut a group short, which is a discontinuity for televisions, and with `low_delay` they have a run-up.
+Those cut a group short, which is a discontinuity for televisions.
 
 ## Options
 

@@ -249,8 +249,9 @@ func (c *encodeCmd) encode(ctx context.Context, source feed.Config, cfg encode.C
 		cfg.Live, cfg.Waiting = true, c.segments.Unwanted
 		source.Unwanted = c.segments.Unwanted
 	}
+	var timing encode.Timing
 	return feed.Run(ctx, source, log, func(ctx context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
-		for reel := (&encode.Reel{Frames: frames}); ; {
+		for reel := (&encode.Reel{Frames: frames, Timing: &timing}); ; {
 			// A preview must lose nothing, but a broadcast must go on.
 			if err := reel.Run(ctx, cfg, cadence, log, emit); c.Preview != "" || ctx.Err() != nil || !errors.Is(err, encode.ErrHung) && !errors.Is(err, ffmpeg.ErrKilled) {
 				return err

@@ -7,6 +7,8 @@
 **Fix.** A gauge reads the rate each second. The cadence changes at a segment's edge, and a new encoder takes over, with nothing lost: see [the design](../a-rate-that-changes.md). A picture that comes at the pace of the last, up to 0.5 s apart, is no loss.
 A file of 120 frames a second went out at 40, because ffmpeg's guess of 240.00001 was over a limit of 240. That is rounded now.
 
-**Tests:** `TestTheCadenceFollowsTheFeedsRate`, `TestEachRateHasAConsumerOfWholeSegments`.
+**What failed.** At first each new encoder had `low_delay`'s run-up, and two changes on a busy machine lost 19 s of 28. The run-up and the measure of lateness now outlast a change, and the same run lost nothing there.
 
-**Cost.** The first 3 or 4 s at a new rate keep the old cadence. With `low_delay`, the new encoder's run-up is a hole of a second or more. The first long step of a slow slate is still listed as a hole.
+**Tests:** `TestTheCadenceFollowsTheFeedsRate`, `TestAChangeOfCadenceHasNoRunUp`, `TestEachRateHasAConsumerOfWholeSegments`.
+
+**Cost.** The first 3 or 4 s at a new rate keep the old cadence. The first long step of a slow slate is still listed as a hole.

@@ -34,8 +34,7 @@ type encoder struct {
 	cadence    media.Cadence
 	log        *slog.Logger
 	ungrouped  bool
-	runUp      runUp       // only for gathering
-	catchUp    catchUp     // likewise
+	fresh      Timing      // for frames that do not follow on
 	crew       *crew       // only for dealing
 	spare      *spareMeter // only for gathering; nil if the ladder is fixed
 	sound      *worker
@@ -54,6 +53,7 @@ type dealt struct {
 	events   []timed.Event
 	moment   media.Moment
 	from, to time.Duration
+	turns    bool // as its first frame does
 }
 
 // Run encodes frames until they end, and emits each segment's layers. The last
@@ -68,8 +68,7 @@ func (r *Reel) Run(ctx context.Context, c Config, cadence media.Cadence, log *sl
 	defer fail(nil)
 	group, ctx := errgroup.WithContext(watched)
 	r.given = 0
-	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, runUp: runUp{over: !c.hurried()}, dealt: make(chan dealt, inProgress)}
-	e.catchUp.patience = c.patience()
+	e := &encoder{reel: r, cadence: cadence, log: log, ungrouped: c.Ungrouped, fresh: c.newTiming(), dealt: make(chan dealt, inProgress)}
 	if c.Advice != nil {
 		e.spare = &spareMeter{share: usualSpare}
 	}
@@ -124,7 +123,7 @@ func (e *encoder) dealSegment(ctx context.Context, n int64, f media.Frame) error
 	if err != nil {
 		return err
 	}
-	d := dealt{plan: e.crew.next(), others: o, moment: f.Moment, from: f.Into, to: f.Into}
+	d := dealt{plan: e.crew.next(), others: o, moment: f.Moment, from: f.Into, to: f.Into, turns: f.Turns}
 	for i := range e.cadence.Frames {
 		if i > 0 {
 			f = e.after(ctx, f)
@@ -181,15 +180,18 @@ func (d *dealt) note(f media.Frame, into, length time.Duration) {
 
 func (e *encoder) gather(ctx context.Context, emit func(Segment) error) error {
 	var n int64
-	began, news := time.Now(), reporter{log: e.log, segment: e.cadence.Length}
+	timing, news := cmp.Or(e.reel.Timing, new(Timing)), reporter{log: e.log, segment: e.cadence.Length}
 	for d := range e.dealt {
 		s, err := e.segment(ctx, n, d)
 		if err != nil {
 			return err
 		}
 		news.add(s, d.plan)
-		if d.moment.Made.IsZero() || e.runUp.admits(d.group, e.cadence.Length, time.Since(d.moment.Made)) {
-			s.Stale = !d.moment.Made.IsZero() && e.catchUp.drops(lateness{time.Since(d.moment.Made), time.Since(began) - d.from})
+		if n == 0 && (!d.turns || timing.began.IsZero()) {
+			*timing = e.fresh
+		}
+		if emitted, stale := timing.judge(d, e.cadence.Length); emitted {
+			s.Stale = stale
 			waited := e.dog.excuse()
 			err = emit(s)
 			waited()

@@ -44,6 +44,29 @@ func (c Config) plannedLoad() float64 {
 	return plannedLoad
 }
 
+// Timing is how late a live feed's segments have been. It outlasts a change of cadence, which is no new start for the origin's timetable.
+type Timing struct {
+	began   time.Time
+	runUp   runUp
+	catchUp catchUp
+}
+
+func (c Config) newTiming() Timing {
+	return Timing{began: time.Now(), runUp: runUp{over: !c.hurried()}, catchUp: catchUp{patience: c.patience()}}
+}
+
+// judge reports whether a segment is to be emitted, and whether it is then stale.
+func (t *Timing) judge(d dealt, length time.Duration) (emitted, stale bool) {
+	if d.moment.Made.IsZero() {
+		return true, false
+	}
+	took := time.Since(d.moment.Made)
+	if !t.runUp.admits(d.group, length, took) {
+		return false, false
+	}
+	return true, t.catchUp.drops(lateness{took, time.Since(t.began) - d.from})
+}
+
 // runUp throws away a live feed's first segments, which have waited for ffmpeg to start. The first to reach
 // the origin sets its timetable, and that would take minutes to make up the wait.
 type runUp struct {

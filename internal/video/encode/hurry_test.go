@@ -114,3 +114,22 @@ func TestAtALowDelayASegmentWaitsForOnlyAFewMoreFrames(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAChangeOfCadenceHasNoRunUp(t *testing.T) {
+	t.Parallel()
+	c := hurriedConfig(2200 * time.Millisecond)
+	for turns, want := range map[bool]int{true: 1, false: 0} {
+		timing := c.newTiming()
+		timing.runUp.over = true
+		frames, got := make(chan media.Frame, 1), 0
+		frames <- media.Frame{Picture: make([]byte, small.PictureLen()), Moment: media.Moment{Made: time.Now()}, Turns: turns}
+		close(frames)
+		err := (&Reel{Frames: frames, Timing: &timing}).Run(t.Context(), c, media.NewCadence(25, c.Segment), quiet, func(Segment) error {
+			got++
+			return nil
+		})
+		if err != nil || got != want {
+			t.Errorf("with a turn %t, %d segments went out: %v", turns, got, err)
+		}
+	}
+}

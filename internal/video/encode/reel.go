@@ -12,6 +12,7 @@ import (
 // Those of a live feed would be stale by then.
 type Reel struct {
 	Frames <-chan media.Frame
+	Timing *Timing // if set, is shared with the reels that come before and after it
 
 	mu    sync.Mutex
 	kept  []media.Frame

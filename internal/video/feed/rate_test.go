@@ -85,6 +85,9 @@ func TestEachRateHasAConsumerOfWholeSegments(t *testing.T) {
 	err := Run(t.Context(), c, quiet, func(_ context.Context, cadence media.Cadence, frames <-chan media.Frame) error {
 		rates, counts = append(rates, cadence.Frames), append(counts, 0)
 		for f := range frames {
+			if isFirst := counts[len(counts)-1] == 0; f.Turns != (isFirst && len(counts) > 1) {
+				t.Errorf("after %v frames, one has a turn: %t", counts, f.Turns)
+			}
 			if counts[len(counts)-1]++; (f.Into - into).Abs() > time.Millisecond {
 				t.Errorf("a frame is at %v, and not %v", f.Into, into)
 			}

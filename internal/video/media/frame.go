@@ -39,6 +39,7 @@ type Frame struct {
 	Commentaries [][]byte
 	Subtitles    []Line // for each track
 	Stored       bool   // it is of a film, and so never too late to broadcast
+	Turns        bool   // it is the first of another cadence, and follows on from the last
 	Moment       Moment
 	// Into is how much of the source comes before it, whether or not that was had. It counts on through any number of openings.
 	Into time.Duration
