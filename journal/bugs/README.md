@@ -943,6 +943,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
+| [idle-children](idle-children.md) | A narrow download went on skipping, for the sake of children that took nothing. |
 | [outage-blame](outage-blame.md) | Viewers left good parents, and forgot their download's limit, just as a backlog began. |
 ## Admission
 
