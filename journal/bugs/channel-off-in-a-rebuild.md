@@ -12,6 +12,8 @@ or is of 0.5 while this whole disk is blank.
 An independent test of the mend showed the first, and that a channel which was both still running and unknown to the secrets was lost. A member now waits for that too, if it has never had the channel, whether or not it has been restarted since.
 So one that merely lacks a table which the others have says so too.
 
+**The rule** that those come to: at each start, a member is not well until a majority has told it which channels there are, and it has what they have of those that it does not run.
+
 **Cost.** Any member is well up to a second later, since a restored one said 200 before it had asked. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
 
-**Tests:** `TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers`, `TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted`.
+**Tests:** `TestNoRestingChannelIsLostHoweverOldTheDisksAndSecretsAre`, `TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers`, `TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted`.

@@ -314,17 +314,32 @@ func (o *operator) backUp() {
 }
 
 // rebuild gives a member another disk, with its backup if it has one.
-func (o *operator) rebuild(i int) {
+func (o *operator) rebuild(i int, channels ...string) {
 	o.members[i].stop()
 	o.cfgs[i].Data = o.TempDir()
 	if backup := o.backups[o.cfgs[i].Member]; backup != "" {
 		must(0, os.CopyFS(o.cfgs[i].Data, os.DirFS(backup)))
 	}
-	o.share(o.cfgs[(i+1)%len(o.cfgs)], o.cfgs[i])
+	o.share(o.cfgs[(i+1)%len(o.cfgs)], o.cfgs[i], channels...)
 	o.members[i] = o.launch(o.cfgs[i])
 }
 
 func (o *operator) rebuildOne() { o.rebuild(o.rng.IntN(len(o.members))) }
+
+// rebuildAll gives each member in turn another disk, from any backup, and from secrets that name only the main channel and those that run.
+// The operator waits for nothing but each one's health.
+func (o *operator) rebuildAll() {
+	named := []string{lineup.Main}
+	for _, c := range o.those((*modelChannel).runs) {
+		named = append(named, c.name)
+	}
+	for i := range o.members {
+		o.rebuild(i, named...)
+		for _, c := range o.those((*modelChannel).runs) {
+			o.awaitWell(i, c)
+		}
+	}
+}
 
 func (o *operator) check() {
 	o.Helper()
@@ -419,6 +434,27 @@ func TestNothingConfirmedIsLostUndoneOrPublishedWhateverTheOperatorDoes(t *testi
 		actions := slices.Sorted(maps.Keys(o.actions()))
 		for range steps {
 			o.do(actions[o.rng.IntN(len(actions))])
+		}
+		for range o.channels {
+			o.do("bring a channel back")
+		}
+	})
+}
+
+// The same operator also rebuilds every member, with disks and secrets that are older than the channels which are resting.
+func TestNoRestingChannelIsLostHoweverOldTheDisksAndSecretsAre(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 7))
+		o.do("back a member up")
+		o.do("add a channel")
+		for _, c := range o.channels {
+			o.recordOn(c)
+		}
+		o.check()
+		for range 2 {
+			o.do([]string{"remove a channel", "switch a channel off"}[o.rng.IntN(2)])
+			o.rebuildAll()
+			o.check()
 		}
 		for range o.channels {
 			o.do("bring a channel back")

@@ -50,14 +50,14 @@ type resting struct {
 
 	mirroring sync.Mutex
 	next      map[[2]string]time.Time // when to compare again, by channel and member
-	learnt    bool                    // some member has said which channels there are
+	told      map[string]bool         // the members that have said which channels there are
 	lack      atomic.Pointer[error]   // see [resting.lacks]
 }
 
 var errUncopied = errors.New("it has yet to copy the recordings of the channels that are not running")
 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
-	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}}
+	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}, told: map[string]bool{}}
 	r.blank = len(folder.Peek(origin.Data).Stored()) == 0
 	if r.lack.Store(new(error)); len(origin.Members) > 1 { // any disk may be older than a channel
 		r.lack.Store(&errUncopied)
@@ -167,51 +167,16 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 		return
 	}
 	defer r.mirroring.Unlock()
-	var lack error
+	lack := r.survey(ctx, at, st.Members)
 	for _, m := range st.Members {
 		if m.InTouch && m.Address != at.Self() {
-			member := "http://" + m.Address
-			if running := r.awaitStop(ctx, at, member); running != nil { // whatever it lists before that is not all
-				lack = running
-				continue
-			}
-			lack = cmp.Or(r.learnFrom(ctx, at, member), r.mirrorFrom(ctx, at, member), lack)
+			lack = cmp.Or(lack, r.mirrorFrom(ctx, at, "http://"+m.Address))
 		}
 	}
 	if lack == nil { // a folder that has a ledger no longer counts as blank
 		lack = r.catchUp(ctx, at)
 	}
 	r.lack.Store(&lack)
-}
-
-// learnFrom takes the names of the broadcasts that a member has resting, if this one's secrets were older than they are.
-func (r *resting) learnFrom(ctx context.Context, at *seat.Seat, member string) (lack error) {
-	job := [2]string{"", member}
-	if time.Now().Before(r.next[job]) {
-		return nil
-	}
-	theirs, err := askResting(ctx, at, member)
-	if err != nil && r.learnt { // its disk may have hung
-		return nil
-	} else if err != nil {
-		return errUncopied
-	}
-	for _, name := range theirs {
-		if r.isRunning(name) || !folder.Misses(r.origin, name) {
-			continue
-		}
-		var described json.RawMessage
-		if found, err := askMember(ctx, at, member+restingPath+"/"+name+broadcastPath, &described); err != nil {
-			return errUncopied
-		} else if !found {
-			continue
-		}
-		if err := folder.Learn(r.origin, name, described); err != nil {
-			r.log.Warn("cannot copy a channel that is not running; check both disks", "channel", name, "from", member, "error", err)
-		}
-	}
-	r.next[job], r.learnt = time.Now().Add(mirrorAgainAfter), true
-	return nil
 }
 
 // mirrorFrom returns only what this member is to be waited for. A failed disk, at either end, must not make the others unwell.
