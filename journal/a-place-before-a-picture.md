@@ -17,7 +17,7 @@ Nothing, until it has a picture. So its mistakes can be made cheap for everyone,
 1. **A place.** It overlooks a shortfall of up to 0.4 of what it brings, less in a late mesh, and for two delays. It queues only under a cover of 1.035.
 2. **A picture.** That needs the whole cover, and 0.15 of the delay in hand, or twice that after a queue or with few parents. In a mesh that is not roomy this is never waived.
 3. **Late bases.** At 0.7 of the delay it gives up one of which over a quarter is on offer and yet to come, and then begins afresh with the young ones. So the later a mesh, the less its newcomers take.
-4. **A watcher** is pressed only under a cover of 1, and is otherwise queued only once it has skipped twice in a full mesh.
+4. **A watcher** is pressed only under a cover of 1 that is not rising, and is otherwise queued only once it has skipped twice in a full mesh.
 
 ## Options
 
@@ -32,7 +32,7 @@ The ramp on seed 11, before [the founders had more contacts](bugs/rush-unmixed.m
 | that, and gives up at 0.65 | 1 | 14.8 | 1,789 |
 | has a place, and gives up at 0.65 | 2 | 13.0 | 697 |
 | the design, with a head start of 4.5 s | 7 | 12.5 | 11 |
-| that, without counting inviters | 7 | 12.2 | 722 |
+| an earlier version of that, which left 60 waiting, without counting inviters | 7 | 12.2 | 722 |
 | the design with a head start of 2 s, and four contacts for the first 6,000 | 0 | 10.1 | 0 |
 | the same with 0, 3 or 4.5 s | 0 | 8.9, 11.1, 12.8 | 1, 0, 0 |
 
@@ -46,6 +46,7 @@ The ramp on seed 11, before [the founders had more contacts](bugs/rush-unmixed.m
 | [No false limits on downloads](bugs/false-narrow.md) | In `tight-mesh/cover-1.5`, on 8 seeds, the longest wait fell from 29 to 19 s, and those short from 0.8 to 0.1. |
 | Lateness raises the cover that a picture needs | In `crowd/falling-behind`, on 4 seeds, 43 short fell to 4. It was deleted, and put back. |
 | The doubt shrinks with lateness; pressure begins at 0.6, not 0.55 | In the crowd, on 2 seeds, 174 short fell to 46, and then to 3. A newcomer that goes by its latest reading made that 0. |
+| No pressure while the cover rises | In `crowd/takers`, on 10 seeds, 3.2 short fell to none. The crowd had gone to the queue, and the cover had yet to show it. |
 | Three seconds to try, not 1.5 | A first picture in a calm, deep, tight mesh took 4.1 s, and not 7.2. |
 
 ## What failed
@@ -55,3 +56,36 @@ The ramp on seed 11, before [the founders had more contacts](bugs/rush-unmixed.m
 - **Counting inviters in any mesh.** `calm/cup-final` fell from 0.844 to 0.828, on 8 seeds.
 - **Pressure in proportion to the shortfall.** `exodus/all-alike` put out 32 in place of 19. The old formula is back, without two of its terms.
 - **The forecast of a falling cover** took the crowd's efficiency from 0.52 to 0.46, and the other scenarios did as well without it. The rules for takers after an outage were not missed in `restart`.
+- **No head start for those who share nothing.** `crowd/cover-1.1` put out 4 in place of 2, on 5 seeds.
+- **Two round trips in hand.** `calm/far-browsers` skipped 0.1 times a run in place of 3.8, but had 1.5 under 99% in place of 0.4, since its first pictures take about 10 s already. Not kept.
+
+## Results and costs
+
+These are on seeds that were not tuned on. The first two rows are of an earlier version, 831ca266, which still queued for lateness alone.
+
+| | short | longest wait | |
+| --- | --- | --- | --- |
+| `rtc-tight` with 100,000, for 140 s | 0 | 32 s | 10 waited over 20 s, and 20 were under 99%. |
+| `rtc-kick-off` with 200,000 | 0 | 17 s | |
+| The real ramp | 0 | 24 s | 3 queued, at covers of 1.00 to 1.03. The chance of that has since been lowered. |
+| `rtc-crowd` | 0 | | |
+| `rtc-cdn-dies`, on 4 seeds | 0 | 7 s | The old gate had none short either, on the 2 that were tried. |
+
+The rest are from `scripts/compare`, on 4 to 9 seeds each, and before the rule for a rising cover. The old gate had the founders' contacts too.
+
+| | base lost after a picture, % | mean wait, s | efficiency |
+| --- | --- | --- | --- |
+| `tight-mesh/cover-1.0` | 8.9 to 4.2 | 36 to 40 | 0.48 to 0.38 |
+| `tight-mesh/cover-1.15` | 7.5 to 0.5 | 26 to 32 | 0.67 to 0.64 |
+| `tight-mesh/cover-1.25` | 1.7 to 0 | 16 to 19 | the same |
+| `tight-mesh/cover-1.5` | 0.2 to 0 | 6.9 to 7.7 | the same |
+| `tight-mesh/thin-stream` | 32 to 0.03 | 15 to 36 | 0.64 to 0.63 |
+| `crowd/falling-behind` | 2.1 to 0.01 | 16 to 21 | 0.65 to 0.61 |
+| `crowd/cover-1.1` | 0.2 to 0.5 | 20 to 18 | 0.63 to 0.64 |
+| `rush/all-at-once`, `rush/liars` | none | 1 s more | the same |
+
+**Fewer lose a picture, and they wait longer for it.** Where a first picture took nearly 10 s, more now pass that mark, and so count as under 99%: in those two rushes, and in `crowd/cover-1.45` and `cover-1.6`.
+In `rush/liars` the votes stay far too high, so newcomers go back for old segments in a late mesh. The deleted test of a late mesh prevented that.
+
+**What is left.** A newcomer that is queued by mistake still waits 11 s more. At a delay of 3 s, a stand-in of `rtc-extra-time` with 4,500 viewers left 4 short.
+Those traced shared nothing, and had two to four parents whose shares came to about one base. Most also took their downloads for narrow, since [that mend](bugs/false-narrow.md) stops at a cover of 2.5.

@@ -4,7 +4,7 @@
 
 **Cause.** New uplinks overrate themselves, so their buffers fill and overflow. A child saw delay and loss from several at once, and set a limit of the base itself, although half of that was coming through. It could then never catch up.
 
-**Mend.** With several parents, and a cover of 2.5 at most, a first limit needs a queue that nearly all parents' frames have met, and most of a base coming through. The share who are mistaken fell to 3%.
+**Mend.** With several parents, and a cover of 2.5 at most, a first limit needs a queue that nearly all parents' frames have met, and most of a base coming through. In the ramp of 25,000, the share who are mistaken fell from 6% to 3%.
 
 **Test.** `TestInATightMeshLateFramesMeanAFullLinkOnlyIfAllParentsMeetTheQueueAndTheBaseComesThrough`.
 

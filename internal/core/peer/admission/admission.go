@@ -242,6 +242,8 @@ func (g *Gate) givesWay(r Reading, tried float64) bool {
 		return true
 	case r.Backlog || g.inHand >= safeHand || g.cover >= 1:
 		return false
+	case r.Cover > g.cover: // others are giving way already, or a crowd that came is leaving
+		return false
 	}
 	pressure := g.lack() * shedRate * (g.lateness - tooLate)
 	pressure = min(pressure, leastRank+shedShare*g.shortfall)

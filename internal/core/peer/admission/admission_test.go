@@ -255,3 +255,16 @@ func TestAWatcherInAFullMeshKeepsItsPlaceThroughOneSkipButNotTwo(t *testing.T) {
 		})
 	}
 }
+
+func TestNoWatcherGivesWayWhileTheCoverRecoversFromACrowd(t *testing.T) {
+	always(t, 0.7, func(v *viewer) bool {
+		v.watch(20 * time.Second)
+		v.InHand, v.Lateness = 0.25, 0.55
+		moves := v.read(5*time.Second, 0.6)
+		v.Lateness = 0.66
+		for cover := 0.7; cover < 1.05; cover += 0.02 {
+			moves += v.read(time.Second/2, cover)
+		}
+		return moves == 0
+	})
+}
