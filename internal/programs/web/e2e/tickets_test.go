@@ -159,7 +159,7 @@ func TestTheFallbackPlaysOnceASiteThatFailedHasGivenATicket(t *testing.T) {
 	b := own.open(t, p.origin, fmt.Sprintf(`HTMLElement.prototype.getTicket = ({ key }) => window.mended
 		? fetch(%q + "?valid=1h&key=" + key).then((r) => r.text()) : Promise.reject(new Error("The site is down."));`, sign))
 	b.awaitWords("words", "The site is down.")
-	eval[any](b, `spoils = () => true, window.mended = true`)
+	eval[any](b, `window.pretence = { state: "queued", label: "No signal", heading: "No signal" }, window.mended = true`)
 	b.watchBackup()
 }
 
