@@ -4,7 +4,7 @@
 
 **Cause.** Nobody ever left a member that was alive.
 
-**A first fix,** since replaced. In a group, a child that is skipping, and has most of a tight supply from its member, tries the next. They go by chance, or all would crowd that one.
+**A first fix.** In a group, a child that is skipping, and has most of a tight supply from its member, tries the next. They go by chance, or all would crowd that one.
 
 | `group/crowded-member`, 96 fresh seeds | base on time |
 | --- | --- |
@@ -22,18 +22,24 @@ A viewer moved only once it had skipped, and blindly.
 stayed idle: for 21 s in seed 80000375, for 15 s in 80000259, and with one child for 27 s in 80000220, beside others that had 20 to 31 and were full.
 
 **Fix.** A member that would take a child tells the others, four times a second, what share it would have there (a Vacancy). A busy member whose own share is under two thirds of that
-hangs up on a quarter of its surplus each second, latest first, and they try the next member as after a crash. The wait doubles while none arrives. The viewer's own rule is deleted.
+hangs up on a quarter of its surplus each second, latest first, and they try each member in turn, as after a crash. The wait doubles while none arrives.
 
-| simulated | before | after |
+**That caused a bug,** which an independent test found on real processes. With one member's UDP blocked to viewers, children were sent to it: 200 skips in 1,136 segments, where there had been none.
+A handshake that has been answered, and cannot finish, seems to keep a child from the other members for 10 s or more.
+
+| simulated; the last column is that test, one run each | `group/crowded-member`: base on time, 24 seeds | skips |
 | --- | --- | --- |
-| `group/crowded-member`, 24 fresh seeds: base on time | 96.5% | 97.8% |
-| 80000220, three runs: bases missed | 109, 16, 68 | 23, 15, 12 |
-| 80000259 | 62, 141, 117 | 48, 54, 82 |
-| 80000380 | 98, 85, 94 | 71, 44, 76 |
+| only the viewer's own move | 96.5% | 0 |
+| only vacancies | 98.0% | 200 |
+| only those of members that have a child | 90.4% | 0 |
+| that, and the viewer's own move | 97.1% | 26: a child probably tried the blocked member on its way |
+| **that, and no child is sent on while any member has none** | 97.0% | 0 |
 
-Those still fail. In a traced run of the first, the children were three, three and two within 2 s of the restart, and the misses were [the backlog's](base-205.md).
+So most of the gain had to be given back. Over six fresh runs each of 80000220, 80000259 and 80000380, what was kept misses 158, 474 and 548 bases, against 313, 559 and 746. All of those scenarios still fail.
 
-**Cost.** A child that is sent on makes a handshake, and is without the origin for that long. It may pass through another crowded member first, since it is not told where to go.
-Members exchange three more bytes four times a second, which an older member ignores. It has not been run on real processes.
+**Open.** An empty member stays idle until a visitor is referred to it, or a skipping viewer tries it. A member that only some viewers can reach can still be sent the others.
+If a dial through another tracker replaced a handshake that is stuck, vacancies alone would be safe.
 
-**Tests:** `TestACrowdedMemberSendsItsLatestChildrenOnToOneThatHasRoom`, and the two beside it.
+**Cost.** A child that is sent on makes a handshake, and is without the origin for that long. Members exchange three more bytes four times a second, which an older member ignores.
+
+**Tests:** `TestAChildThatAMemberStarvesTriesAnother`, `TestACrowdedMemberSendsItsLatestChildrenOnToOneThatHasRoom`, and the three beside that.
