@@ -1,6 +1,7 @@
 # A frame rate that changes
 
 **Decided.** The broadcast follows a steady rate at once if it is half as fast again as the cadence, or if the feed has had it for longer in all. Any other is followed after three minutes.
+It never falls below its first cadence, and returns at once to any faster one that it has had. Without those two rules, a match at 30 after a stretch at 25 lost a sixth of its pictures.
 
 ## The problem
 
@@ -27,6 +28,6 @@ These are from `TestTheCadenceFollowsTheFeedsRate`.
 | --- | --- |
 | 5 or 25 for ten minutes, then 50 | 50 after 3 s |
 | 24 for 10 s, then 59.94 | 59.94 after 3 s |
-| 30 for 10 s, then 25 | 25 after 11 s |
+| 30 for 10 s, then 25 | 30 throughout |
 | 50, with breaks of two minutes at 25 and 60 | 50 throughout |
 | 25, with a break of 30 s at 60 | 60 from 3 s into it, until 3 s after it |

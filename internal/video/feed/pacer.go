@@ -42,7 +42,8 @@ const (
 	// A whole frame among fields lasts for two of those, so it takes over mostFields to show a loss.
 	mostFields = 2.5
 	// Pictures that keep coming up to slowestStep samples apart are of a slow source, such as a slate.
-	slowestStep = media.SampleRate / 2
+	// Fewer than slowSteps alike may be losses.
+	slowestStep, slowSteps = media.SampleRate / 2, 3
 	// A long gap is told of in parts of gapPart, since the match or the feed may end before it does.
 	gapPart = 250 * time.Millisecond
 )
@@ -117,6 +118,7 @@ type pacer struct {
 	showings int   // of that picture
 	shownAt  int64 // its time
 	step     int64 // from the one before it
+	alike    int   // steps in a row, with that one
 	isStill  bool  // it is meant to stay
 	slips    timed.Slips
 	stoodIn  int64         // frames of a gap, which no event has yet told of
@@ -217,6 +219,7 @@ func (p *pacer) settle() {
 		fps = max(fps, min(rate/2, MostFPS), 1)
 	}
 	p.cadence = p.cadenceFor(fps)
+	p.gauge.first = p.cadence
 	p.start, p.shown = w[0].at, w[0].data
 }
 
@@ -229,6 +232,9 @@ func (p *pacer) measure(b block) {
 	fps := p.gauge.add(b)
 	if p.cadence.Frames == 0 || fps == 0 || fps < min(leastMoving, muchFaster*p.cadence.FPS()) {
 		return
+	}
+	if fps > p.mostFPS && isSameRate(fps-1, p.mostFPS) { // a camera that runs a little fast is not to be halved
+		fps = p.mostFPS
 	}
 	p.wanted = media.Cadence{}
 	if suited := p.cadenceFor(fps); p.gauge.prefers(suited, p.cadence) {
@@ -297,7 +303,7 @@ func (p *pacer) noteSlip(b block) []timed.Event {
 	var missing time.Duration
 	repeats, seconds := p.showings-2, float64(b.at-p.shownAt)/media.SampleRate
 	isSlip := timed.IsSlip(seconds*p.cadence.FPS()) && seconds*b.rate > mostFields
-	p.step = b.at - p.shownAt
+	p.noteStep(b.at - p.shownAt)
 	if p.shownAt = b.at; repeats > 0 && repeats < steadyShowings && isSlip && (!p.stored || b.damaged) {
 		missing = time.Duration(p.cadence.Ticks(int64(repeats), int64(time.Second)))
 	}
@@ -315,9 +321,17 @@ func (p *pacer) isGap() bool {
 	return p.showings > steadyShowings && !p.isStill
 }
 
-// isSlow reports whether the next picture comes in its turn, by the pace of the last.
+// noteStep takes the time from each picture that is shown to the next.
+func (p *pacer) noteStep(step int64) {
+	if p.alike++; timed.IsSlip(float64(max(step, p.step)) / float64(min(step, p.step))) {
+		p.alike = 1
+	}
+	p.step = step
+}
+
+// isSlow reports whether the next picture comes in its turn, by the pace of the last few.
 func (p *pacer) isSlow() bool {
-	if len(p.waiting) == 0 || p.waiting[0].damaged || p.step > slowestStep {
+	if len(p.waiting) == 0 || p.waiting[0].damaged || p.step > slowestStep || p.alike < slowSteps {
 		return false
 	}
 	return !timed.IsSlip(float64(p.waiting[0].at-p.shownAt) / float64(p.step))

@@ -85,14 +85,15 @@ func TestTheFramesTellOfEveryPictureThatAFeedLost(t *testing.T) {
 		isLeftOut       func(int64) bool
 		frames          time.Duration
 	}{
-		"many, live":              {isLeftOut: long, frames: 37},
-		"one or two, live":        {isLeftOut: few, frames: 4},
-		"a rate that falls":       {isLeftOut: halved},
-		"the same, by damage":     {isLeftOut: halved, damaged: true, frames: 30},
-		"a film's still":          {isLeftOut: long, stored: true},
-		"a film's short ones":     {isLeftOut: few, stored: true},
-		"many of a damaged film":  {isLeftOut: long, stored: true, damaged: true, frames: 37},
-		"a few of a damaged film": {isLeftOut: few, stored: true, damaged: true, frames: 4},
+		"many, live":               {isLeftOut: long, frames: 37},
+		"two gaps, close together": {isLeftOut: func(n int64) bool { return n >= 20 && n < 46 && n != 30 }, frames: 25},
+		"one or two, live":         {isLeftOut: few, frames: 4},
+		"a rate that falls":        {isLeftOut: halved},
+		"the same, by damage":      {isLeftOut: halved, damaged: true, frames: 30},
+		"a film's still":           {isLeftOut: long, stored: true},
+		"a film's short ones":      {isLeftOut: few, stored: true},
+		"many of a damaged film":   {isLeftOut: long, stored: true, damaged: true, frames: 37},
+		"a few of a damaged film":  {isLeftOut: few, stored: true, damaged: true, frames: 4},
 	} {
 		if got := told(t, c.stored, c.isLeftOut, block{damaged: c.damaged, mapped: true}); got != c.frames*40*time.Millisecond {
 			t.Errorf("%s: they tell of %v", name, got)

@@ -23,6 +23,8 @@ type gauge struct {
 	reading  reading
 	readings []reading // the latest whole ones
 
+	first media.Cadence         // below which it never falls, so a slower stretch costs the rest no pictures
+	most  int                   // frames that a cadence has had
 	had   map[int]time.Duration // for how long the feed has had each rate, to the nearest frame a second
 	other time.Duration         // for how long it has had another than the cadence's
 }
@@ -76,10 +78,13 @@ func (g *gauge) prefers(suited, used media.Cadence) bool {
 	}
 	fps := func(c media.Cadence) int { return int(math.Round(c.FPS())) }
 	g.had[fps(suited)] += time.Second
-	if isSameRate(suited.FPS(), used.FPS()) {
+	g.most = max(g.most, used.Frames)
+	if isSameRate(suited.FPS(), used.FPS()) || suited.Frames < g.first.Frames {
 		g.other = 0
 		return false
 	}
 	g.other += time.Second
-	return float64(suited.Frames) >= muchFaster*float64(used.Frames) || g.had[fps(suited)] > g.had[fps(used)] || g.other >= longestDetour
+	returns := suited.Frames > used.Frames && suited.Frames <= g.most
+	isMuchFaster := float64(suited.Frames) >= muchFaster*float64(used.Frames)
+	return returns || isMuchFaster || g.had[fps(suited)] > g.had[fps(used)] || g.other >= longestDetour
 }

@@ -54,15 +54,17 @@ func TestTheCadenceFollowsTheFeedsRate(t *testing.T) {
 		"a slow slate first":       {[]stretch{{5, 600}, {50, 20}}, "5@0 50@603"},
 		"a slate at half the rate": {[]stretch{{25, 600}, {50, 20}}, "25@0 50@603"},
 		"an advert first":          {[]stretch{{24, 10}, {60 / 1.001, 20}}, "24@0 59.94@13"},
-		"a faster advert first":    {[]stretch{{30, 10}, {25, 30}}, "30@0 25@21"},
+		"a faster advert first":    {[]stretch{{30, 10}, {25, 30}}, "30@0"},
+		"a slower stretch":         {[]stretch{{5, 10}, {30, 8}, {25, 26}, {30, 10}}, "5@0 30@13 25@27 30@47"},
 		"a long slate first":       {[]stretch{{25, 600}, {30, 300}}, "25@0 30@782"},
 		"adverts in a match":       {[]stretch{{50, 600}, {25, 120}, {50, 60}, {60, 120}, {50, 60}}, "50@0"},
 		"a much faster advert":     {[]stretch{{25, 600}, {60, 30}, {25, 60}}, "25@0 60@603 25@633"},
 		"a slow slate in a match":  {[]stretch{{50, 10}, {5, 600}, {50, 10}}, "50@0"},
 		"a rate that is not whole": {[]stretch{{12.5, 600}}, "13@0"},
+		"a little too fast":        {[]stretch{{5, 10}, {60.6, 20}}, "5@0 60@13"},
 		"too fast to keep":         {[]stretch{{120, 60}}, "60@0"},
 	} {
-		if got, holes := followed(t, 2*c.feed[0].fps+0.001, c.feed...); got != c.want || holes > 1 {
+		if got, holes := followed(t, 2*c.feed[0].fps+0.001, c.feed...); got != c.want || holes > slowSteps {
 			t.Errorf("%s: got %s, with %d holes; want %s", name, got, holes, c.want)
 		}
 	}

@@ -257,7 +257,7 @@ func (l *Ladder) layers(ctx context.Context, at slot, n int, due time.Time) (lay
 	wasSilent := l.track.silent
 	sound, silence := l.track.take(ctx, at, base, patience(wasSilent))
 	if l.health.add(&l.health.Silent, silence); l.track.silent && !wasSilent {
-		l.log.Error("the sound is missing, or in a format that cannot be passed through; silence stands in for it")
+		l.log.Error("the sound is missing, or has changed its format; silence stands in for it")
 	} else if wasSilent && !l.track.silent {
 		l.log.Info("the sound is back")
 	}

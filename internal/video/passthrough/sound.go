@@ -15,10 +15,32 @@ import (
 // Sound runs on, packet after packet, while it is within astray of its pictures, or a frame if that is more. Then it is put back in step.
 const astray = second / 20
 
+// A format of sound that has run for settledAfter is no advert's. It gives way only to another such, since some players cannot follow a change.
+const settledAfter = 3 * time.Minute
+
+// formats follows which of those a source has had.
+type formats struct {
+	last    sound
+	run     time.Duration // for which it has had that
+	settled []sound
+}
+
+// prefers takes the format of each stretch, and reports whether the broadcast is to have it in place of another.
+func (f *formats) prefers(next, used sound, length time.Duration) bool {
+	if next != f.last {
+		f.last, f.run = next, 0
+	}
+	if f.run += length; f.run >= settledAfter && !slices.Contains(f.settled, next) {
+		f.settled = append(f.settled, next)
+	}
+	return next != used && (slices.Contains(f.settled, next) || !slices.Contains(f.settled, used))
+}
+
 // soundTrack is the broadcast's sound. It has no holes, since players stall at those, and one format in each segment.
 type soundTrack struct {
 	from    *source // if there has been any
 	format  sound
+	formats formats
 	at      int64 // when the next packet begins, in samples
 	until   int64 // the source's time at the end of the last slot
 	running bool  // the last packet was the source's
@@ -45,7 +67,7 @@ func (t *soundTrack) kbps() int {
 	return int(int64(bytes) * 8 * second / t.format.packets(len(t.from.packets)) / 1000)
 }
 
-// follow takes up the format that most of a slot's sound has, if players can decode that.
+// follow takes up the format that most of a slot's sound has, if players can decode that and it is preferred.
 func (t *soundTrack) follow(packets []packet, at slot) {
 	counts, most := map[sound]int{}, t.format
 	for _, p := range packets {
@@ -56,7 +78,7 @@ func (t *soundTrack) follow(packets []packet, at slot) {
 			most = p.sound
 		}
 	}
-	if was := int64(t.format.rate); most != t.format {
+	if was := int64(t.format.rate); len(counts) > 0 && t.formats.prefers(most, t.format, duration(at.to-at.from)) {
 		t.at = (t.at*int64(most.rate) + was - 1) / was
 		t.format, t.running = most, false
 	}
