@@ -9,4 +9,4 @@ In a break, any representation shows how time goes by, and a manifest that is al
 
 **Tests:** those named `TestABreakOfDASH…`.
 
-**Left.** A binary `time_signal` needs the event's `duration`. Adverts in other sizes are seen only while the period with their break's event is in the manifest.
+**Left.** With no length, the end of an inner advert ends the break, and a splice out with no splice in costs ten minutes of sharing. A binary `time_signal` needs the event's `duration`. Adverts in other sizes are seen only while the period with their break's event is in the manifest.

@@ -13,4 +13,5 @@ A second test found that one step was enough to hide the next gap, and that a sl
 
 **Tests:** `TestTheCadenceFollowsTheFeedsRate`, `TestAChangeOfCadenceHasNoRunUp`, `TestEachRateHasAConsumerOfWholeSegments`.
 
-**Cost.** The first 3 or 4 s at a new rate keep the old cadence. The first three steps of a slow slate are still listed as holes.
+**Cost.** The new workers start only once the old have finished, so one segment is about 0.55 s late, and a standby may take over (feed-turn-late, open). No video was lost by that in five runs.
+The first 3 or 4 s at a new rate keep the old cadence. The first three steps of a slow slate are still listed as holes.

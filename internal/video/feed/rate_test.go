@@ -11,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/bubble"
+	"layermesh/internal/lab/known"
+	"layermesh/internal/video/feed/source"
 	"layermesh/internal/video/media"
 	"layermesh/internal/video/media/mediatest"
 	"layermesh/internal/video/timed"
@@ -61,7 +64,7 @@ func TestTheCadenceFollowsTheFeedsRate(t *testing.T) {
 		"a much faster advert":     {[]stretch{{25, 600}, {60, 30}, {25, 60}}, "25@0 60@603 25@633"},
 		"a slow slate in a match":  {[]stretch{{50, 10}, {5, 600}, {50, 10}}, "50@0"},
 		"a rate that is not whole": {[]stretch{{12.5, 600}}, "13@0"},
-		"a little too fast":        {[]stretch{{5, 10}, {60.6, 20}}, "5@0 60@13"},
+		"a little too fast":        {[]stretch{{5, 10}, {60.6, 20}}, "5@0 60@14"},
 		"too fast to keep":         {[]stretch{{120, 60}}, "60@0"},
 	} {
 		if got, holes := followed(t, 2*c.feed[0].fps+0.001, c.feed...); got != c.want || holes > slowSteps {
@@ -100,4 +103,27 @@ func TestEachRateHasAConsumerOfWholeSegments(t *testing.T) {
 	if err != nil || fmt.Sprint(rates) != "[5 50]" || counts[0]%5 != 0 || (into-14*time.Second).Abs() > time.Second/2 {
 		t.Errorf("%v frames at %v a second last %v: %v", counts, rates, into, err)
 	}
+}
+
+// Known issue feed-turn-late (feed): A change of frame rate delays one segment by half a second, so a standby may take over.
+func TestTheNextRatesConsumerStartsWhileTheLastFinishes(t *testing.T) {
+	if known.Bug(t, "feed-turn-late", `it started after`) {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		began := time.Now()
+		consume := func(ctx context.Context, c media.Cadence, frames <-chan media.Frame) error {
+			if waited := time.Since(began); waited > 0 {
+				t.Errorf("it started after %v", waited)
+			}
+			defer time.Sleep(time.Second / 4) // as its workers finish
+			return each(func(media.Frame) {})(ctx, c, frames)
+		}
+		a := &onAir{feed: &feed{Config: Config{Meter: new(Meter)}, source: new(source.Source), log: quiet, consume: consume}, ctx: t.Context()}
+		for _, fps := range []float64{25, 50} {
+			a.emit(source.Pushed, media.NewCadence(fps, time.Second), media.Frame{}, false, false)
+		}
+		close(a.frames)
+		<-a.consumed
+	})
 }

@@ -71,7 +71,10 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 	whole := newSite(all, nil)
 	all[7].Annex = nil
 	s := newSite(all, map[uint32]int{all[10].Seq: 0})
-	for list, want := range map[string]string{"sound-" + number + ".m3u8": "N 10 N 9 N N", "text-" + number + ".m3u8": "N N N 0 N N"} {
+	for list, want := range map[string]string{
+		"sound-" + number + ".m3u8": "N 10 N 9 N N", "text-" + number + ".m3u8": "N N N 0 N N",
+		"sound-1.m3u8": "11 10 11 9 11 11", "text-1.m3u8": "1 1 1 0 1 1",
+	} {
 		var got []string
 		for _, name := range s.list(list) {
 			resp, body := s.get(name)
