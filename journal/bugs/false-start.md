@@ -11,3 +11,6 @@ and only a cover under 1 presses on a watcher. See [the design](../a-place-befor
 **Tests.** `TestStories` in `playout`, `TestInATightMeshAFirstPictureIsNotOneThatTheViewerHasLeftOut`, `TestANewcomerLeavesACrowdedMeshItsFirstSegmentsEvenIfItHoldsThem`, `TestANewcomerToATightMeshGivesUpBasesThatAreLate`.
 
 **Cost.** A later first picture in a late mesh. The design has the figures.
+
+**Behind a strict NAT.** The first version waived the safe start a delay after the tracker's answer, in any roomy mesh. `rtc-match-day` at 200,000 then left 149 short, and 100 of the 167 who skipped twice had begun after 8 to 10 s.
+That waiver now needs half a delay with a parent, and links that carry the base. A walled viewer goes on gathering for two delays, and not one. Small audiences show neither the fault nor a cost, beyond a second on the longest wait.
