@@ -67,7 +67,7 @@ These are on seeds that were not tuned on. The first two rows are of an earlier 
 | --- | --- | --- | --- |
 | `rtc-tight` with 100,000, for 140 s | 0 | 32 s | 10 waited over 20 s, and 20 were under 99%. |
 | `rtc-kick-off` with 200,000 | 0 | 17 s | |
-| The real ramp | 0 | 24 s | 3 queued, at covers of 1.00 to 1.03. The chance of that has since been lowered. |
+| The real ramp, on 2 seeds | 0 | 22 s, on average | 23 of the 50,000 waited over 20 s. They were not traced. |
 | `rtc-crowd` | 0 | | |
 | `rtc-cdn-dies`, on 4 seeds | 0 | 7 s | The old gate had none short either, on the 2 that were tried. |
 
@@ -87,5 +87,5 @@ The rest are from `scripts/compare`, on 4 to 9 seeds each, and before the rule f
 **Fewer lose a picture, and they wait longer for it.** Where a first picture took nearly 10 s, more now pass that mark, and so count as under 99%: in those two rushes, and in `crowd/cover-1.45` and `cover-1.6`.
 In `rush/liars` the votes stay far too high, so newcomers go back for old segments in a late mesh. The deleted test of a late mesh prevented that.
 
-**What is left.** A newcomer that is queued by mistake still waits 11 s more. At a delay of 3 s, a stand-in of `rtc-extra-time` with 4,500 viewers left 4 short.
+**What is left.** A few of the slowest uplinks wait over 20 s in a rush. A newcomer that is queued by mistake still waits 11 s more. At a delay of 3 s, a stand-in of `rtc-extra-time` with 4,500 viewers left 4 short.
 Those traced shared nothing, and had two to four parents whose shares came to about one base. Most also took their downloads for narrow, since [that mend](bugs/false-narrow.md) stops at a cover of 2.5.
