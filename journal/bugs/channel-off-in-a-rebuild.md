@@ -8,7 +8,7 @@
 and takes the name of any other that is resting at the rest. It then copies that as before.
 
 At first it waited for any member that gave no ledger, which would hold up a rolling upgrade from 0.5, or a channel that had never run. It now waits only if that member says that it has had a segment or a match,
-or is of 0.5 while this whole disk is blank.
+or is of 0.5 while this whole disk began blank, which a file records, since a restart once ended that wait.
 An independent test of the mend showed the first, and that a channel which was both still running and unknown to the secrets was lost. A member now waits for that too, if it has never had the channel, whether or not it has been restarted since.
 So one that merely lacks a table which the others have says so too.
 

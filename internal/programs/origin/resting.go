@@ -44,7 +44,7 @@ type resting struct {
 	origin settings.Config
 	runs   []string
 	log    *slog.Logger
-	blank  bool // no channel had run on this disk before this start
+	blank  bool // it was not upgraded in place, so it may be replacing a disk that had more
 
 	counts sync.Map // a *summary.Clerk for each, by its name
 
@@ -58,7 +58,7 @@ var errUncopied = errors.New("it has yet to copy the recordings of the channels 
 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
 	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}, told: map[string]bool{}}
-	r.blank = len(folder.Peek(origin.Data).Stored()) == 0
+	r.blank = len(origin.Members) > 1 && folder.Peek(origin.Data).BeganBlank()
 	if r.lack.Store(new(error)); len(origin.Members) > 1 { // any disk may be older than a channel
 		r.lack.Store(&errUncopied)
 	}

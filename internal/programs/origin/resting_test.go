@@ -119,3 +119,18 @@ func TestARestoredMemberIsNotWellUntilItHasAChannelThatItsBackupIsOlderThan(t *t
 		o.wantRecording(0, south)
 	})
 }
+
+// Members of 0.5 cannot give a resting channel, so only this tells a rebuilt member from one that was upgraded in place.
+func TestAMemberRemembersThatItBeganBlank(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		o.members[0].stop()
+		if !newResting(o.cfgs[0], quiet).blank {
+			t.Error("it has forgotten, once a channel has run")
+		}
+		must(0, os.Remove(filepath.Join(o.cfgs[0].Data, folder.BlankFile)))
+		if newResting(o.cfgs[0], quiet).blank {
+			t.Error("a folder of 0.5 is taken for one")
+		}
+	})
+}

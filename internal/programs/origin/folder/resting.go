@@ -31,6 +31,15 @@ func (f Folder) noteSeen() error {
 	return nil
 }
 
+// BeganBlank reports whether a member's folder has no channel's data, or had none at an earlier start.
+func (f Folder) BeganBlank() bool {
+	if len(f.Stored()) > 0 {
+		return f.Has(BlankFile)
+	}
+	_ = f.Note(BlankFile, "This member began with an empty disk.") // the channels report a disk that fails
+	return true
+}
+
 // Misses reports whether this member is to be told which broadcast a channel has.
 func Misses(origin settings.Config, channel string) bool {
 	home := Peek(origin.Data)
