@@ -14,6 +14,9 @@ So one that merely lacks a table which the others have says so too.
 
 **The rule** that those come to: at each start, a member is not well until a majority has told it which channels there are, and it has what they have of those that it does not run.
 
+A member that does not answer is passed over, since its hung disk kept any that restarted unwell. Only a run of real processes checks that.
+Among members of 0.5, a rebuilt one cannot learn of a channel that neither its secrets nor its settings name.
+
 **Cost.** Any member is well up to a second later, since a restored one said 200 before it had asked. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
 
 **Tests:** `TestNoRestingChannelIsLostHoweverOldTheDisksAndSecretsAre`, `TestARebuiltMemberIsNotWellWhileAChannelThatItHasOffRunsAtTheOthers`, `TestARestingChannelOutlivesRebuildsFromOlderSecretsUntilItIsDeleted`.

@@ -169,7 +169,7 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 	defer r.mirroring.Unlock()
 	lack := r.survey(ctx, at, st.Members)
 	for _, m := range st.Members {
-		if m.InTouch && m.Address != at.Self() {
+		if m.InTouch && r.told[m.Address] { // a disk that has no ledger still waits for the rest, below
 			lack = cmp.Or(lack, r.mirrorFrom(ctx, at, "http://"+m.Address))
 		}
 	}
