@@ -14,3 +14,6 @@ and only a cover under 1 presses on a watcher. See [the design](../a-place-befor
 
 **Behind a strict NAT.** The first version waived the safe start a delay after the tracker's answer, in any roomy mesh. `rtc-match-day` at 200,000 then left 149 short, and 100 of the 167 who skipped twice had begun after 8 to 10 s.
 That waiver now needs half a delay with a parent, and links that carry the base. A walled viewer goes on gathering for two delays, and not one. Small audiences show neither the fault nor a cost, beyond a second on the longest wait.
+
+**A delay of two segments or less.** An independent test of the mesh found that the safe start then never came, in a tight mesh or on a narrow download: the next segment is hardly made when the first is due.
+Such a stream now starts with its first whole base (`TestAFirstPictureDoesNotWaitForASegmentThatHasHadNoTimeToCome`). No saved scenario of ordinary video has so short a window, so no comparison had shown it.

@@ -43,8 +43,10 @@ type viewer struct {
 
 var roomy, tight = playout.Place{Aim: 3, Roomy: true}, playout.Place{Aim: 1, EverQueued: true}
 
-func arrive(place playout.Place) *viewer {
-	v := &viewer{show: script.Final(), place: place, now: script.Start + 100*time.Second}
+func arrive(place playout.Place) *viewer { return arriveAt(script.Final(), place) }
+
+func arriveAt(show *script.Broadcast, place playout.Place) *viewer {
+	v := &viewer{show: show, place: place, now: script.Start + 100*time.Second}
 	var c clock.Clock
 	c.Observe(v.now, v.now, v.now)
 	c.SetSegment(v.show.Format.Segment)
@@ -171,6 +173,9 @@ func TestOnlyAFirstBaseIsWaitedForUntilTheLastMoment(t *testing.T) {
 		base := slot.Upto(1)
 		v.wait(time.Second - c.early)
 		slot.Have = base
+		if v.poll(); c.reported == "1" && v.reported != "1" {
+			t.Errorf("%s: it was not handed over at once", c.name)
+		}
 		if v.wait(c.early); v.reported != c.reported {
 			t.Errorf("%s: it reported %q, want %q", c.name, v.reported, c.reported)
 		}
@@ -205,6 +210,20 @@ func TestInATightMeshAFirstPictureIsNotOneThatTheViewerHasLeftOut(t *testing.T) 
 	v.buffer.passed = v.buffer.next
 	if v.playOut("21111"); v.reported != "1111" {
 		t.Errorf("it reported %q", v.reported)
+	}
+}
+
+func TestAFirstPictureDoesNotWaitForASegmentThatHasHadNoTimeToCome(t *testing.T) {
+	places := []playout.Place{{Aim: 1}, tight, {Aim: 1, Roomy: true, Narrow: true}, {Aim: 1, Roomy: true, Gathering: true}}
+	for _, delay := range []time.Duration{time.Second, 1300 * time.Millisecond, 2 * time.Second} {
+		for _, place := range places {
+			show := script.Final()
+			show.Format.Delay = delay
+			v := arriveAt(show, place)
+			if v.receive("10"); !strings.HasPrefix(v.reported, "1") {
+				t.Errorf("at a delay of %v, with %+v, it reported %q", delay, place, v.reported)
+			}
+		}
 	}
 }
 
