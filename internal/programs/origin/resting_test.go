@@ -124,6 +124,8 @@ func TestARestoredMemberIsNotWellUntilItHasAChannelThatItsBackupIsOlderThan(t *t
 func TestAMemberRemembersThatItBeganBlank(t *testing.T) {
 	memnet.Test(t, func(t *testing.T) {
 		o := newOperator(t, script.Rand(7, 3))
+		o.recordOn(o.channels[1])
+		o.check()
 		o.members[0].stop()
 		if !newResting(o.cfgs[0], quiet).blank {
 			t.Error("it has forgotten, once a channel has run")
@@ -131,6 +133,12 @@ func TestAMemberRemembersThatItBeganBlank(t *testing.T) {
 		must(0, os.Remove(filepath.Join(o.cfgs[0].Data, folder.BlankFile)))
 		if newResting(o.cfgs[0], quiet).blank {
 			t.Error("a folder of 0.5 is taken for one")
+		}
+		for _, c := range o.channels {
+			must(0, os.RemoveAll(filepath.Join(must(o.cfgs[0].Channel(c.name)).Data, folder.BroadcastsDir)))
+		}
+		if !newResting(o.cfgs[0], quiet).blank {
+			t.Error("an archive that has survived hides it")
 		}
 	})
 }

@@ -42,7 +42,7 @@ const (
 	ServersFile      = "servers"            // what commands to the whole origin have done to the trackers and relays
 	RegisterFile     = "channels.known"     // each channel, and its broadcast
 	SeenFile         = "channels.seen"      // in a group, each channel that has ever had a folder here
-	BlankFile        = "began-blank"        // in a group, is there if the first start found no channel's data
+	BlankFile        = "began-blank"        // in a group, is there if the first start found no channel's ledger
 	BroadcastsDir    = "broadcasts"         // a folder for each name, with its ledger
 )
 

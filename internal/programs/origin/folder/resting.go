@@ -31,9 +31,9 @@ func (f Folder) noteSeen() error {
 	return nil
 }
 
-// BeganBlank reports whether a member's folder has no channel's data, or had none at an earlier start.
+// BeganBlank reports whether a member's folder has no channel's ledger, or had none at an earlier start. An archive may outlive those.
 func (f Folder) BeganBlank() bool {
-	if len(f.Stored()) > 0 {
+	if slices.ContainsFunc(f.Stored(), func(name string) bool { return f.ofChannel(name).Has(BroadcastsDir) }) {
 		return f.Has(BlankFile)
 	}
 	_ = f.Note(BlankFile, "This member began with an empty disk.") // the channels report a disk that fails
