@@ -2,7 +2,35 @@
 
 **Problem.** A tenth of the fault explorer's trials failed ([K15](bugs/K15.md)), against a target of 3%. All figures are simulated, and the explorer's check was not changed.
 
-**Decided.** Members of a group [share out their children](bugs/mesh-crowded-member.md), and viewers [blame nobody for an outage](bugs/outage-blame.md). **The target is not met.**
+**Decided.** Members of a group [share out their children](bugs/mesh-crowded-member.md), viewers [blame nobody for an outage](bugs/outage-blame.md), and a full download [sheds idle children](bugs/idle-children.md).
+**The target is not met, and the count did not fall.**
+
+## The count
+
+These are the 1,000 trials from 90,000,001. After is b0061d28 with the last mend of vacancies, so it also has the new admission, and a player that no longer waits for a late base.
+
+| gravest failure | 58b8676b | after |
+| --- | --- | --- |
+| a violation | 0 | 0 |
+| the base, near an outage of the origin | 55 | 58 |
+| at a cover under 1.4 | 25 | 23 |
+| on an uplink of under 50 kbit/s | 13 | 14 |
+| near the loss of a member | 6 | 7 |
+| on a download under twice the base | 4 | 6 |
+| at a delay under 4 s, in calm | 0 | 4 |
+| near anything else | 6 | 9 |
+| only low quality after healing | 11 | 10 |
+| **all** | **120** | **131** |
+| of those, still missing the base after healing | 8 | 6 |
+
+Fourteen were mended, and 25 newly fail. That is not clearly beyond chance, and the new ones were not traced to a commit. The stricter player is the first guess, since it was expected to cost skips at short delays.
+Three of the trials were used to choose how children are shed, so they are not fresh for that.
+
+Fifteen fail at a delay of 8 s or more and a cover over 1.4, where the target is none. In six an uplink falls under 50 kbit/s. On WebRTC, the base's acknowledgements alone may be more than such a link can send, but that has not been proved, so it is not excused.
+Three have only low quality, two are near an outage, and four are of other kinds.
+
+Outside this set, seed 61000284 **has its violation again**: a segment is neither played nor skipped. It had none at 82072b08, which may have been luck. It was not traced.
+Of the draws that fail on most seeds, 1175, 1000100 and 5100325 have a least cover of 0.5 to 1.0, and watchers skip while others are queued. In 292 and 5100325, uplinks fall to a trickle just after an outage. All four still fail, and were only sorted, not traced.
 
 ## What fails
 

@@ -2,7 +2,7 @@
 
 **Found by** the project's own earlier runs and reviews: its documents admitted it at f5c650e.
 
-**Open.** Each is replayed by `layermesh explore --seed N`.
+**Open.** Each is replayed by `layermesh explore --seed N`. The latest count is [131 of 1,000](../the-explorers-failures.md).
 
 | | seeds | what happens | test, expected to fail |
 | --- | --- | --- | --- |
