@@ -33,3 +33,8 @@ Behind such a mapping, strangers count as the neighbours of the origin and of br
 
 `TestAPortMappingThatHidesAddressesMakesNoStrangerANeighbour` failed for all three kinds of node before. The cost is that two viewers on one machine, who reach the tracker by a private address and both chose ports under 32768, do not link.
 A router that hides only outsiders, and shows its own network's viewers as they are, still makes strangers those viewers' neighbours: its packets are those of an intranet with one NAT inside. None of this was tried behind a real mapping.
+
+**That cut a private relay off from the origin**, as an independent test of the change found. Both have low ports by default, so neither probed the other if they shared a private address, or if the origin was in a container.
+The origin now also probes a private address and port at which a relay is listed, or that port at any private address if the relay is listed by name. `TestTheOriginProbesItsOwnRelayOnAPrivateNetwork` failed before.
+A stranger behind a mapping can aim probes there too. A private relay whose UDP port is low, and is not the one that it is listed at, still needs a high one, or the origin's `public_ips`.
+Going by the relay's key failed, since a relay calls under an anonymous name, and shows its key only once it is linked.

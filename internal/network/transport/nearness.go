@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 
 	"layermesh/internal/core/mesh"
@@ -110,6 +111,32 @@ func (l *line) credence() nearness {
 		return sameNetwork
 	}
 	return sameAddress
+}
+
+// probed returns the candidates that a node so near may name to another. A relay's port is as low as the origin's,
+// so neither would probe the other. The origin therefore also takes a private address at which a relay is listed.
+func (s *Site) probed(to mesh.Addr, near nearness, candidates []Candidate) []Candidate {
+	allowed := within(near, candidates)
+	if to != mesh.Origin || near == far {
+		return allowed
+	}
+	for _, c := range candidates {
+		if c.IP.IsPrivate() && !slices.Contains(allowed, c) && slices.ContainsFunc(s.list.Servers, c.mayBeRelay) {
+			allowed = append(allowed, c)
+		}
+	}
+	return allowed
+}
+
+// mayBeRelay reports whether a server is a relay that is listed at the candidate's port, and at its address or by a name.
+func (c Candidate) mayBeRelay(s servers.Server) bool {
+	name := streamlink.ServerName(s.Address)
+	colon := strings.LastIndexByte(name, ':')
+	if s.Role != servers.Relay || colon < 0 || name[colon+1:] != strconv.Itoa(int(c.Port)) {
+		return false
+	}
+	ip, err := netip.ParseAddr(name[:colon])
+	return err != nil || ip == c.IP
 }
 
 // within returns the candidates that a node so near may name.

@@ -200,6 +200,7 @@ func TestAFalseTrackerCannotAimABrowsersProbesAtItsHomeNetwork(t *testing.T) {
 		if got := r.last().probed; len(got) != probes[want] {
 			t.Errorf("a tracker at %s had it probe %v", host, got)
 		}
+		wantNoMoreForTheBoldestClaim(t, r, want)
 	}
 }
 
@@ -215,7 +216,48 @@ func TestATrackerCannotVouchForMoreThanItsOwnAddressAllows(t *testing.T) {
 		if got := r.last().probed; len(got) != probes[want] {
 			t.Errorf("a tracker at %s had it probe %v", ip, got)
 		}
+		wantNoMoreForTheBoldestClaim(t, r, want)
 	}
+}
+
+func wantNoMoreForTheBoldestClaim(t *testing.T, r *rig, most nearness) {
+	t.Helper()
+	before := len(r.pipes)
+	r.site.loop.Do(func(now mesh.Time) {
+		r.lines[0].message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, sameMachine)))
+	})
+	if got := r.last().probed; len(r.pipes) == before || len(got) > probes[most] {
+		t.Errorf("a tracker that said a stranger was on this machine had it probe %v", got)
+	}
+}
+
+// Both have low ports, and the origin's may be behind a mapping.
+func TestTheOriginProbesItsOwnRelayOnAPrivateNetwork(t *testing.T) {
+	for listed, more := range map[string]int{"http://192.168.1.1:9": 1, "http://relay.internal:9": 1, "http://192.168.1.2:9": 0, "http://192.168.1.1": 0} {
+		for said, want := range map[nearness]int{far: probes[far], sameAddress: probes[sameAddress] + more, sameMachine: probes[sameAddress] + more} {
+			r := newRig(t)
+			r.id.addr = mesh.Origin
+			r.site.loop.Do(func(now mesh.Time) {
+				r.site.Follow(now, listing(t, 1, servers.Server{Role: servers.Relay, Address: listed}))
+				r.signalled(now, mesh.Tracker(0), Anonymous().addr, prying(sigOffer, said))
+			})
+			if got := r.last().probed; len(got) != want {
+				t.Errorf("with a relay at %s, and a nearness of %d, it probed %v", listed, said, got)
+			}
+		}
+	}
+}
+
+func TestARelaysLowPortMayBeNamedOnlyToTheOrigin(t *testing.T) {
+	r := newRig(t)
+	r.site.loop.Do(func(now mesh.Time) {
+		r.site.Follow(now, listing(t, 1, servers.Server{Role: servers.Relay, Address: "http://192.168.1.1:9"}))
+		for to, want := range map[mesh.Addr]int{mesh.Origin: probes[sameAddress] + 1, Anonymous().addr: probes[sameAddress]} {
+			if got := r.site.probed(to, sameAddress, prying(sigOffer, sameAddress).Candidates); len(got) != want {
+				t.Errorf("to %v, it passes on %v", to, got)
+			}
+		}
+	})
 }
 
 // Such a mapping gives every visitor its own address, which may be loopback.
