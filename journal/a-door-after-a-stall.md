@@ -28,7 +28,7 @@ Spacing them at exactly the door's rate left no room for another channel's viewe
 
 ## A collapse after a stall
 
-It has [since been mended](bugs/frozen-rush.md). After the changes of [a turn for each viewer](a-turn-for-each-viewer.md), `make stalls` was run on release 0.5 and on the new code, in turn, three times. Of 15 stalls, 0.5 missed 5, 4 and 1,
+It has [since been partly mended](bugs/frozen-rush.md). After the changes of [a turn for each viewer](a-turn-for-each-viewer.md), `make stalls` was run on release 0.5 and on the new code, in turn, three times. Of 15 stalls, 0.5 missed 5, 4 and 1,
 and the new code 12, 2 and 6. The host stole more time in the run with 12 than in any of 0.5's. In that run all three subtests collapsed after the stall of 5 s, and never recovered:
 0 to 27 a second met someone, while 10,000 to 30,000 sockets a second were tried. There, 0.5 always recovered.
 

@@ -935,7 +935,7 @@ The design decisions are in [the journal](../README.md).
 
 | bug | in short |
 | --- | --- |
-| [frozen-rush](frozen-rush.md) | The door was slow to recover from a stall, and could collapse. |
+| [frozen-rush](frozen-rush.md) | The door was slow to recover from a stall, and could collapse (partly open). |
 | [slow-greeter](slow-greeter.md) | A newcomer whose one contact failed it waited up to 5 s to ask again. |
 | [door-renewals](door-renewals.md) | Invitations took much of a small origin's upload. |
 | [door-cdn-http1](door-cdn-http1.md) | A full door reset a new address of a CDN that offers only HTTP/1.1. |

@@ -10,6 +10,8 @@
 | A viewer waited 0.3 s and two round trips for an answer to its reservation, before it took its turn as told. After a slow knock that was up to 4 s, and it calls again after 0.7. Each call tried a socket, and booked another turn. **This was the collapse.** | That wait is 0.6 s at most, and a round trip counts as 0.4 s at most. In the page too. |
 | A native viewer stopped listening to a knock after 0.9 s. After one in vain, no viewer reserved for 3.5 s. | It listens for 1.8 s, and reserves after every refusal. |
 
+**Still open.** One run of `make rush` collapsed on a host that took much of its CPU.
+
 **Test.** `TestStallsInARowLeaveLittleWaitingInside`, `TestAWaitForUploadIsNotTakenForAShortageOfCPU`, `TestHalfOfTheUploadIsKeptFromVisitorsJustAfterAnOutage`,
 `TestAViewerIsToldItsTurnBeforeItWouldCallAgainHoweverSlowTheKnock`, `TestAnAnswerThatIsOverASecondLateIsHeard`, `TestAViewerWhoseKnockWasInVainAsksAgainWhenItIsNextRefused`. The page's two limits have none of their own.
 

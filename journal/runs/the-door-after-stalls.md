@@ -12,13 +12,13 @@ These are the runs behind [frozen-rush](../bugs/frozen-rush.md) and [slow-greete
 | | 7 | origin | 383 | 380, 374 | passed |
 | | 10 | origin | 542 | 528, 430 | failed |
 | a short wait inside, the CPU's estimate, longer knocks, and reserving after every refusal | 10 | origin | 544 | 575, 558 | passed |
-| | 10 | both | 542 | 6, 6; and traced, 173 | collapsed |
-| **tried:** one knock and one reservation in progress at a time (138560dc) | 10 | both | 549 | 38, 14 | collapsed, and dropped |
+| | 10 | both | 542 | 6, 6 | collapsed |
+| **tried:** one knock and one reservation in progress at a time (138560dc) | 10 | both | 549 | 38, 14; and traced, 173 | collapsed, and dropped |
 | in its place, limits on the round trip and on the wait for a reservation's answer | 10 | both | 549 | 302, 522 | failed, as the seeder halved the door |
 | the seeder's limit | 10 | both | 544 | 639, 516 | passed |
 | | 10 | crowd | 541 | 452, 461 | failed |
 
-The traced run that gave 173 still had the single knock. The wrong guess was that the crowd only needed to send less. The trace showed viewers who had heard their turn, and were still waiting to be told it.
+The wrong guess was that the crowd only needed to send less. The trace showed viewers who had heard their turn, and were still waiting to be told it.
 
 **Also tried:** pacing the resets that follow a stall (4a174a7a). A burst of them overflows the line, and a viewer whose reset is lost waits on for 8 s. At 5 Mbps on four cores, the line dropped 1,311 packets in place of 2,351,
 and the door's rate was the same. Both runs passed. It was not kept.
@@ -34,6 +34,20 @@ The three subtests of `make stalls` ran at once, on ten cores each. Each run has
 
 At 10,000 a second, with 24 real viewers in place of nine, 22d2fade passed `make rush` three times of three. It let in 3,428, 3,409 and 3,321 a second. No picture came over 1.4 s after its turn.
 At 8 and 4 Mbps on three cores it passed too, with 40 and 5 real viewers, and none was over 1.3 s late.
+
+Later runs were of 8db13d57, with no counters. It also has [more contacts for the first of a rush](../bugs/rush-unmixed.md).
+
+| | 58b8676b | 8db13d57 |
+| --- | --- | --- |
+| `make stalls`: the worst 5 s of each run | as above | 517, 519, 525. All passed. |
+| `make rush` at 3,333: let in a second, where 3,300 must be | 3,325, 3,328, 3,331 | 3,330, **3,268**, 3,331, 3,328, 3,332, **898** |
+| in its first 5 s | 3,236 to 3,327 | 2,515 to 2,544 |
+| seconds for which the cores waited for their host, in those runs | 5 to 13 | 16, 53, 5, under 16, under 6, and up to 595 |
+| `make rush` at 10,000 | not run | 3,348 and 3,431, and no picture over 0.7 s late. A third run was cut off by a time limit. |
+
+**So `make rush` passed only four runs of six at 3,333.** The slow first 5 s are most likely those contacts, but it was not run without them. They cost 4,000 visits, which is twice the test's slack, and take about 25 s to make up.
+In the run with 898, the rate fell to nearly nothing after 15 s, and did not recover in the 45 s that were left. 207,000 sockets were tried, and the origin was late with its own segments.
+The host took far more CPU from that run than from any other, and the old code met nothing like it. Whether the door or only its crowd was starved is not known. It is a collapse all the same, and stays a known issue.
 
 ## The audit's `rush`
 

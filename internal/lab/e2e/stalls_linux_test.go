@@ -23,6 +23,9 @@ const (
 	runUp = 20
 )
 
+// Known issue frozen-rush (arrivals): On a host that loses much of its CPU for a long time in a rush, the door can admit almost nobody.
+// `make rush` did so in one run of eleven, with its crowd on the same host. That run was not traced. See journal/runs/the-door-after-stalls.md.
+
 // A stall of the crowd is how an origin sees an outage of its line. One of both is a virtual machine's, on a busy host.
 func TestADoorIsBackAtItsRateSoonAfterAStall(t *testing.T) {
 	for _, who := range []string{"origin", "crowd", "both"} {
