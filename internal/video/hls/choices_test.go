@@ -88,7 +88,9 @@ func TestAServerThatLacksACommentaryPointsToTheMainSoundOrToABlank(t *testing.T)
 			t.Errorf("%s leads to %v", list, got)
 		}
 	}
-	mediatest.FFmpeg(t, s.joined(t, "sound-"+number+".m3u8"), "-xerror", "-i", "-", "-f", "null", "-")
+	for _, list := range []string{"sound-" + number + ".m3u8", "sound-1.m3u8"} {
+		mediatest.FFmpeg(t, s.joined(t, list), "-xerror", "-i", "-", "-f", "null", "-")
+	}
 }
 
 // A television reads the master playlist once. Another encoder then lists another language in the first place.
