@@ -14,8 +14,12 @@ So one that merely lacks a table which the others have says so too.
 
 **The rule** that those come to: at each start, a member is not well until a majority has told it which channels there are, and it has what they have of those that it does not run.
 
-A member that does not answer is passed over, since its hung disk kept any that restarted unwell. Only a run of real processes checks that.
-Among members of 0.5, a rebuilt one cannot learn of a channel that neither its secrets nor its settings name.
+A member that does not answer is passed over, since its hung disk kept any that restarted unwell. `TestOneMembersHungDiskKeepsNoRestartedOneWaitingForARestingChannel` fails without that.
+It hangs the member's answers about channels, and not a real disk.
+
+**Still open** (rebuild-among-05). Among members of 0.5, a rebuilt one cannot learn of a channel that neither its secrets nor its settings name, and says 200.
+Once all are rebuilt so, the channel is lost. The changelog says to upgrade in place first.
+`TestAMemberRebuiltAmongThoseOf05IsNotWellWithoutARemovedChannel` shows it, with members that answer 404 as 0.5 does.
 
 **Cost.** Any member is well up to a second later, since a restored one said 200 before it had asked. A channel that was deleted at only some members under 0.5 is copied back once. The main channel is not learnt in this way, since its name alone could put it on air.
 

@@ -3,12 +3,15 @@ package origin
 import (
 	"bytes"
 	"errors"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/script"
 	"layermesh/internal/programs/lineup"
@@ -139,6 +142,54 @@ func TestAMemberRemembersThatItBeganBlank(t *testing.T) {
 		}
 		if !newResting(o.cfgs[0], quiet).blank {
 			t.Error("an archive that has survived hides it")
+		}
+	})
+}
+
+// standIn answers for a member whenever the others ask it about channels. A pattern with a host outranks its own.
+func (o *operator) standIn(i int, answer http.HandlerFunc) {
+	host, _, _ := net.SplitHostPort(o.cfgs[i].Member)
+	for _, path := range []string{usedPath, restingPath, restingPath + "/"} {
+		o.members[i].on(o.T, lineup.Main).seat.Handle(host+path, answer)
+	}
+}
+
+func TestOneMembersHungDiskKeepsNoRestartedOneWaitingForARestingChannel(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		o.recordOn(o.channels[1])
+		o.check()
+		o.channels[1].off = true
+		o.restartEach(nil)
+		o.standIn(2, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		o.members[0].stop()
+		o.members[0] = o.launch(o.cfgs[0])
+		o.awaitWell(0, o.channels[0])
+	})
+}
+
+// Known issue rebuild-among-05 (origin): Upgrading from 0.5 by rebuilding members, from secrets older than a removed
+// channel, loses that channel while each says 200.
+func TestAMemberRebuiltAmongThoseOf05IsNotWellWithoutARemovedChannel(t *testing.T) {
+	if known.Bug(t, "rebuild-among-05", `it is well, with none of the channel`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		south := o.channels[1]
+		o.recordOn(south)
+		o.check()
+		south.removed = true
+		o.restartEach(nil)
+		o.standIn(1, http.NotFound) // as 0.5 answers
+		o.standIn(2, http.NotFound)
+		o.rebuild(0, lineup.Main)
+		time.Sleep(time.Minute)
+		if status, _ := o.members[0].ask(lineup.Path(lineup.Main) + "/healthz"); status != http.StatusOK {
+			return
+		}
+		if !folder.Peek(folderOf(o.cfgs[0], south.name)).Has(folder.BroadcastsDir) {
+			t.Error("it is well, with none of the channel on its disk")
 		}
 	})
 }
