@@ -21,6 +21,9 @@ So one of three things must go: counting its late report, a summary with no doub
 Doubting for ten minutes would doubt every real match for so long, and scripts are told to wait one. Freezing would hide outages. So the figures rise.
 A replay that begins later adds to them too. A goodbye from viewers who leave would narrow this.
 
+Also open (summary-long-cut): a report's times are cut to ten minutes on the wire, and nothing marks one that was. An independent test of the core cut viewers off for 690 s,
+and got 1,775 s without a picture for 2,052, with no doubt. See `cut_test.go`.
+
 **Cost.** A minute's file is about twice as large, for its first 21 minutes. A real audience will nearly always leave a doubt if a single origin restarts in a match.
 
 **Tests:** `awaited_test.go`.

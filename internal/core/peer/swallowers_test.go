@@ -123,9 +123,9 @@ func TestLiarsWhoSitOutAFreezeOfTheOriginCannotTakeThePicture(t *testing.T) {
 }
 
 // Known issue sec-62 (hostile): If the broadcaster runs no relay and the origin freezes for over 4 s, its dishonest children
-// can cost the audience the oldest segments of the backlog. With 100 of them at 12 Mbps, a freeze of 5 s costs one or two
-// segments, and a freeze of 7 s costs three or four. A network outage of 3 s costs one or two.
+// can cost the audience the oldest segments of the backlog. So can a network outage of 3 s.
 
+// With 100 liars at 12 Mbps, a freeze of 5 s or a network outage of 3 s costs one or two segments, and a freeze of 7 s three or four.
 // With no liars, this costs nothing.
 func TestLiarsTakeNoneOfALongFreezesBacklog(t *testing.T) {
 	if t.Parallel(); !known.Bug(t, "sec-62", `after the freeze the audience had (8[5-9]|9)`) {

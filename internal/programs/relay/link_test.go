@@ -104,9 +104,9 @@ func TestAQueueThatGrowsOnASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
 }
 
 // Known issue relay-104 (relays): A very long queue at a relay with a slow uplink can cost its viewers their places, because
-// each queued viewer keeps asking, and fetches manifests. In the test, 360 viewers come to an uplink that carries 12 copies of
-// the base. A queue of 160 does no harm there.
+// each queued viewer keeps asking, and fetches manifests.
 
+// 360 viewers come to an uplink that carries 12 copies of the base. A queue of 160 does no harm there.
 func TestAQueueOfThirtyTimesASmallLinkCostsThoseWithPlacesNothing(t *testing.T) {
 	if known.Bug(t, "relay-104", `viewer \d played`) {
 		return
