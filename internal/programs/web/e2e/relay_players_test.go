@@ -52,10 +52,11 @@ func TestRelayStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.
 	startLate(t, o.link.HLS())
 }
 
-// Known issue relay-105 (relays): Behind a cache, Chromium's built-in HLS player can stop with an error as it starts. If it
-// fetches its first three segments before it plays, it reloads the playlist at once, and gives up when the cached copy has
-// nothing new. Use hls.js, or a relay's own URL. See journal/hls-players.md.
+// Known issue relay-105 (relays): Behind a cache, Chromium's built-in HLS player can stop with an error as it starts.
+// Use hls.js, or a relay's own URL. See journal/hls-players.md.
 
+// If it fetches its first three segments before it plays, it reloads the playlist at once,
+// and gives up when the cached copy has nothing new.
 func TestRelayBehindACacheStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.T) {
 	if known.Bug(t, "relay-105", `stopped at first.*Segment queue never had any data`) {
 		return
