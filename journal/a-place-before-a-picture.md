@@ -16,7 +16,7 @@ Nothing, until it has a picture. So its mistakes can be made cheap for everyone,
 
 1. **A place.** It overlooks a shortfall of up to 0.4 of what it brings, less in a late mesh, and for two delays. It queues only under a cover of 1.035.
 2. **A picture.** That needs the whole cover, and 0.15 of the delay in hand, or twice that after a queue or with few parents. In a mesh that is not roomy this is never waived.
-3. **Late bases.** At 0.7 of the delay it gives up one of which over a quarter is on offer and yet to come, and then begins afresh with the young ones. So the later a mesh, the less its newcomers take.
+3. **Late bases.** Under a cover of 1.22, at 0.7 of the delay it gives up one of which over a quarter is on offer and yet to come, and then begins afresh with the young ones. So the later a mesh, the less its newcomers take.
 4. **A watcher** is pressed only under a cover of 1 that is not rising, and is otherwise queued only once it has skipped twice in a full mesh.
 
 ## Options
@@ -56,6 +56,8 @@ The ramp on seed 11, before [the founders had more contacts](bugs/rush-unmixed.m
 - **Counting inviters in any mesh.** `calm/cup-final` fell from 0.844 to 0.828, on 8 seeds.
 - **Pressure in proportion to the shortfall.** `exodus/all-alike` put out 32 in place of 19. The old formula is back, without two of its terms.
 - **The forecast of a falling cover** took the crowd's efficiency from 0.52 to 0.46, and the other scenarios did as well without it. The rules for takers after an outage were not missed in `restart`.
+- **Giving up late bases in any mesh that is not roomy.** A sudden crowd that fits then gave up what it had nearly fetched, and waited over 10 s. With the limit at 1.22, those under 99% fell from 3.6 to none in `crowd/cover-1.45`,
+  from 0.4 to none in `cover-1.6`, and from 5.5 to 1.7 in `rush/liars`, on 6 to 12 seeds. The ramp did not change, but the longest wait in `tight-mesh/cover-1.5` rose from 14.5 to 17.4 s. Going back less far gained nothing, nor did the old test of a late mesh.
 - **No head start for those who share nothing.** `crowd/cover-1.1` put out 4 in place of 2, on 5 seeds.
 - **Two round trips in hand.** `calm/far-browsers` skipped 0.1 times a run in place of 3.8, but had 1.5 under 99% in place of 0.4, since its first pictures take about 10 s already. Not kept.
 
@@ -71,7 +73,7 @@ These are on seeds that were not tuned on. The first two rows are of an earlier 
 | `rtc-crowd` | 0 | | |
 | `rtc-cdn-dies`, on 4 seeds | 0 | 7 s | The old gate had none short either, on the 2 that were tried. |
 
-The rest are from `scripts/compare`, on 4 to 9 seeds each, and before the rule for a rising cover. The old gate had the founders' contacts too.
+The rest are from `scripts/compare`, on 4 to 9 seeds each, and before the rule for a rising cover and the limit of 1.22. The old gate had the founders' contacts too.
 
 | | base lost after a picture, % | mean wait, s | efficiency |
 | --- | --- | --- | --- |
@@ -84,8 +86,7 @@ The rest are from `scripts/compare`, on 4 to 9 seeds each, and before the rule f
 | `crowd/cover-1.1` | 0.2 to 0.5 | 20 to 18 | 0.63 to 0.64 |
 | `rush/all-at-once`, `rush/liars` | none | 1 s more | the same |
 
-**Fewer lose a picture, and they wait longer for it.** Where a first picture took nearly 10 s, more now pass that mark, and so count as under 99%: in those two rushes, and in `crowd/cover-1.45` and `cover-1.6`.
-In `rush/liars` the votes stay far too high, so newcomers go back for old segments in a late mesh. The deleted test of a late mesh prevented that.
+**Fewer lose a picture, and they wait longer for it.** Where a first picture took nearly 10 s, more now pass that mark, and so count as under 99%, as in those two rushes.
 
 **What is left.** A few of the slowest uplinks wait over 20 s in a rush. A newcomer that is queued by mistake still waits 11 s more. At a delay of 3 s, a stand-in of `rtc-extra-time` with 4,500 viewers left 4 short.
 Those traced shared nothing, and had two to four parents whose shares came to about one base. Most also took their downloads for narrow, since [that mend](bugs/false-narrow.md) stops at a cover of 2.5.

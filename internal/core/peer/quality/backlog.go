@@ -82,12 +82,13 @@ func (p *Plan) giveFirst(v Viewer) {
 
 // dropBacklog gives up a newcomer's base that is coming too slowly, and all before it, since a first picture must have no gap after it.
 // So the later a mesh is, the less its newcomers take, and the last seconds before a deadline are left to those who watch.
-// A mesh may always be that slow, so one that has waited for two delays gives up no more.
+// One that has upload for more than the base catches up by itself. A mesh may always be that slow, so
+// one that has waited for two delays gives up no more.
 func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
 	b := &p.backlog
 	b.reached = cmp.Or(b.reached, now)
 	waited := now - max(b.reached, v.Since)
-	if !p.sparing(v) || v.Room.Roomy() || waited < fairTry || waited > 2*p.window.Format().Delay {
+	if !p.sparing(v) || v.Room >= admission.TightCover || waited < fairTry || waited > 2*p.window.Format().Delay {
 		return
 	}
 	oldest := overdueAge

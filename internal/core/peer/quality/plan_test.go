@@ -178,7 +178,7 @@ func TestANewcomerWhoseDownloadWasMisjudgedIsNotHeldDown(t *testing.T) {
 }
 
 func TestANewcomerToATightMeshGivesUpBasesThatAreLate(t *testing.T) {
-	const tight, tried = admission.TightCover, 3 * time.Second
+	const tight, tried = admission.SpareCover, 3 * time.Second
 	for _, c := range []struct {
 		name     string
 		standing quality.Viewer
@@ -189,7 +189,7 @@ func TestANewcomerToATightMeshGivesUpBasesThatAreLate(t *testing.T) {
 		{"it gives up an old one that it has not begun, and begins afresh", quality.Viewer{Room: tight}, true, tried, "00000001"},
 		{"but not before it has tried", quality.Viewer{Room: tight}, true, time.Second, "11111111"},
 		{"or if no parent has it yet", quality.Viewer{Room: tight}, false, tried, "11111111"},
-		{"or with room", quality.Viewer{Room: admission.RoomyCover}, true, tried, "11111111"},
+		{"or with some room", quality.Viewer{Room: admission.TightCover}, true, tried, "11111111"},
 		{"or with a CDN", quality.Viewer{Room: tight, Backed: true}, true, tried, "11111111"},
 		{"or with a picture to lose", quality.Viewer{Room: tight, Watching: true}, true, tried, "11111111"},
 		{"or for ever", quality.Viewer{Room: tight}, true, 17 * time.Second, "11111111"},
