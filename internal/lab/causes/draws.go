@@ -25,7 +25,7 @@ var onceBroken = map[int64]string{
 	869:     "",          // the fastest half vanishes, with a short delay
 	1175:    exploredBug, // liars who vouch for each other at a small origin
 	1919:    "",          // a choked viewer who dials its own children
-	10124:   exploredBug, // one who arrives four seconds before an outage ends
+	10124:   "",          // one who arrives four seconds before an outage ends
 	1000047: "",          // viewers who share nothing, with too few parents to be had
 	1000100: exploredBug, // one who shares nothing, and leaves after waiting in a full mesh
 	1000132: "",          // one who shares nothing, in and out of the queue for a minute
