@@ -26,3 +26,7 @@ A former child dials the origin ever less often after 6 s, down to once a second
 **What is left.** A number needs evidence, since the feed may have paused. So it still comes no sooner than the viewer's turn. The deadline itself is reported on time.
 
 **Cost.** In 213 runs of the causes `rush`, `restart`, `cut-off` and `group`, nothing changed beyond chance. After an outage of over 38 s, a child may find the origin up to 1 s later.
+
+**Still open.** After other changes to the mesh, that seed has the violation again, by another cause. Seven viewers now ask for turns, and none is answered in the last 60 s.
+At that door of 0.61 Mbps, one was told to come in 14 s, then in 22 s more, and then in 2 s. Its next three calls went unanswered or were refused, and it was sent to the back, for 35 s.
+So a turn is not kept where the door admits far fewer than it planned. Why those calls failed has not been traced.
