@@ -906,6 +906,8 @@ The design decisions are in [the journal](../README.md).
 | [passthrough-upper-gap](passthrough-upper-gap.md) | Pictures that only the top rendition lost were in no hole. |
 | [channel-archive-survived](channel-archive-survived.md) | A channel whose archive survived its disk went on air under another link. |
 | [channel-off-in-a-rebuild](channel-off-in-a-rebuild.md) | Rebuilds lost a channel that was turned off meanwhile, or that the saved secrets did not name. |
+| [resting-stale](resting-stale.md) | Open: replacing every disk loses a renamed channel, or the newer matches of one that is off. |
+| [resting-unused](resting-unused.md) | A channel that had never run kept a sound member at 503 while another's disk hung. |
 | [summary-edges](summary-edges.md) | An outage across kick-off was left out, and one across full time was all charged to the match. |
 | [summary-upgrade](summary-upgrade.md) | An upgrade from 0.5 in a match counted reports twice. |
 | [match-edge-backlog](match-edge-backlog.md) | A stall across `match end` left pictures in neither match, and in no hole. |

@@ -11,7 +11,7 @@ Keeping the format that had lasted longest was rejected: after an hour's slate, 
 
 **Tests:** `TestAMatchIsHeardWhateverSoundCameBeforeIt`, `TestASettledFormatOfSoundGivesWayOnlyToAnother`, `TestAnotherFormatOfSoundBeginsARun`.
 
-**Cost.** After a long slate in another format, three minutes are silent. An advert in a settled match is silent, as before.
+**Cost.** After a long slate in another format, three minutes are silent, and the export says `no holes`. That is open, as slate-silence: `TestAMatchHasItsSoundAfterALongSlateInAnotherFormat`. An advert in a settled match is silent, as before.
 ffmpeg still cannot follow a change on the local playlist (local-pitch, open): the remedy for files, ADTS in each packet, is no use to browsers, which read the same fragments.
 Each change gives televisions a discontinuity. An origin of 0.5 marks none.
 `watch -o` begins another file at each change. An export stays one file, which Chromium and ffmpeg played through.

@@ -51,6 +51,7 @@ type resting struct {
 	mirroring sync.Mutex
 	next      map[[2]string]time.Time // when to compare again, by channel and member
 	told      map[string]bool         // the members that have said which channels there are
+	settled   map[string]bool         // the members whose last list left nothing to wait for
 	lack      atomic.Pointer[error]   // see [resting.lacks]
 }
 
@@ -58,6 +59,7 @@ var errUncopied = errors.New("it has yet to copy the recordings of the channels 
 
 func newResting(origin settings.Config, log *slog.Logger) *resting {
 	r := &resting{origin: origin, runs: origin.ChannelNames(), log: log, next: map[[2]string]time.Time{}, told: map[string]bool{}}
+	r.settled = map[string]bool{}
 	r.blank = len(origin.Members) > 1 && folder.Peek(origin.Data).BeganBlank()
 	if r.lack.Store(new(error)); len(origin.Members) > 1 { // any disk may be older than a channel
 		r.lack.Store(&errUncopied)
@@ -186,7 +188,9 @@ func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) 
 		return nil
 	}
 	theirs, err := askResting(ctx, at, member)
-	if err != nil {
+	if err != nil && r.settled[member] { // a channel that has never run is asked for without end
+		return nil
+	} else if err != nil {
 		return errUncopied
 	}
 	for _, name := range wanted {
@@ -206,5 +210,6 @@ func (r *resting) mirrorFrom(ctx context.Context, at *seat.Seat, member string) 
 			r.next[[2]string{name, member}] = time.Now().AddDate(1, 0, 0)
 		}
 	}
+	r.settled[member] = lack == nil
 	return lack
 }

@@ -14,6 +14,7 @@ import (
 	"layermesh/internal/lab/known"
 	"layermesh/internal/lab/memnet"
 	"layermesh/internal/lab/script"
+	"layermesh/internal/ledger/archive"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
@@ -190,6 +191,114 @@ func TestAMemberRebuiltAmongThoseOf05IsNotWellWithoutARemovedChannel(t *testing.
 		}
 		if !folder.Peek(folderOf(o.cfgs[0], south.name)).Has(folder.BroadcastsDir) {
 			t.Error("it is well, with none of the channel on its disk")
+		}
+	})
+}
+
+// replaceDisks replaces each member's in turn, while the last says that it is well. Some member must then still have a channel's last match.
+func (o *operator) replaceDisks(c *modelChannel, fill func(i int)) {
+	o.Helper()
+	for i := range o.members {
+		o.members[i].stop()
+		o.cfgs[i].Data = o.TempDir()
+		fill(i)
+		o.members[i] = o.launch(o.cfgs[i])
+		time.Sleep(20 * time.Second)
+		if status, _ := o.members[i].ask(lineup.Path(lineup.Main) + "/healthz"); status != http.StatusOK {
+			return
+		}
+	}
+	last := c.recordings[len(c.recordings)-1]
+	for _, cfg := range o.cfgs {
+		cfg, _ = cfg.Channel(c.name) // only its folder matters
+		kept, err := library.OpenFolder(o.Context(), cfg, last.broadcast)
+		if err == nil && len(archive.Spans{{First: last.first, Last: last.last}}.Without(kept.Held)) == 0 {
+			return
+		}
+	}
+	o.Error("each was well, and the match is on no disk")
+}
+
+// Known issue resting-stale (origin): Replacing every member's disk loses a removed channel that was renamed since the secrets
+// were saved, or the newer matches of one that the restored settings turn off.
+func TestARenamedChannelOutlivesRebuildsFromSecretsWithItsOldName(t *testing.T) {
+	if known.Bug(t, "resting-stale", `the match is on no disk`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		renamed := o.channels[1]
+		var older bytes.Buffer
+		must(0, folder.Export(o.cfgs[0], &older))
+		o.do("rename a channel")
+		o.recordOn(renamed)
+		o.check()
+		renamed.removed = true
+		o.restartEach(nil)
+		o.replaceDisks(renamed, func(i int) { must(folder.Import(o.cfgs[i], bytes.NewReader(older.Bytes()))) })
+	})
+}
+
+func TestALaterMatchOutlivesRestoresThatTurnItsChannelOff(t *testing.T) {
+	if known.Bug(t, "resting-stale", `the match is on no disk`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		south, backups := o.channels[1], []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		o.recordOn(south)
+		o.check()
+		o.stopAll()
+		for i, backup := range backups {
+			must(0, os.CopyFS(backup, os.DirFS(o.cfgs[i].Data)))
+		}
+		o.startAll()
+		o.check()
+		o.recordOn(south)
+		o.check()
+		south.off = true
+		o.edit()
+		o.replaceDisks(south, func(i int) { must(0, os.CopyFS(o.cfgs[i].Data, os.DirFS(backups[i]))) })
+	})
+}
+
+func TestAChannelThatHasNeverRunMakesNoMemberUnwellBesideAHungOne(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		o.channels = append(o.channels, &modelChannel{name: "spare", off: true})
+		o.restartEach(nil)
+		time.Sleep(10 * time.Second)
+		o.standIn(2, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		time.Sleep(20 * time.Second)
+		if err := o.members[0].on(t, lineup.Main).lacksVideo(); err != nil {
+			t.Errorf("when it next catches up, it will wait, since %v", err)
+		}
+	})
+}
+
+// Known issue resting-unused (origin): A channel that has secrets, but never ran, keeps a restarted member at 503
+// while another's disk hangs.
+func TestAChannelThatHasOnlySecretsMakesNoMemberUnwellBesideAHungOne(t *testing.T) {
+	if known.Bug(t, "resting-unused", `a sound member says 503`) {
+		return
+	}
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 3))
+		spare := &modelChannel{name: "spare"}
+		o.stopAll()
+		o.channels = append(o.channels, spare)
+		o.edit()
+		o.begin(spare)
+		spare.off = true
+		o.edit()
+		o.startAll()
+		o.awaitWell(2, o.channels[0])
+		o.standIn(2, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+		o.members[0].stop()
+		o.members[0] = o.launch(o.cfgs[0])
+		time.Sleep(time.Minute)
+		if status, _ := o.members[0].ask(lineup.Path(lineup.Main) + "/healthz"); status != http.StatusOK {
+			t.Errorf("a sound member says %d", status)
 		}
 	})
 }

@@ -48,3 +48,17 @@ func TestFFmpegFollowsTheLocalPlaylistThroughAChangeOfSound(t *testing.T) {
 		t.Errorf("its sound lasts %v", length)
 	}
 }
+
+// Known issue slate-silence (players): With `--passthrough`, three minutes of a slate in another audio format
+// silence the match's first three.
+func TestAMatchHasItsSoundAfterALongSlateInAnotherFormat(t *testing.T) {
+	if known.Bug(t, "slate-silence", `the match is silent`) {
+		return
+	}
+	var f formats
+	slate, match := sound{rate: 44100}, sound{rate: 48000}
+	f.prefers(slate, slate, 190*time.Second)
+	if !f.prefers(match, slate, 16*time.Second) {
+		t.Error("the match is silent, since the broadcast keeps the slate's format")
+	}
+}
