@@ -230,7 +230,8 @@ func TestARenamedChannelOutlivesRebuildsFromSecretsWithItsOldName(t *testing.T) 
 		renamed := o.channels[1]
 		var older bytes.Buffer
 		must(0, folder.Export(o.cfgs[0], &older))
-		o.do("rename a channel")
+		o.rename()
+		o.check()
 		o.recordOn(renamed)
 		o.check()
 		renamed.removed = true

@@ -45,7 +45,7 @@ func startLate(t *testing.T, address string) {
 }
 
 // Known issue small-relay (relays): At a relay of 8 Mbps that was also serving the mesh and two replays, hls.js stayed at the
-// base, and twice ran dry for under 2 s. This was seen once, and not at 12 or 14 Mbps.
+// base, and twice ran dry for under 2 s. Seen once, and not at 12 or 14 Mbps.
 
 func TestRelayStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.T) {
 	o, _ := loneRelay(t)
