@@ -38,6 +38,7 @@ A handshake that has been answered, and cannot finish, seems to keep a child fro
 So most of the gain had to be given back. Over six fresh runs each of 80000220, 80000259 and 80000380, what was kept misses 158, 474 and 548 bases, against 313, 559 and 746. All of those scenarios still fail.
 
 **Open.** An empty member stays idle until a visitor is referred to it, or a skipping viewer tries it. A member that only some viewers can reach can still be sent the others.
+An independent test opened a firewalled member to one viewer: 83 of 1,122 and 140 of 1,105 segments were skipped, and none on 0.5. No test here shows that yet.
 If a dial through another tracker replaced a handshake that is stuck, vacancies alone would be safe.
 
 **Cost.** A child that is sent on makes a handshake, and is without the origin for that long. Members exchange three more bytes four times a second, which an older member ignores.

@@ -44,7 +44,7 @@ func startLate(t *testing.T, address string) {
 	}
 }
 
-// Known issue small-relay (relays): At a relay of 8 Mbps that was also serving the mesh and two replays, hls.js stayed at the
+// Known issue small-relay (relays): At a relay of 8 Mbps that also served the mesh and two replays, hls.js stayed at the
 // base, and twice ran dry for under 2 s. Seen once, and not at 12 or 14 Mbps.
 
 func TestRelayStartsChromiumsOwnPlayerThatHasFetchedAllBeforeItPlays(t *testing.T) {
