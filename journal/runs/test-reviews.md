@@ -912,3 +912,17 @@ Two independent tests read these, and ran none. The rest were judged as strict a
 | `TestAPlayerThatPausesWithinAFragmentGetsNoFurtherChunk`, `TestRandomRestoresNeverPassAPartOfAMatchOffAsWhole` | Looser, narrowly and fairly: for a segment that was overdue, and for reports that are still due. |
 | The two tests of a change to a backup packager | **Looser** by one file for a viewer, who must now join another swarm. The signing has its old limit. Nobody else has read this. |
 | The tide's load | Rewritten with its mechanism. The case of one long outage has gone, and nothing replaces it. |
+
+## The tests that changed with the new admission
+
+Four independent tests read these, and ran none. The rest were judged as strict as before, or stricter.
+
+| test | verdict |
+| --- | --- |
+| `TestHoweverLateAMeshIs...` | **Looser**, with the design: a watcher gives way after two skips, and nothing is asserted before. |
+| `TestANewcomerToATightMesh...` | **Looser**: a slow mesh may now give an early picture, which must still be unbroken. |
+| Five tests of the gate, and a row of the backlog's | Gone with their rules. Nothing now holds that a falling cover gives no picture, or that parents' word cannot make a newcomer drop bases. |
+| 30 liars who flit, at 4 Mbps | **Looser**: it failed on its one seed, and is now held to a rate. Its author counted 4 seeds of 700, before and after, which nobody has repeated. |
+| The seeder's long riot | A little looser: it no longer sees whether a child that outlasts the riot keeps a mark. |
+| A late first base; HLS playlists by position; two tests of nearness | Found looser, and restored. |
+| `TestAChildThatAMemberStarvesTriesAnother` | Deleted with its rule, which let a bug in. The rule has come back. |
