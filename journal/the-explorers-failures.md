@@ -7,7 +7,7 @@
 
 ## The count
 
-These are the 1,000 trials from 90,000,001. After is b0061d28 with the last mend of vacancies, so it also has the new admission, and a player that no longer waits for a late base.
+These are the 1,000 trials from 90,000,001. After is b0061d28 with vacancies, which [have since been undone](bugs/mesh-crowded-member.md), so it also has the new admission, and a player that no longer waits for a late base.
 
 | gravest failure | 58b8676b | after |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ A viewer moved only once it had skipped, and blindly.
 **The wider cause** showed when each member's children were counted through failing trials. A tracker refers only its visitors, and a settled audience has few. So a member that came back
 stayed idle: for 21 s in seed 80000375, for 15 s in 80000259, and with one child for 27 s in 80000220, beside others that had 20 to 31 and were full.
 
-**Fix.** A member that would take a child tells the others, four times a second, what share it would have there (a Vacancy). A busy member whose own share is under two thirds of that
+**Tried, and undone** (92c4f43f, ead19de1). A member that would take a child tells the others, four times a second, what share it would have there (a Vacancy). A busy member whose own share is under two thirds of that
 hangs up on a quarter of its surplus each second, latest first, and they try each member in turn, as after a crash. The wait doubles while none arrives.
 
 **That caused a bug,** which an independent test found on real processes. With one member's UDP blocked to viewers, children were sent to it: 200 skips in 1,136 segments, where there had been none.
@@ -35,12 +35,10 @@ A handshake that has been answered, and cannot finish, seems to keep a child fro
 | that, and the viewer's own move | 97.1% | 26: a child probably tried the blocked member on its way |
 | **that, and no child is sent on while any member has none** | 97.0% | 0 |
 
-So most of the gain had to be given back. Over six fresh runs each of 80000220, 80000259 and 80000380, what was kept misses 158, 474 and 548 bases, against 313, 559 and 746. All of those scenarios still fail.
+So most of the gain had to be given back. Over six fresh runs each of 80000220, 80000259 and 80000380, the last of these missed 158, 474 and 548 bases, against 313, 559 and 746. All of those scenarios still fail.
 
-**Open.** An empty member stays idle until a visitor is referred to it, or a skipping viewer tries it. A member that only some viewers can reach can still be sent the others.
-An independent test opened a firewalled member to one viewer: 83 of 1,122 and 140 of 1,105 segments were skipped, and none on 0.5. No test here shows that yet.
-If a dial through another tracker replaced a handshake that is stuck, vacancies alone would be safe.
+A second independent test then found 7 to 13% of segments skipped if just one viewer could reach the blocked member. That is worse than the bug, for a gain of half a point, so vacancies were taken out.
 
-**Cost.** A child that is sent on makes a handshake, and is without the origin for that long. Members exchange three more bytes four times a second, which an older member ignores.
+**Open.** An empty member stays idle until a visitor is referred to it, or a skipping viewer tries it. If a dial through another tracker replaced a handshake that is stuck, vacancies alone might be safe.
 
-**Tests:** `TestAChildThatAMemberStarvesTriesAnother`, `TestACrowdedMemberSendsItsLatestChildrenOnToOneThatHasRoom`, and the three beside that.
+**Test:** `TestAChildThatAMemberStarvesTriesAnother`.

@@ -5,7 +5,7 @@ Four more, of the first mends, found 27, of which 23 were caused by those mends.
 Two tests of a third set found ten more, five of them caused by it. Two mends were undone for that. A test of the changes for speed found none.
 
 Three tests of 58b8676b then found 21, of which two had one cause: 7 in the core, 7 in the clients and 7 in the tools and feed. Three of those 20 were new in 0.6.
-Four tests of their mends, and of the new admission, found 15. Ten were caused by those changes, and the rest were holes in them. A last test, of the mends of those, found at least four.
+Four tests of their mends, and of the new admission, found 15. Ten were caused by those changes, and the rest were holes in them. A last test, of the mends of those, found five, and one mend was undone for that.
 **Resting channels have lost data in a new way in each of four tests.** Nobody has tried to break the mends that followed the last.
 
 ## Open, with no test
@@ -15,7 +15,7 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 | part | what happens |
 | --- | --- |
 | the loader | Shaka's error 3014 was seen once. In a race of 40, loaders that the origin turns away dial it again every 12 s. A DASH splice out with no length and no splice in counts as a break of ten minutes, and an inner advert's end may close an outer break (both read). |
-| the mesh | Decoys queued one newcomer on 1 seed of 24, and on none before the new admission. A member that only some viewers can reach can be sent the others (read). A member with a slow public line cost 19% of the segments, in 0.5 too, on busy cores. |
+| the mesh | Decoys queued one newcomer on 1 seed of 24, and on none before the new admission. With segments and a delay of 2 s, viewers with narrow downloads skip 9 to 48%. A member with a slow public line cost 19% of the segments, in 0.5 too, on busy cores. |
 | the door | With 32 channels at 3 Mbps, 8 viewers of 12 had a picture, where 0.5 gave 11. |
 | the ingest | A member refuses the first request after a silence with 503, which sends an encoder that does not probe back to a frozen one, for 4 to 6 s. |
 | relays | One that is frozen through a match's end leaves out a break. |

@@ -926,3 +926,4 @@ Four independent tests read these, and ran none. The rest were judged as strict 
 | The seeder's long riot | A little looser: it no longer sees whether a child that outlasts the riot keeps a mark. |
 | A late first base; HLS playlists by position; two tests of nearness | Found looser, and restored. |
 | `TestAChildThatAMemberStarvesTriesAnother` | Deleted with its rule, which let a bug in. The rule has come back. |
+| `TestTheCadenceFollowsTheFeedsRate`, which is new | **Loosened** with its second mend, from one false hole to three. |

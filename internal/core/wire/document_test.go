@@ -51,7 +51,6 @@ func TestTheDocumentsExamplesAreWhatTheCodeSends(t *testing.T) {
 	base, more := wire.Ref{Seq: 300, Piece: 1}, wire.Ref{Seq: 300, Piece: 2}
 	messages := map[string]script.Message{
 		"panel":        &wire.Panel{Key: [wire.PanelKeyLen]byte([]byte("a secret for two")), Cutoff: 27, Floor: 27},
-		"vacancy":      &wire.Vacancy{Share: share},
 		"tally":        &wire.Tally{Cutoff: 27, Returns: []wire.Return{{Addr: viewer | 0xb0b, Source: 0x5eed5eed, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4, Means: wire.Means{Supply: 400_000, Tide: 400_000}}}},
 		"bulletin":     new(wire.Bulletin(stream.Bulletin{Version: uint64(script.Start.Milliseconds()), Body: servers.List{Servers: []servers.Server{{Slot: 2, Role: servers.Member, ID: 7, Address: "https://a.tv"}}}.Encode()}.Sign(key, "final"))),
 		"hello":        &wire.Hello{Stream: tag, Nonce: nonce, Upload: upload, Parent: 0x8000000000000a11, Floor: 27, State: mesh.Playing, Layers: 2, Room: 0.4, Means: wire.Means{Supply: 400_000, Tide: 400_000}, Experience: seen},

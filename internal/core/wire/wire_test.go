@@ -71,7 +71,6 @@ var (
 		&wire.Panel{Key: [wire.PanelKeyLen]byte{0: 1, 15: 255}, Cutoff: wire.Ranks, Floor: wire.Ranks},
 		&wire.Bulletin{Topic: stream.Topics - 1, Version: math.MaxUint64, Body: []byte("news"), Signature: [64]byte{63: 1}},
 		&wire.Tally{Cutoff: wire.Ranks, Returns: []wire.Return{{Addr: math.MaxUint64, Source: 1, Floor: wire.Ranks, State: mesh.OffAir, Layers: stream.MaxLayers, Room: 1, Unreached: true}}},
-		&wire.Vacancy{},
 		&wire.Subscribe{Posted: math.MaxUint32}, &wire.Hello{NoRoom: true, Posted: math.MaxUint32},
 		&wire.Notice{At: script.Start, Newest: stream.Mark{Seq: math.MaxUint32, Due: script.Start}, Signature: [64]byte{0: 1, 63: 2}},
 	}

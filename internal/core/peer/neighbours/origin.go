@@ -57,7 +57,6 @@ func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
 }
 
 // crowded reports whether to try another member of a group, since the viewer lives on this one and is skipping.
-// Members move children sooner, but only to one that some viewer has reached. This is how the first gets there.
 func (o *originLink) crowded(s *Situation, origin *parents.Parent) bool {
 	if !s.Grouped || !s.Dark || s.Starved || s.Now-origin.Since() <= trial {
 		return false
