@@ -50,7 +50,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [a-deep-mesh-keeps-missing](a-deep-mesh-keeps-missing.md) | Repeated misses of old blocks lowered a ceiling on the load. The next entry replaces that. |
 | [a-load-that-holds-still](a-load-that-holds-still.md) | At a short delay a slow trim finds the load, those who share go first, and a deep mesh quickens its first hops. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
-| [the-explorers-failures](the-explorers-failures.md) | Members share out their children, and no order of blocks saves a backlog with a second left. |
+| [the-explorers-failures](the-explorers-failures.md) | Viewers blame nobody for an outage, and no order of blocks saves a backlog with a second left. |
 | [after-an-outage](after-an-outage.md) | The backlog leaves ahead of the stampede to the tracker, and the tide falls gently. |
 | [three-seconds-from-the-camera](three-seconds-from-the-camera.md) | Short segments, a short look-ahead, and a timetable that is not set by the encoder's start. |
 | [connections-outlast-a-restart](connections-outlast-a-restart.md) | A restarted origin goes on with its children's old keys, and has video flowing in three round trips. |

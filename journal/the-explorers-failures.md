@@ -2,12 +2,12 @@
 
 **Problem.** A tenth of the fault explorer's trials failed ([K15](bugs/K15.md)), against a target of 3%. All figures are simulated, and the explorer's check was not changed.
 
-**Decided.** Members of a group [share out their children](bugs/mesh-crowded-member.md), viewers [blame nobody for an outage](bugs/outage-blame.md), and a full download [sheds idle children](bugs/idle-children.md).
+**Decided.** Viewers [blame nobody for an outage](bugs/outage-blame.md), and a full download [sheds idle children](bugs/idle-children.md).
 **The target is not met, and the count did not fall.**
 
 ## The count
 
-These are the 1,000 trials from 90,000,001. After is b0061d28 with vacancies, which [have since been undone](bugs/mesh-crowded-member.md), so it also has the new admission, and a player that no longer waits for a late base.
+These are the 1,000 trials from 90,000,001. After is b0061d28 with vacancies, which [have since been undone](bugs/mesh-crowded-member.md). It also has the new admission, and a player that no longer waits for a late base.
 
 | gravest failure | 58b8676b | after |
 | --- | --- | --- |
