@@ -23,3 +23,6 @@ We had thought that only the few on the panel could be known to be open, and tha
 
 **Cost.** A spare bit of the Hello, and up to 256 more handshakes a second for elders. A viewer of release 0.5 puts nobody on the list, but is given those who are on it.
 In 278 runs of the causes `nats`, `liars` and `rush`, nothing changed beyond chance. `nats/turned-away-takers` failed on 6 seeds of 48, against 2.
+
+**Still open at full size.** The small runs ended before the fault begins, which is after a minute. [With 200,000](../runs/release-0.6.md#simulated), 149 watchers were short, for 929 in release 0.5.
+Nearly all were behind strict NATs, and had started with too few parents. Holding their start left 34 short, but 116 then waited over 20 s. They still find parents too slowly.
