@@ -46,6 +46,8 @@ type Member struct {
 	newest    *stream.Manifest
 	notice    *wire.Notice
 	nextBrief mesh.Time
+	nextTold  mesh.Time // when the other members next hear of a vacancy
+	share     func(message []byte)
 	bought    float64 // the upper layers that each viewer may take from the CDN, in bytes a second
 
 	listed, believed []ed25519.PublicKey // of relays
@@ -53,7 +55,7 @@ type Member struct {
 
 // New returns a member that is serving, and has announced nothing. If nobody can reach its tracker, that needs no network.
 func New(now mesh.Time, cfg Config, net, trackerNet mesh.Network, rng *rand.Rand) *Member {
-	m := &Member{stream: cfg.Seeder.Stream, net: net, bulletins: new(serving.Bulletins), nextBrief: now}
+	m := &Member{stream: cfg.Seeder.Stream, net: net, bulletins: new(serving.Bulletins), nextBrief: now, share: cfg.Tracker.Share}
 	cfg.Seeder.Bulletins, cfg.Tracker.Bulletins = m.bulletins, m.bulletins
 	cfg.Tracker.Steers = cfg.Ladder.MostKbps > 0
 	m.Seeder, m.Tracker = seeder.NewSeeder(now, cfg.Seeder, net, rng), tracker.New(now, cfg.Tracker, trackerNet, rng)
@@ -134,7 +136,23 @@ func (m *Member) Vouch(keys []ed25519.PublicKey) {
 
 // Shared takes what another member's [tracker.Config.Share] has sent.
 func (m *Member) Shared(now mesh.Time, msg []byte) {
-	m.Tracker.Tally(now, mesh.Frame{Head: msg}, true)
+	var vacancy wire.Vacancy
+	if f := (mesh.Frame{Head: msg}); vacancy.Decode(f) == nil {
+		m.Seeder.HearVacancy(now, vacancy.Share)
+	} else {
+		m.Tracker.Tally(now, f, true)
+	}
+}
+
+// tellVacancy tells the other members, if this one has room for a child.
+func (m *Member) tellVacancy(now mesh.Time) {
+	if m.share == nil || now < m.nextTold {
+		return
+	}
+	m.nextTold = now + seeder.VacancyEvery
+	if share := m.Seeder.Vacancy(now); share > 0 {
+		m.share((&wire.Vacancy{Share: share}).Append(nil))
+	}
 }
 
 func frameOf(m interface{ Append([]byte) []byte }) mesh.Frame { return mesh.Frame{Head: m.Append(nil)} }
@@ -203,6 +221,7 @@ func (m *Member) Closed(now mesh.Time, addr mesh.Addr) {
 func (m *Member) Wake(now mesh.Time) {
 	m.Seeder.Wake(now)
 	m.Tracker.Wake(now) // in case it has no network, and so no driver
+	m.tellVacancy(now)
 	if now >= m.nextBrief {
 		m.nextBrief = now + briefEvery
 		for _, to := range m.lone {

@@ -39,6 +39,7 @@ const (
 	KindTurn                         // from that door
 	KindBadge                        // I am in this provider
 	KindMate                         // between viewers of one site
+	KindVacancy                      // between members: I have room for a child
 	kinds                            // and beyond are a later version's
 )
 

@@ -69,3 +69,18 @@ func (m *Credential) Decode(f mesh.Frame) error {
 	}
 	return r.end()
 }
+
+// Vacancy tells the other members of a group that this one would take another child.
+type Vacancy struct {
+	Share float64 // of its upload that each child would then have, in bytes a second
+}
+
+// Append implements the encoding.
+func (m *Vacancy) Append(b []byte) []byte { return appendRate(append(b, byte(KindVacancy)), m.Share) }
+
+// Decode implements the decoding.
+func (m *Vacancy) Decode(f mesh.Frame) error {
+	r := read(f, KindVacancy)
+	m.Share = r.rate()
+	return r.end()
+}
