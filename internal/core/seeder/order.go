@@ -76,7 +76,8 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 		lack = min(lack, 1)
 	}
 	lack = max(lack*lack, leastLack/float64(1+layer)) // one that only some lack is on its way to the rest
-	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || left > upperTime || layer == 0 && left > spreadTime)
+	unspread := (!sd.spread || sd.Copies(piece) == 0) && (!sd.late || left > upperTime || layer == 0 && (left > spreadTime || xspread && left > spreadTime/2))
+	if xlack && layer==0 && b.needy>0 && sd.held {unspread=true}
 	if unspread {
 		lack = 1
 	}

@@ -24,7 +24,9 @@ const (
 // tellNeeds tells the origin, if it is a parent, which blocks the viewer needs of it.
 func (f *Fetcher) tellNeeds(now mesh.Time, p *Policy) {
 	origin := f.Parents.Index(mesh.Origin)
-	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*needsEvery {
+	every := needsEvery
+	if xneed && p.CatchingUp { every/=4 }
+	if origin < 0 || !f.Clock.Known() || now-f.seeded.toldAt < time.Duration(f.gathered())*every {
 		return
 	}
 	var serving parents.Set

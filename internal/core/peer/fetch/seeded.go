@@ -43,7 +43,7 @@ func (s *seeded) stands(now mesh.Time) bool { return s.told.Standing > 0 || now-
 // standing returns the bytes a second to ask for in that way. A download that sets the limit needs all of its room for blocks of the viewer's choice.
 // A slice that is held up has met a queue, or else the origin's clock has lost time, which only a plain request can show.
 func (s *seeded) standing(f *Fetcher, p *Policy) float64 {
-	if s.heldUp || f.Downlink.Cramped(p.Aim) {
+	if s.heldUp || f.Downlink.Cramped(p.Aim) || xstand && (p.CatchingUp || p.Starved) {
 		return 0
 	}
 	return standingShare * min(f.Window.Format().Rate(p.Aim), max(p.Upload, 0))

@@ -49,7 +49,7 @@ func (o *originLink) dial(now mesh.Time, via mesh.Addr) {
 // silent reports whether the origin has missed a heartbeat while others were heard. To get back
 // takes a dozen round trips, in which nobody has anything new, so this does not wait for a review.
 func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
-	return !s.Narrow && origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
+	return (!s.Narrow || xnsil && s.Starved || xnsil2) && origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
 }
 
 // lose notes that a node is about to be forgotten without having said goodbye.
@@ -88,6 +88,7 @@ func (o *originLink) retry(s *Situation) {
 		return
 	}
 	patience := o.dialer.takes/2 + originSlack + time.Duration(originPatience/o.dialer.perSecond()*float64(time.Second))
+	if xredial { patience = o.dialer.takes/2 + originSlack/3+ time.Duration(1/o.dialer.perSecond()*float64(time.Second)) }
 	if d, ok := o.dialer.find(mesh.Origin); ok && now-d.at > patience {
 		o.dialer.abandon(mesh.Origin)
 	}
