@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -72,6 +73,7 @@ type carried struct {
 	given   bool      // on the command line
 	signed  time.Time // its latest invitation
 	invited time.Time // when that came
+	mark    string    // of that
 }
 
 // Carry starts a service for each link. The kind is that of the server, for its metrics.
@@ -152,7 +154,7 @@ func (c *Carrier) accept(link streamlink.Link, in invitation) error {
 	signed := in.At
 	c.changing.Lock()
 	defer c.changing.Unlock()
-	next := &carried{name: NameOf(link), link: link, signed: signed, invited: time.Now()}
+	next := &carried{name: NameOf(link), link: link, signed: signed, invited: time.Now(), mark: markOf(link, in.Unlisted)}
 	next.listed.Store(!in.Unlisted)
 	// A channel that has been renamed is the same broadcast, whose requests must not go to its old self.
 	former := c.find(func(ch *carried) bool { return ch.name != next.name && ch.link.Stream.Tag() == link.Stream.Tag() })
@@ -168,7 +170,7 @@ func (c *Carrier) accept(link streamlink.Link, in invitation) error {
 	case !signed.After(was.signed):
 		return nil
 	case was.link.Stream.Tag() == link.Stream.Tag() && (was.given || was.link.Issuer.Equal(link.Issuer)):
-		was.signed, was.invited = signed, next.invited
+		was.signed, was.invited, was.mark = signed, next.invited, next.mark
 		was.listed.Store(!in.Unlisted)
 		return nil
 	case time.Since(was.invited) < replaceAfter:
@@ -181,6 +183,21 @@ func (c *Carrier) accept(link streamlink.Link, in invitation) error {
 		c.log.Info("carrying another channel", "channel", next.name, "stream", link.Stream.Name)
 	}
 	return err
+}
+
+// renew notes that some channels go on, and returns the marks of which it knows nothing. A renewal that is played again changes nothing.
+func (c *Carrier) renew(r renewal) (lacks []string) {
+	c.changing.Lock()
+	defer c.changing.Unlock()
+	for _, mark := range r.Marks {
+		ch := c.find(func(ch *carried) bool { return ch.mark == mark })
+		if ch == nil {
+			lacks = append(lacks, mark)
+		} else if r.At.After(ch.signed) {
+			ch.signed, ch.invited = r.At, time.Now()
+		}
+	}
+	return lacks
 }
 
 func (c *Carrier) dropForgotten() {
@@ -214,6 +231,8 @@ func (c *Carrier) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch ch := c.choose(name, inner); {
 	case r.URL.Path == InvitationPath && r.Method == http.MethodPost:
 		c.serveInvitation(w, r)
+	case r.URL.Path == RenewalPath && r.Method == http.MethodPost:
+		c.serveRenewal(w, r)
 	case r.URL.Path == "/metrics" && (len(c.all()) > 1 || ch == nil):
 		metrics.Labelled(c.kind, c.figures).ServeHTTP(w, r)
 	case ch == nil:
@@ -251,6 +270,16 @@ func (c *Carrier) serveInvitation(w http.ResponseWriter, r *http.Request) {
 		c.refused.Do(func() { c.log.Warn("cannot carry a channel", "channel", NameOf(link), "error", err) })
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
+}
+
+func (c *Carrier) serveRenewal(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(http.MaxBytesReader(w, r.Body, longestInvitation)) // likewise
+	var m renewal
+	if err := openJSON(c.key, renewalContext, body, &m); err != nil {
+		http.Error(w, err.Error(), http.StatusForbidden)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(c.renew(m)) // an origin that has gone will ask again
 }
 
 func (c *Carrier) figures() map[string][]metrics.Figure {

@@ -2,7 +2,8 @@
 // all else can take a channel for a whole server with a longer address. See journal/channels.md.
 //
 //	lineup.go      names and addresses
-//	invitation.go  how an origin tells trackers and relays of its channels
+//	invitation.go  what an origin signs to tell trackers and relays of its channels
+//	inviter.go     when it sends that
 //	carrier.go     how those take them up
 package lineup
 

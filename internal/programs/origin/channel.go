@@ -53,6 +53,7 @@ type house struct {
 	crowded func() bool // the public port is
 	places  *places.Map
 	lodgers *lodgers
+	inviter *lineup.Inviter
 	replays *rate.Limiter // see [library.Replays]
 	resting *resting
 	book    *book
@@ -288,7 +289,7 @@ func (c *Channel) invite() {
 	case <-c.ctx.Done():
 		return
 	}
-	lineup.Invite(c.ctx, c.client, c.broadcast.Key, c.isSecret, func() (streamlink.Link, []string) {
+	c.house.inviter.Invite(c.ctx, c.client, c.broadcast.Key, c.isSecret, func() (streamlink.Link, []string) {
 		return c.tender.Link(), c.roster.Wanted(c.seat.Status()).Addresses(servers.Tracker, servers.Relay)
 	})
 }

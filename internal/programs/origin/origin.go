@@ -25,6 +25,7 @@ import (
 	"layermesh/internal/network/rtc"
 	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/budget"
+	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/direct"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
@@ -189,6 +190,7 @@ func (s *Server) hasNamedChannels() bool { return len(s.slots) > 1 || !s.slots[0
 // startChannels returns once each has been tried. It fails if none has started, or if the one that was to be begun is not.
 func (s *Server) startChannels(ctx context.Context, o Options) error {
 	common := house{url: cmp.Or(s.cfg.URL, s.public.URL), home: s.home, page: web.Handler(), members: s.members, crowded: s.public.Gate.Crowded, places: s.places, lodgers: &s.lodgers}
+	common.inviter = new(lineup.Inviter)
 	common.resting, common.replays = s.resting, library.Replays(s.cfg.Upload())
 	common.book, common.known = openBook(s.home, s.cfg, o.written(s.slots[0].cfg.ChannelName())), s.knownBeside
 	common.udp = direct.OwnOf(s.cfg, s.public.URL, s.stack.Addr())
