@@ -115,6 +115,19 @@ func Bars(m Machine, now Time, from Addr) bool {
 	return ok && d.Bars(now, from)
 }
 
+// Decliner is a [Gatekeeper] that can sometimes afford to tell a caller that it is barred.
+type Decliner interface {
+	// Declines reports whether it is to.
+	Declines(now Time, from Addr) bool
+}
+
+// Declines reports whether a machine answers a handshake that it bars with Busy. It does so only
+// through a tracker, whose newcomer may have no other contact.
+func Declines(m Machine, now Time, via, from Addr) bool {
+	d, ok := m.(Decliner)
+	return ok && via.IsTracker() && d.Declines(now, from)
+}
+
 // Visitor is a [Machine] that times a tracker's answers. A driver whose frames must wait for a socket tells it when they leave.
 type Visitor interface {
 	Opened(now Time, tracker Addr)

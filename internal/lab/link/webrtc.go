@@ -437,7 +437,9 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 		w.sctp.signal(&c.association, l.self, from, firstTurn, 0)
 	case offering && (s == busy || s == unreachable && via == c.via && !w.reroute(c)):
 		w.fail(c)
-	case s != offer, mesh.Bars(l.machine, l.Clock(l.now), from):
+	case s != offer:
+	case mesh.Bars(l.machine, l.Clock(l.now), from):
+		w.decline(via, from)
 	case (offering || c != nil && c.answering()) && !c.hopeless(l.now) && c.outranks(via, offering && l.self < from):
 	case !w.roomToAnswer(via):
 		w.through(via, from, busy)
@@ -445,6 +447,13 @@ func (w *webrtc) negotiate(via, from mesh.Addr, s Signal) {
 		c = w.connection(from)
 		c.began, c.awaits, c.via = l.now, firstTurn, via
 		w.through(via, from, answer)
+	}
+}
+
+// decline answers an offer that is barred, if the machine would.
+func (w *webrtc) decline(via, from mesh.Addr) {
+	if l := w.link; mesh.Declines(l.machine, l.Clock(l.now), via, from) {
+		w.through(via, from, busy)
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	leastHold = 700 * time.Millisecond
 	holdTrips = 12
 	busyHold  = 2 * time.Second
+	// Of those round trips, relayedTrips are through the tracker. To open a line to that takes at least openingTrips.
+	relayedTrips, openingTrips = 2, 2
 	// A newcomer that has found nobody may be able to reach nobody. So it waits one part in holdDivisor
 	// of the time that it has been trying, up to longestHold.
 	holdDivisor = 2
@@ -30,7 +32,25 @@ func (s *Schedule) Hold(now mesh.Time) {
 // Busy reports whether the last tracker to answer was.
 func (s *Schedule) Busy() bool { return s.busy }
 
-func (s *Schedule) contactTime() time.Duration { return leastHold + holdTrips*s.trip }
+// Rebuffed takes in that every contact has refused the viewer, or has gone. After its first answer, there is then nothing to wait for.
+func (s *Schedule) Rebuffed(now mesh.Time) {
+	if s.retry != 0 && s.sent == s.first {
+		s.retry, s.tried = min(s.retry, now), min(s.tried, now)
+	}
+}
+
+func (s *Schedule) contactTime() time.Duration {
+	return leastHold + relayedTrips*s.trip + (holdTrips-relayedTrips)*s.distance
+}
+
+// measure takes the round trip of a Hello that has been answered. A busy tracker may have held it up, which delays only what it relays.
+// A viewer that came at its turn has a second measure, since it opened its line for that Hello.
+func (s *Schedule) measure(now mesh.Time, h hello) {
+	s.trip, s.distance = now-h.left, now-h.left
+	if s.turn.given && h.left > h.sent {
+		s.distance = min(s.trip, (h.left-h.sent)/openingTrips)
+	}
+}
 
 // contactsFailed reports whether the first that the viewer was given would have answered by now.
 func (s *Schedule) contactsFailed(now mesh.Time) bool { return s.Introduced() && now >= s.tried }

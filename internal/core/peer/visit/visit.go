@@ -68,6 +68,7 @@ type Schedule struct {
 	answeredAt  mesh.Time     // when the latest answer came, or Never
 	took        time.Duration // and after how long
 	trip        time.Duration // not counting the wait for a socket
+	distance    time.Duration // or the tracker's own delay, as far as that is known
 	busy        bool          // by that answer
 	retry       mesh.Time     // when to ask a busy tracker again, if its contacts lead nowhere; or 0
 	answerer    mesh.Addr     // who gave it
@@ -219,7 +220,8 @@ func (s *Schedule) Answered(now mesh.Time, nonce uint64, comeBack time.Duration)
 	if i < 0 {
 		return 0, false
 	}
-	sent, s.answerer, s.trip = s.awaited[i].sent, s.awaited[i].to, now-s.awaited[i].left
+	sent, s.answerer = s.awaited[i].sent, s.awaited[i].to
+	s.measure(now, s.awaited[i])
 	s.awaited = slices.Delete(s.awaited, i, i+1)
 	if sent >= s.unanswered {
 		if s.unanswered = mesh.Never; i < len(s.awaited) {
