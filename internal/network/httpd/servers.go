@@ -50,10 +50,19 @@ func (g *Gate) claimOf(c *conn) claim {
 	return none
 }
 
-// mayPull reports whether first bytes may be a CDN's. Every browser names HTTP/1.1 in its ClientHello, and most caches name no protocol.
+// These are extensions of a ClientHello, or their beginnings.
+var (
+	onlyHTTP1 = []byte("\x00\x10\x00\x0b\x00\x09\x08http/1.1")
+	// Chromium and Safari offer one way to compress certificates, and Firefox limits the size of records. Caches do neither.
+	compressCertificate = []byte("\x00\x1b\x00\x03\x02\x00")
+	recordSizeLimit     = []byte("\x00\x1c\x00\x02\x40\x01")
+)
+
+// mayPull reports whether first bytes may be a CDN's. Most caches name no protocol in their ClientHello. Some name only HTTP/1.1, as a browser does for a WebSocket.
 func mayPull(first []byte, path string) bool {
 	if len(first) > 0 && first[0] == tlsHandshake {
-		return !bytes.Contains(first, []byte("\x08http/1.1"))
+		isBrowser := bytes.Contains(first, compressCertificate) || bytes.Contains(first, recordSizeLimit)
+		return !isBrowser && (bytes.Contains(first, onlyHTTP1) || !bytes.Contains(first, []byte("\x08http/1.1")))
 	}
 	return bytes.Contains(first, []byte(" "+path))
 }

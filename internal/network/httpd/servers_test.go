@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -169,6 +170,21 @@ func TestACDNPassesAFullDoorAndAVisitFromItsAddressDoesNot(t *testing.T) {
 			t.Errorf("the door is not full: %d", got)
 		}
 	})
+}
+
+func TestACDNThatOffersOnlyHTTP1PassesAFullDoorFromANewAddress(t *testing.T) {
+	eachScheme(t, func(t *testing.T, p *fullPort) {
+		if got := p.status(1, plain("http/1.1"), "/pull/secret"); got != http.StatusOK {
+			t.Errorf("it had %d", got)
+		}
+	})
+}
+
+func TestABrowsersWebSocketIsNotTakenForACDN(t *testing.T) {
+	hello, err := os.ReadFile("testdata/chromium-websocket.hello")
+	if err != nil || mayPull(hello, "/pull/") {
+		t.Errorf("it may be one, or %v", err)
+	}
 }
 
 func TestCallsThatOnlyLookLikeACDNsHaveASmallShare(t *testing.T) {
