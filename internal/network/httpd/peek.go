@@ -20,6 +20,9 @@ const (
 	mostSilent  = mostPeeked / 2
 	// firstLen holds a ClientHello with a post-quantum key, or a browser's request.
 	firstLen = 4096
+	// The calls that have piled up in a stall are refused within afterStall. Each reset, with the answers to its knocks, takes resetCost.
+	afterStall = time.Second
+	resetCost  = 200
 
 	// A TLS record has a header, which begins with its type.
 	tlsHeader, tlsHandshake = 5, 22
@@ -69,16 +72,32 @@ func (g *Gate) reprieve(c *conn, claim claim) bool {
 
 // reset ends a refused call. A rush brings thousands a second, and all that is let in needs gate.mu, so that is not held for the kernel's part.
 func (g *Gate) reset(c *conn) {
+	wait, stalled := g.paceReset()
+	time.Sleep(wait)
 	u := c.usage()
 	c.resetOnClose()
 	c.Conn.Close()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// The kernel goes on taking calls through a stall. To pay for their handshakes now would leave the line idle for as long again.
-	if g.pay(0); node.Now() < g.thawed+leastStall {
+	if stalled {
 		c.paid, c.sent = u.sent, u.sent
 	}
 	c.forget(u)
+}
+
+// paceReset reports whether the process has just stalled, and if so, how long a reset is to wait. Thousands of calls have piled up by then.
+// All at once, their resets would overflow the line, and a viewer whose reset is lost waits on for 8 s. At any other time, a flood could use that to hold up the rest.
+func (g *Gate) paceReset() (wait time.Duration, stalled bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pay(0)
+	now, end := node.Now(), g.thawed+afterStall
+	if now >= end {
+		return 0, false
+	}
+	g.resetting = min(max(g.resetting, now)+time.Duration(resetCost/g.limits.Upload*float64(time.Second)), end)
+	return g.resetting - now, true
 }
 
 // readFirst returns what has come in time.
