@@ -111,6 +111,20 @@ func (b *book) hasRoom(now, at mesh.Time, s *source, each time.Duration) bool {
 	return at <= now+LongestWait && len(s.turns) <= max(int(heavyHold/(2*each)), fewTurns) && b.len() < mostKept
 }
 
+// laneAfter returns the one in which a turn of some rank goes if it is put off.
+func (b *book) laneAfter(r rank) *lane {
+	if r >= putOff {
+		return &b.favoured
+	}
+	return &b.late
+}
+
+// runLate notes that a turn has been put off, though its holder has yet to ask for the next. That can be no sooner than some time.
+func (b *book) runLate(r rank, from mesh.Time) {
+	l := b.laneAfter(r)
+	l.next = max(l.next, from)
+}
+
 // putOff gives a source a turn in the late lane, from some time on. So will those be given whose turns come meanwhile,
 // until the queue has caught up. A gap is left at its end for that. These turns are loosely spaced, and any who are on time fill in.
 func (b *book) putOff(now, from mesh.Time, key mesh.Source, s *source, each time.Duration) mesh.Time {

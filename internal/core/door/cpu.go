@@ -27,6 +27,7 @@ const (
 type cpu struct {
 	most, cores float64
 	last        mesh.Time     // when a visit began
+	excused     mesh.Time     // until when a visit may have been waiting for upload instead
 	work, time  float64       // fading sums of the visits' costs, and of the time that the host took for them
 	well        time.Duration // since the estimate was last measured
 	held        time.Duration // of that time, before those who were held up, since the last review
@@ -42,7 +43,7 @@ func newCPU(now mesh.Time, cores int) cpu {
 
 func (c *cpu) begin(now mesh.Time, waited, cost time.Duration) {
 	took := min(now-c.last, c.span(cost))
-	if waited > heldUp {
+	if waited > heldUp && now >= c.excused {
 		took = min(now-c.last, longestGap)
 		c.held += took
 	}

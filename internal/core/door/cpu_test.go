@@ -61,3 +61,17 @@ func TestAShortageThatPassesLeavesNoLongTurnsAndNoLowRate(t *testing.T) {
 		t.Errorf("20 s later, a visit is taken to need %v", d.Work(Direct))
 	}
 }
+
+func TestAWaitForUploadIsNotTakenForAShortageOfCPU(t *testing.T) {
+	const each = directBytes * s / upload
+	d, now := New(0, Config{Upload: upload, Cores: 2, Patience: UsualPatience}), mesh.Time(0)
+	d.Behind(now, 500, s) // answers are being paid for, and nothing is sent
+	for now = s; now < 2*s; now += each {
+		d.Behind(now, 500, each)
+		d.Began(now, s, Direct)
+		d.Spent(directBytes / 2)
+	}
+	if d.Work(Direct) != directCPU/2 {
+		t.Errorf("a visit is taken to need %v", d.Work(Direct))
+	}
+}

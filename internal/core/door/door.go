@@ -21,9 +21,9 @@ const (
 	BriskPatience = 200 * time.Millisecond
 	// While others hold turns, a caller with none walks in only if it would wait under gap. It takes the place of one who did not come.
 	gap = 50 * time.Millisecond
-	// If more turns have come than would take mostBehind, as after a stall, the queue runs late, in its order. One who has been
-	// put off once is not again, short of mostInside. Any longer, and it would give up on a visit that had been paid for.
-	// It then goes ahead of the rest, and is put off no more.
+	// If more turns have come than would take mostBehind, or they are that long overdue, as after a stall, the queue runs late, in its order.
+	// The rest then only fill its gaps. One who is put off twice goes ahead of it, and is put off no more.
+	// A visit that waited inside for longer than mostInside would be paid for, and given up.
 	mostBehind = 1250 * time.Millisecond
 	mostInside = 2 * time.Second
 	// A door that has turns booked, and hears from nobody for leastAway, has stalled or been cut off.
@@ -148,6 +148,7 @@ func (d *Door) letIn(now mesh.Time, s *source, t turn, held bool, patience time.
 		return false
 	case held && d.putsOff(now, s, t):
 		s.postpone(t)
+		d.book.runLate(t.rank, d.lateFrom(s))
 		return false
 	}
 	d.busy = max(d.busy, now) + d.pace.each()
@@ -161,15 +162,26 @@ func (d *Door) putsOff(now mesh.Time, s *source, t turn) bool {
 	switch inside := d.busy - now; {
 	case t.rank == firm:
 		return false
-	case t.rank == putOff || s.isShared():
+	case s.isShared():
 		return inside > mostInside
-	case d.book.late.next > now+earliest:
-		return inside >= earliest
+	case d.book.laneAfter(t.rank).next > now+earliest:
+		return inside > earliest
 	case t.rank == heldOver:
 		return inside > mostInside
+	case s.direct && t.at != 0 && now-t.at > mostBehind: // the rest of a stall's turns are about to come, and telling them takes the upload
+		return inside > earliest
 	default:
 		return inside >= mostBehind
 	}
+}
+
+// lateFrom returns the earliest that a turn which is put off can be. Visits by UDP measure the backlog: see [Door.Behind].
+// That of sockets is only reckoned, so they are left to wait inside, or the host might stand idle.
+func (d *Door) lateFrom(s *source) mesh.Time {
+	if s.direct {
+		return d.busy
+	}
+	return d.busy - UsualPatience
 }
 
 // useTurn uses up the i'th of a source's turns, if it has that. With its last goes one more call soon after, in case the visit is cut short.
@@ -264,7 +276,7 @@ func (d *Door) Ask(now mesh.Time, from mesh.Source) (wait time.Duration, ok bool
 	case now < s.moved && d.excuses(now, Direct, doubtShare): // this may be the one that was put off
 		s.repeats--
 		d.counts.Booked++
-		return d.book.putOff(now, d.busy-UsualPatience, from, s, d.pace.lateTurn()) - now, true
+		return d.book.putOff(now, d.lateFrom(s), from, s, d.pace.lateTurn()) - now, true
 	}
 	return 0, false
 }
@@ -278,7 +290,7 @@ func (d *Door) turnFor(now mesh.Time, from mesh.Source, s *source) mesh.Time {
 		book = d.book.putOffAgain
 	}
 	s.putOff, s.moved = s.putOff[1:], now+UsualPatience
-	return book(now, d.busy-UsualPatience, from, s, d.pace.lateTurn())
+	return book(now, d.lateFrom(s), from, s, d.pace.lateTurn())
 }
 
 // spacing returns the time from one turn to the next, at the end of the queue.
@@ -369,6 +381,9 @@ func (d *Door) Began(now mesh.Time, waited time.Duration, way Way) {
 // Behind takes how many visits are really waiting inside, and for how long the upload is overdrawn. Refusals may have taken all of it.
 // That overrules the door's own reckoning, which would leave the host idle after a spell of dear visits.
 func (d *Door) Behind(now mesh.Time, visits int, overdrawn time.Duration) {
+	if overdrawn > 0 {
+		d.pace.cpu.excused = now + overdrawn + heldUp
+	}
 	measured := now + min(overdrawn+time.Duration(visits)*d.pace.each(), mostInside+earliest)
 	d.busy = min(max(d.busy, measured), measured+2*gap)
 }

@@ -217,3 +217,22 @@ func TestManyBehindOneAddressInheritTheirTurnsButNotWithoutEnd(t *testing.T) {
 		}
 	}
 }
+
+// Those who are told their new turns take the upload for a second or more, and a visit that waits 2.5 s is given up.
+func TestStallsInARowLeaveLittleWaitingInside(t *testing.T) {
+	st, inside := newStreet(Config{}), time.Duration(0)
+	st.send(0, 40*s, 2*directCapacity, apart)
+	st.frozen = [2]mesh.Time{10 * s, 15 * s}
+	st.admitted = func(c caller) {
+		if c.at > 17*s {
+			st.frozen = [2]mesh.Time{18 * s, 21 * s}
+		}
+		if c.came > 23*s {
+			inside = max(inside, c.at-c.came)
+		}
+	}
+	st.runDirect()
+	if least, _ := st.rates(22, 50); least < 0.75*directCapacity || inside > s {
+		t.Errorf("it let in %.0f of %.0f a second, and kept one inside for %v", least, directCapacity, inside)
+	}
+}

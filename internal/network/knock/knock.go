@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// A question is sent up to tries times, again apart.
+	// A question is sent up to tries times, and each has again longer than the last. So an answer is waited for about as long as
+	// in a page. One that is not heard has been paid for all the same, and its viewer calls again.
 	tries = 3
 	again = 300 * time.Millisecond
 	// Of a tracker's ports, each has headStart over the next. Every answer costs it something.
@@ -95,7 +96,7 @@ func (k Knocker) ask(doors []netip.AddrPort, apart time.Duration, wanted func(Pa
 		}
 		pause := apart
 		if (i+1)%len(doors) == 0 {
-			pause = again
+			pause = again * time.Duration((i+1)/len(doors))
 		}
 		select {
 		case r = <-answers:

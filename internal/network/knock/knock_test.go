@@ -111,3 +111,22 @@ func FuzzPackets(f *testing.F) {
 		}
 	})
 }
+
+func TestAnAnswerThatIsOverASecondLateIsHeard(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		socket, err := udp.Listen("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		go socket.Read(func(packet []byte, from udp.Path) {
+			if m := (&stun.Message{Raw: packet}); m.Decode() == nil {
+				answer := Answer(m, from.Far.Addr(), NewStamper().Issue(today, home, time.Minute, true))
+				time.AfterFunc(1500*time.Millisecond, func() { socket.Write(answer, from) })
+			}
+		})
+		if _, ok := (Knocker{Local: "127.0.0.1:0"}).Ask(socket.Addr()); !ok {
+			t.Error("it had stopped listening")
+		}
+	})
+}

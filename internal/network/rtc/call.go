@@ -26,9 +26,9 @@ import (
 	"layermesh/internal/network/udp"
 )
 
-// A check is sent up to checkTries times, checkEvery apart. A reservation seldom has an answer, and is sent bookTries times at once.
+// A check is sent up to checkTries times, checkEvery apart, which outlasts a second knock. A reservation seldom has an answer, and is sent bookTries times at once.
 const (
-	checkTries, checkEvery = 6, 250 * time.Millisecond
+	checkTries, checkEvery = 12, 250 * time.Millisecond
 	bookTries              = 2
 )
 

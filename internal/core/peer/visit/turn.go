@@ -39,8 +39,8 @@ func (s *Schedule) Knock(now mesh.Time, need Need) mesh.Addr {
 		s.appointment = max(s.appointment, now+min(s.away/2, calmRetry))
 		return 0
 	}
-	if now < t.knocked+leastAway && t.knocked != 0 { // the last was in vain, and so was the call after it
-		return 0
+	if now < t.knocked+leastAway && t.knocked != 0 { // the last was in vain, and so was the call after it: the next is not hurried
+		return to
 	}
 	*t = turn{knocked: now, tracker: to, at: min(now+knockPatience, max(s.earliest, now+FirstRetry))}
 	return to

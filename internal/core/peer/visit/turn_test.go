@@ -82,3 +82,11 @@ func TestATurnThatWasNotAskedForStopsNobody(t *testing.T) {
 		t.Error("it did not keep its appointment")
 	}
 }
+
+func TestAViewerWhoseKnockWasInVainAsksAgainWhenItIsNextRefused(t *testing.T) {
+	v := visit.New(0, 1, 0, script.Rand(1, 2))
+	_, first := refused(v, 0, s, needy)
+	if calls, second := refused(v, first.at+s/10, first.at+2*s, needy); len(calls) != 1 || second.to == 0 {
+		t.Errorf("it called %v, and knocked at %v", calls, second)
+	}
+}
