@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/knock"
@@ -44,6 +46,9 @@ type Caller struct {
 
 	unheard atomic.Bool // the last channel has brought nothing
 
+	// A door that is slow to answer must not be asked all the more. So each has one question and one reservation in progress at most.
+	asking, reserving singleflight.Group
+
 	mu    sync.Mutex
 	turns map[servers.Direct]appointment
 }
@@ -65,8 +70,21 @@ func (t appointment) isDue() bool {
 	return t.reserved && late >= -turnEarly && (late < turnLate || t.unheard && late < knock.LongestLife)
 }
 
-// ask knocks at a tracker's ports. Those of IPv4 come first, since its packets are shorter.
+// isNews reports whether it has only just been told, and is yet to come. The door would have nothing better to say.
+func (t appointment) isNews() bool {
+	now := node.Now()
+	return now <= t.told+quoteFresh && t.at() > now+turnEarly
+}
+
+// ask returns a door's answer to a knock.
 func (c *Caller) ask(d servers.Direct) (appointment, bool) {
+	answer, _, _ := c.asking.Do(string(d), func() (any, error) { return c.knockAt(d), nil })
+	t := answer.(appointment)
+	return t, t.Door.IsValid()
+}
+
+// knockAt knocks at a tracker's ports. Those of IPv4 come first, since its packets are shorter.
+func (c *Caller) knockAt(d servers.Direct) appointment {
 	_, ports := streamlink.OpenDirect(d)
 	rand.Shuffle(len(ports), func(i, j int) { ports[i], ports[j] = ports[j], ports[i] })
 	slices.SortStableFunc(ports, func(a, b netip.AddrPort) int { return cmp.Compare(a.Addr().BitLen(), b.Addr().BitLen()) })
@@ -76,16 +94,19 @@ func (c *Caller) ask(d servers.Direct) (appointment, bool) {
 		c.noUDP.Store(false)
 	}
 	now := node.Now()
-	return appointment{Reply: reply, told: now, trip: now - began, reserved: reply.Booked()}, ok
+	return appointment{Reply: reply, told: now, trip: now - began, reserved: reply.Booked()}
 }
 
+// keep holds a turn, unless it has a reserved one that is sooner and still to come.
 func (c *Caller) keep(d servers.Direct, t appointment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.turns == nil {
 		c.turns = map[servers.Direct]appointment{}
 	}
-	c.turns[d] = t
+	if held := c.turns[d]; !held.reserved || held.at() < node.Now() || t.reserved && t.at() < held.at() {
+		c.turns[d] = t
+	}
 }
 
 // recall removes the turn that it has at a tracker, if any.
@@ -99,28 +120,34 @@ func (c *Caller) recall(d servers.Direct) (t appointment, ok bool) {
 
 // Reserve implements [transport.Caller].
 func (c *Caller) Reserve(d servers.Direct, told func(time.Duration)) {
-	go func() {
-		t, ok := c.recall(d)
-		if ok && t.unheard && t.isDue() { // it is shown again, at the next call
-			c.keep(d, t)
-			return
-		}
-		if !ok || node.Now() > t.told+quoteFresh {
-			t, ok = c.ask(d)
-		}
-		if !ok {
-			return
-		}
-		favoured := !t.reserved && t.Wait() > 0 && c.book(d, t)
-		if favoured {
-			t = c.sooner(d, t)
-		}
-		t.reserved = true
+	go c.reserving.Do(string(d), func() (any, error) {
+		c.reserve(d, told)
+		return nil, nil
+	})
+}
+
+func (c *Caller) reserve(d servers.Direct, told func(time.Duration)) {
+	t, ok := c.recall(d)
+	if ok && t.unheard && t.isDue() { // it is shown again, at the next call
 		c.keep(d, t)
-		if t.Booked() || t.Wait() > 0 { // otherwise there is no queue, and the viewer just calls again
-			told(max(t.at()-node.Now(), 0))
-		}
-	}()
+		return
+	}
+	if !ok || node.Now() > t.told+quoteFresh {
+		t, ok = c.ask(d)
+	}
+	if !ok {
+		return
+	}
+	favoured := !t.reserved && t.Wait() > 0 && c.book(d, t)
+	if favoured {
+		t = c.sooner(d, t)
+	}
+	t.reserved = true
+	c.recall(d)
+	c.keep(d, t)
+	if t.Booked() || t.Wait() > 0 { // otherwise there is no queue, and the viewer just calls again
+		told(max(t.at()-node.Now(), 0))
+	}
 }
 
 // sooner asks for the earlier turn that a door has booked.
@@ -135,7 +162,7 @@ func (c *Caller) sooner(d servers.Direct, t appointment) appointment {
 func (c *Caller) Call(url string, d servers.Direct, ev transport.Events) transport.Pipe {
 	r := &race{ev: ev, socket: func(ev transport.Events) transport.Pipe { return c.Fallback(url, ev) }}
 	t, held := c.recall(d)
-	held = held && t.isDue()
+	held = held && (t.isDue() || t.isNews())
 	if c.noUDP.Load() && !held {
 		r.hedge(0)
 	} else {
