@@ -30,7 +30,7 @@ func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set,
 		return true // it has no picture to lose, and could not pass the block on in time
 	}
 	base := slot.Base()
-	return p.Standby && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
+	return (p.Standby || p.Aim == 0) && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
 }
 
 // nextSeed returns the rarest block of a base that is on offer, if the viewer is to have another seed of it.

@@ -127,7 +127,9 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
 		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
-		if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
+		if v.Queued && v.Started && aim > 0 && window.Progress(slot, 0) >= halfDone {
+			aim = 1 // most of its cost has been paid
+		} else if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
