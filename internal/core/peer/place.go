@@ -36,7 +36,7 @@ func (p *Peer) ownRoom(now mesh.Time) admission.Room {
 		implied *= max(neighbours.UsualParents(p.tide.Guess(), f)/float64(max(p.parents.Wanted(), parents.Least)), 1) // it has yet to want as many
 		room = min(room, max(admission.Room(implied/f.Rate(1)), admission.TightCover))
 	}
-	if room <= surelyRoomy && p.meshIsLate(now) {
+	if xLate && room <= surelyRoomy && p.meshIsLate(now) {
 		return min(room, admission.SpareCover)
 	}
 	return room

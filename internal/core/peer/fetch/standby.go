@@ -29,7 +29,13 @@ func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set,
 	if !p.Started && !p.Room.Roomy() && slot.Format.Hurried() && age > seedAge {
 		return true // it has no picture to lose, and could not pass the block on in time
 	}
+	if p.Waited > 0 && age > xOld {
+		return true
+	}
 	base := slot.Base()
+	if xBr {
+		given = p.Brings * slot.Format.Rate(1)
+	}
 	return (p.Standby || p.Aim == 0) && float64((base&(slot.Have|expected)).Len()+1) > given/slot.Format.Rate(1)*float64(base.Len())
 }
 
@@ -37,8 +43,11 @@ func (p *Policy) onStandby(slot *serving.Slot, age float64, expected stream.Set,
 func (f *Fetcher) nextSeed(now mesh.Time, slot *serving.Slot, age float64, p *Policy) (rarest stream.Set) {
 	base, coming := slot.Base(), slot.Have|f.outlook.at(slot.Seq).expected
 	quota := int(p.Brings*float64(base.Len())/seedCopies + 0.5)
+	if p.Aim > 0 {
+		quota = int(float64(quota) * xSq)
+	}
 	switch {
-	case p.Aim > 0 && (!p.Standby || p.Room.Roomy() || age > seedAge), age >= queuedAge:
+	case p.Aim > 0 && (!p.Standby || p.Room.Roomy() || age > xSa), age >= queuedAge:
 		return 0
 	case p.Aim == 0 && f.Server.Watching() < queuedChildren:
 		quota = 0

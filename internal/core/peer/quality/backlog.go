@@ -9,7 +9,6 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer/window"
-	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
 
@@ -56,23 +55,24 @@ func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
 	b := &p.backlog
 	b.reached = cmp.Or(b.reached, now)
 	began := max(b.reached, v.Since)
-	lean := v.Room >= 1 && !v.Room.Roomy() && !v.Ample
-	if v.Watching || !lean || now-began < fairTry || p.window.Format().Hurried() {
+	if !v.Started && !v.EverQueued && !v.Backed && !p.window.Format().Hurried() && float64(v.Room) < xSpare {
+		for slot := range p.window.All() {
+			if p.clock.Age(v.Introduced+time.Duration(xHead*1e9), slot.Manifest) >= 0 {
+				b.dropped = max(b.dropped, slot.Due)
+			}
+		}
+	}
+	if v.Watching || v.Ample || v.Backed || now-began < fairTry || p.window.Format().Hurried() {
 		return
 	}
+	waited := float64(now-began) / float64(p.window.Format().Delay)
+	overdue := xGive + max(waited-1.5, 0)*0.2
 	for slot := range p.window.All() {
-		wentBack := p.clock.Age(began, slot.Manifest) >= 0
-		if wentBack && p.clock.Age(now, slot.Manifest) > overdueAge && p.behind(slot) {
+		if before := p.window.Slot(slot.Seq-1); xKeep > 0 && before != nil && window.Progress(before, 0) >= xKeep {
+			continue
+		}
+		if p.clock.Age(now, slot.Manifest) > overdue && p.window.Aim(slot.Seq) > 0 && window.Progress(slot, 0) < xGp {
 			b.dropped = max(b.dropped, slot.Due)
 		}
 	}
-}
-
-// behind reports whether the viewer lacks most of a base, and so do most of its parents.
-func (p *Plan) behind(slot *serving.Slot) bool {
-	missing, holders := slot.Upto(1)&^slot.Have, 0
-	for piece := range missing.All() {
-		holders += p.window.Holders(slot.Seq, piece).Len()
-	}
-	return window.Progress(slot, 0) < halfway && holders < spreadHolders*missing.Len()
 }

@@ -41,6 +41,7 @@ type Viewer struct {
 	Room               admission.Room
 	Ample              bool // the votes say that there is room, whatever its own links show
 	Queued, EverQueued bool
+	Backed bool
 	New                bool // it has only just arrived
 	Rushed             bool // it came in a rush, to a mesh with little room, and has nothing else to feed it
 	Starting           bool // it is hurrying to its first picture
@@ -189,13 +190,18 @@ func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCov
 // catchUp returns the age up to which a newcomer goes back for the segments that were
 // under way. The tighter the mesh, the lower it is, and in a rush it may be under 0.
 func (v Viewer) catchUp(f stream.Format) float64 {
-	if v.Rushed && !v.Started && !v.EverQueued && !f.Hurried() {
-		return -float64(headStart) / float64(f.Delay)
+	if !v.Started && !v.EverQueued && !f.Hurried() && !v.Backed {
+		if v.Rushed && xRush >= 0 {
+			return -xRush * 1e9 / float64(f.Delay)
+		}
 	}
-	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
+	if v.EverQueued && !v.Room.Roomy() {
+		return xRet
+	}
+	if v.Room <= admission.SpareCover {
 		return 0
 	}
-	return max(modestCatchUp, v.Room.Towards(catchUpCover))
+	return max(xBack, v.Room.Towards(catchUpCover))
 }
 
 // Arrive has the viewer count as new from now.

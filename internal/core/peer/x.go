@@ -1,0 +1,5 @@
+package peer
+
+import "layermesh/internal/core/trial"
+
+var xLate = trial.On("late2")
