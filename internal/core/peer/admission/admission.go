@@ -185,5 +185,5 @@ func (g *Gate) givesWay(r Reading, tried, lack float64) bool {
 		return false
 	}
 	standing := 1 - math.Exp(-tried/seniority)
-	return shedRate*lack*(paysItsWay-max(g.cover, r.Cover)) > standing*standing*(leastRank+g.lot) && g.full
+	return min((g.lateness-tooLate)/xRamp, 1)*shedRate*lack*(paysItsWay-max(g.cover, r.Cover)) > standing*standing*(leastRank+g.lot) && g.full && g.cover < xEv
 }

@@ -55,7 +55,7 @@ func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
 	b := &p.backlog
 	b.reached = cmp.Or(b.reached, now)
 	began := max(b.reached, v.Since)
-	if !v.Started && !v.EverQueued && !v.Backed && !p.window.Format().Hurried() && float64(v.Room) < xSpare {
+	if !v.Started && !v.EverQueued && !v.Backed && !p.window.Format().Hurried() && (float64(v.Room) < xSpare || xRush < 0 && v.Rushed) {
 		for slot := range p.window.All() {
 			if p.clock.Age(v.Introduced+time.Duration(xHead*1e9), slot.Manifest) >= 0 {
 				b.dropped = max(b.dropped, slot.Due)
