@@ -152,7 +152,7 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 	case shortfall > doubt:
 		next = Standby
 		own := g.seated && (r.Lonely || r.Choked)
-		if !own && r.Served && tried > leastTrial && g.rng.Float64() < quitRate*(shortfall-doubt)*lack*span.Seconds() && r.Cover < TightCover {
+		if !own && r.InHand < ampleHand && r.Served && tried > leastTrial && g.rng.Float64() < quitRate*(shortfall-doubt)*lack*span.Seconds() && r.Cover < TightCover {
 			next = Queued
 		}
 	case tried > leastTrial && (r.Measured || tried > 2*leastTrial):

@@ -34,6 +34,7 @@ type backlog struct {
 	lateness float64   // the mesh's, before the stream last stopped
 	lastDue  mesh.Time // on the origin's clock, of the last segment before that
 	reached  mesh.Time // when it first came, or 0
+	left mesh.Time
 	dropped  mesh.Time // on the origin's clock: all that is due by then is given up
 }
 
@@ -55,10 +56,13 @@ func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
 	b := &p.backlog
 	b.reached = cmp.Or(b.reached, now)
 	began := max(b.reached, v.Since)
-	if !v.Started && !v.EverQueued && !v.Backed && !p.window.Format().Hurried() && (float64(v.Room) < xSpare || xRush < 0 && v.Rushed) {
+	if v.Ample {
+		b.left = 0
+	}
+	if !v.Ample && !v.Started && !v.EverQueued && !v.Backed && !p.window.Format().Hurried() && (float64(v.Room) < xSpare || xRush < 0 && v.Rushed) {
 		for slot := range p.window.All() {
 			if p.clock.Age(v.Introduced+time.Duration(xHead*1e9), slot.Manifest) >= 0 {
-				b.dropped = max(b.dropped, slot.Due)
+				b.left = max(b.left, slot.Due)
 			}
 		}
 	}

@@ -130,7 +130,7 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
 		if v.Queued && v.Started && aim > 0 && window.Progress(slot, 0) >= halfDone {
 			aim = 1 // most of its cost has been paid
-		} else if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
+		} else if v.Queued || rash || slot.Due <= max(p.backlog.left, p.backlog.dropped) || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
@@ -166,7 +166,7 @@ func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
 	}
 	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
-	case v.Queued, ageOnArrival > v.catchUp(m.Format), lostInOutage, m.Due <= p.backlog.dropped:
+	case v.Queued, ageOnArrival > v.catchUp(m.Format), lostInOutage, m.Due <= max(p.backlog.left, p.backlog.dropped):
 		return 0
 	case v.settling() && p.clock.Age(now, m) < settleAge, v.amidPlenty(m.Format) && p.clock.Age(now, m) < plentyAge:
 	case ageOnArrival > 0:

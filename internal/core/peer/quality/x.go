@@ -2,7 +2,7 @@ package quality
 
 import "layermesh/internal/core/trial"
 
-var xHead = trial.Get("head", 4.5)
+var xHead = trial.Get("head", 2)
 var xRush = trial.Get("rush", -1)
 var xGive = trial.Get("give", 0.62)
 var xGp = trial.Get("gp", 0.75)
