@@ -28,15 +28,15 @@ func dialSome(t *testing.T, answering int) *viewer {
 	return v
 }
 
-func TestAViewerWhoseDialsMostlyFailSaysSoAndGathersForADelay(t *testing.T) {
+func TestAViewerWhoseDialsMostlyFailSaysSoAndGathersForTwoDelays(t *testing.T) {
 	for answering, walled := range map[int]bool{1: true, 2: true, 3: false, 6: false} {
 		v := dialSome(t, answering)
 		said := slices.ContainsFunc(v.Sent, func(s script.Sent) bool { return bytes.Equal(s.Frame.Head, walledAsk.Append(nil)) })
 		if said != walled || v.Gathering(v.Now, format) != walled {
 			t.Errorf("with %d answers of 6, it said so: %v, and is gathering: %v", answering, said, v.Gathering(v.Now, format))
 		}
-		if v.Gathering(v.Now+format.Delay, format) {
-			t.Errorf("with %d answers, it is still gathering after a delay", answering)
+		if v.Gathering(v.Now+format.Delay, format) != walled || v.Gathering(v.Now+2*format.Delay, format) {
+			t.Errorf("with %d answers, it does not gather for just two delays", answering)
 		}
 	}
 }

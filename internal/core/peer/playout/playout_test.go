@@ -115,6 +115,7 @@ func TestStories(t *testing.T) {
 		{"though a few are", "330333303333033330", roomy, "330333303333033330", status.Playing},
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"one that is gathering parents waits for three bases", "1101110", playout.Place{Aim: 1, Roomy: true, Gathering: true}, "1110", status.BaseOnly},
+		{"however long it has waited", "110110110110111", playout.Place{Aim: 1, Roomy: true, Gathering: true}, "111", status.BaseOnly},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
 		{"however long that takes", "1010101010101010111", playout.Place{Aim: 1}, "111", status.BaseOnly},
 		{"and for a place", "1111", playout.Place{Aim: 1, Full: true}, "", status.NotReceiving},
