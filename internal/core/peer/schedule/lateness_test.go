@@ -43,3 +43,26 @@ func TestAtAShortDelayAnOldLayerThatIsYetToBeBegunGoesAheadOfARareYoungBlock(t *
 		}
 	}
 }
+
+func TestAtAShortDelayAViewerThatSharesNothingWaitsItsTurnOnlyForAYoungUpperBlock(t *testing.T) {
+	for _, c := range []struct {
+		why    string
+		delay  time.Duration
+		layer  int
+		age    float64
+		behind bool
+	}{
+		{"a young upper block", 3 * time.Second, 1, 0.3, true},
+		{"an old one", 3 * time.Second, 1, 0.8, false},
+		{"the base", 3 * time.Second, 0, 0.3, false},
+		{"a long delay", 8 * time.Second, 1, 0.3, false},
+	} {
+		f := stream.Format{Segment: time.Second / 2, Delay: c.delay, Ladder: []int{400, 500, 700}}
+		w := &schedule.Want{Ref: wire.Ref{Piece: 1}, Layer: c.layer, Age: c.age, Holders: 0xff}
+		sharer := schedule.Greedy{}.Priority(&schedule.Round{Format: f, Haste: 1}, w)
+		leaf := schedule.Greedy{}.Priority(&schedule.Round{Format: f, Haste: 1, SharesNothing: true}, w)
+		if leaf < sharer != c.behind {
+			t.Errorf("%s: its priority is %d, and that of one who shares %d", c.why, leaf, sharer)
+		}
+	}
+}
