@@ -23,6 +23,8 @@ const (
 	// However slow a viewer is, its lot is raised to no less than leastFavour. The marks of the slow would
 	// otherwise bunch at the top of each layer, and demand would follow the tide hardly at all, and then all at once.
 	leastFavour = 0.5
+	// Those of the fast still bunch at the foot, so the tide rings near a layer's rate. At a short delay, evenPart of each mark goes by the lot alone.
+	evenPart = 0.3
 )
 
 // Selector is one viewer's choice.
@@ -38,7 +40,7 @@ func New(lot float64) Selector { return Selector{lot: lot, covered: 1} }
 // Speed is the viewer's upload, as a multiple of the mean.
 func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
 	slack := hysteresis
-	if f.Hurried() && !f.Sliced {
+	if hurried(f) {
 		slack = hurriedHysteresis
 	}
 	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+slack) {
@@ -55,8 +57,14 @@ func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
 // lie lower: it should get a contested layer first, because it passes it on.
 func (s *Selector) mark(f stream.Format, layer int, speed float64) float64 {
 	without, with := f.Rate(layer), f.Rate(layer+1)
-	return without + (with-without)*math.Pow(s.lot, max(math.Pow(speed, favour), leastFavour))
+	place := math.Pow(s.lot, max(math.Pow(speed, favour), leastFavour))
+	if hurried(f) {
+		place += evenPart * (s.lot - place)
+	}
+	return without + (with-without)*place
 }
+
+func hurried(f stream.Format) bool { return f.Hurried() && !f.Sliced }
 
 // Set takes the place of Follow, for a design that has no tide.
 func (s *Selector) Set(layers int) { s.covered = layers }

@@ -103,3 +103,16 @@ func TestAtAShortDelayDemandSoonFollowsATideThatHasTurned(t *testing.T) {
 		t.Errorf("a fall of 5%% takes %.1f%% off the demand", 100*freed)
 	}
 }
+
+func TestAtAShortDelayTheFastDoNotAllTakeALayerAtOnce(t *testing.T) {
+	f, took := format, 0
+	f.Delay = 3 * time.Second
+	for i := range 100 {
+		s := quality.New(float64(i) / 100)
+		s.Follow(f, 1.05*f.Rate(4), 4, all)
+		took += s.Layers() - 4
+	}
+	if took < 10 || took > 40 {
+		t.Errorf("%d in 100 take the layer that the tide has just entered", took)
+	}
+}
