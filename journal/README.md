@@ -46,7 +46,8 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [time-in-hand](time-in-hand.md) | A shock costs the top layers that the time in hand requires, and lateness acts on the tide at once. |
 | [the-last-viewers](the-last-viewers.md) | A late base is waited for until it is nearly due, and a tight mesh no longer makes a poor corner of its first viewers. |
 | [a-computer-that-stalls](a-computer-that-stalls.md) | A viewer leaves out the time for which it was away, and keeps more in its uplink when its timers are late. |
-| [a-deep-mesh-keeps-missing](a-deep-mesh-keeps-missing.md) | Repeated misses of old blocks lower a ceiling on the load, which lifts slowly. |
+| [a-deep-mesh-keeps-missing](a-deep-mesh-keeps-missing.md) | Repeated misses of old blocks lowered a ceiling on the load. The next entry replaces that. |
+| [a-load-that-holds-still](a-load-that-holds-still.md) | At a short delay a slow trim finds the load, those who share go first, and a deep mesh quickens its first hops. |
 | [lopsided-upload](lopsided-upload.md) | Parents that lack the upper layers count for what they deliver, carry the lower ones, and pass on a few blocks. |
 | [after-an-outage](after-an-outage.md) | The backlog leaves ahead of the stampede to the tracker, and the tide falls gently. |
 | [three-seconds-from-the-camera](three-seconds-from-the-camera.md) | Short segments, a short look-ahead, and a timetable that is not set by the encoder's start. |

@@ -1,5 +1,7 @@
 # A deep mesh that keeps missing
 
+**Superseded** by [a-load-that-holds-still](a-load-that-holds-still.md).
+
 **Decided.** A viewer that misses a layer twice in 15 s, while blocks have under 1.1 s left, lowers a ceiling on the part of the supply that it aims for. The ceiling lifts by 0.1% a second.
 All figures are simulated. The trials are in 5fe95ba3, which is in the history but not in the code.
 
