@@ -6,6 +6,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/script"
 )
 
@@ -23,7 +24,7 @@ func fuzz(t *testing.T, alone bool, upload int8, story []byte) *viewer {
 
 func FuzzPeer(f *testing.F) {
 	for seed := range byte(12) {
-		f.Add(seed%2 == 0, int8(seed/2)-1, script.Noise(seed, 3000))
+		f.Add(seed%2 == 0, int8(seed/2)-1, script.Noise(seed, 10_000))
 	}
 	f.Fuzz(func(t *testing.T, alone bool, upload int8, story []byte) {
 		v := fuzz(t, alone, upload, story)
@@ -33,7 +34,7 @@ func FuzzPeer(f *testing.F) {
 
 func FuzzPiggybacksAndSlices(f *testing.F) {
 	for seed := range byte(12) {
-		f.Add(seed%2 == 0, script.Noise(seed, 3000))
+		f.Add(seed%2 == 0, script.Noise(seed, 10_000))
 	}
 	f.Fuzz(func(t *testing.T, withheld bool, story []byte) {
 		v := newViewer(t, ann, bob, mesh.Origin)
@@ -50,11 +51,29 @@ func FuzzPiggybacksAndSlices(f *testing.F) {
 	})
 }
 
+// The viewer's tracker puts it in a site. A short delay and a low cover have it take lanes too.
+func FuzzMatesAndLanes(f *testing.F) {
+	const site = wire.Label(77)
+	for seed := range byte(24) {
+		f.Add(seed%3 != 0, script.Noise(seed, 20_000))
+	}
+	f.Fuzz(func(t *testing.T, short bool, story []byte) {
+		v := newViewer(t, ann, bob, mesh.Origin)
+		if short {
+			v.show.Format.Delay, v.show.Format.Ladder, v.cover = 3*time.Second, []int{400, 100}, 1.3
+		}
+		v.where = wire.Whereabouts{Site: site, Provider: site, Mate: cat}
+		v.join(10).run(3 * time.Second)
+		script.Fuzzer{Scene: v.Scene, Show: v.show, Pass: v.run, Site: site}.Play(story)
+		v.Leave(v.Now)
+	})
+}
+
 func TestALongRiotLeavesNoMark(t *testing.T) {
-	fuzz(t, true, 0, script.Noise(0, 100_000))
+	fuzz(t, true, 0, script.Noise(0, 300_000))
 
 	for seed := range byte(12) {
-		v := fuzz(t, false, 10, script.Noise(1+seed, 40_000))
+		v := fuzz(t, false, 10, script.Noise(1+seed, 120_000))
 		v.parents = newViewer(t, script.Crowd+2000).parents
 		v.run(time.Minute)
 		v.wantLately("333")

@@ -43,6 +43,7 @@ type viewer struct {
 	trackers  int
 	comeBack  time.Duration // the wait that they ask for
 	noTracker bool
+	where     wire.Whereabouts     // that they say it is
 	slept     func() time.Duration // its driver's count
 	parents   []*parent
 	dialled   int // how many of the peer's dials have been dealt with
@@ -197,7 +198,10 @@ func (v *viewer) advertise(q *parent) {
 
 func (v *viewer) answer(f script.Sent) {
 	if m, ok := f.Message().(*wire.Hello); ok && !v.noTracker {
-		v.introduce(f.To, &wire.Introduction{Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack, Newest: v.live().Mark(), Jumped: v.live().Jumped(), Contacts: v.contacts()})
+		v.introduce(f.To, &wire.Introduction{
+			Nonce: m.Nonce, Clock: v.show.Format.Clock, Time: v.originTime(), ComeBack: v.comeBack,
+			Newest: v.live().Mark(), Jumped: v.live().Jumped(), Contacts: v.contacts(), Where: v.where,
+		})
 	}
 	q := v.parent(f.To)
 	if q == nil || q.gone {

@@ -7,22 +7,27 @@ import (
 	"layermesh/internal/lab/script"
 )
 
-func fuzz(t *testing.T, story []byte) *fixture {
-	s := newFixture(t, 4)
+// At a short delay the origin grants lanes.
+func fuzz(t *testing.T, short bool, story []byte) *fixture {
+	show := script.Final()
+	if short {
+		show.Format.Delay = 3 * time.Second
+	}
+	s := newFixtureOf(t, show, 4)
 	s.join(ann, 100_000)
-	script.Fuzzer{Scene: s.Scene, Show: s.show, Pass: s.run}.Play(story)
+	script.Fuzzer{Scene: s.Scene, Show: s.show, Pass: s.run, Packed: short}.Play(story)
 	return s
 }
 
 func FuzzSeeder(f *testing.F) {
 	for seed := range byte(6) {
-		f.Add(script.Noise(seed, 3000))
+		f.Add(seed%2 == 0, script.Noise(seed, 10_000))
 	}
-	f.Fuzz(func(t *testing.T, story []byte) { fuzz(t, story) })
+	f.Fuzz(func(t *testing.T, short bool, story []byte) { fuzz(t, short, story) })
 }
 
 func TestALongRiotLeavesNoMark(t *testing.T) {
-	s := fuzz(t, script.Noise(0, 60_000))
+	s := fuzz(t, false, script.Noise(0, 180_000))
 	s.run(10 * time.Second)
 	s.join(script.Me, 100_000)
 	first := s.next

@@ -49,6 +49,7 @@ var blanks = map[wire.Kind]func() decoder{
 	wire.KindBadge:        func() decoder { return new(wire.Badge) },
 	wire.KindMate:         func() decoder { return new(wire.Mate) },
 	wire.KindTally:        func() decoder { return new(wire.Tally) },
+	wire.KindTurn:         func() decoder { return new(wire.Turn) },
 }
 
 // Message returns what the frame says.
