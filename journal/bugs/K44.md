@@ -24,3 +24,12 @@ An intranet must list such a tracker by a private address or name. A member is s
 
 **What no server can see.** A port mapping that rewrites addresses, and passes the bytes on unchanged, gives a member's tracker the very packets that viewers on that one machine would send. Those must be able to meet.
 Behind such a mapping, strangers count as the neighbours of the origin and of browsers.
+
+**Later: such a mapping now gives a stranger no more than a carrier's NAT does.** The tracker cannot tell, but it need not.
+
+- Two at one *private* address now count only as sharing an address. That is all that the tracker has seen of them.
+- A viewer that is said to be on the tracker's machine, and did not reach it by loopback, knows that something hides addresses. It believes that only of the origin.
+- The origin probes no low private port, and no loopback, for anyone. A viewer that is truly so near can send the first packet.
+
+`TestAPortMappingThatHidesAddressesMakesNoStrangerANeighbour` failed for all three kinds of node before. The cost is that two viewers on one machine, who reach the tracker by a private address and both chose ports under 32768, do not link.
+A router that hides only outsiders, and shows its own network's viewers as they are, still makes strangers those viewers' neighbours: its packets are those of an intranet with one NAT inside. None of this was tried behind a real mapping.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/network/fair"
 	"layermesh/internal/network/streamlink"
@@ -44,26 +45,51 @@ func reach(ip netip.Addr) nearness {
 var here = netip.IPv6Loopback()
 
 // between returns the nearness of two nodes, from their addresses as a tracker sees them.
+// Two at one private address may be anyone at all, since a proxy or port mapping can give its own to every visitor.
 func between(a, b netip.Addr) nearness {
 	switch {
 	case !a.IsValid() || !b.IsValid():
 		return far
-	case reach(a) == far && fair.SourceOf(a) == fair.SourceOf(b):
+	case reach(a) == far && fair.SourceOf(a) == fair.SourceOf(b), reach(a) == sameNetwork && a == b:
 		return sameAddress
 	}
 	return min(reach(a), reach(b))
 }
 
-// credence returns the nearest that a line's tracker can truly have seen anyone to be. One on the internet sees only this node's public address.
-// A browser does not say where a tracker is, so it goes by the URL, unless that is a member's or the page's own. Those are trusted with everything.
+// believe returns how near a sender is, given what the line's tracker says.
+func (l *line) believe(from mesh.Addr, said nearness) nearness {
+	most := l.credence()
+	switch {
+	case said == sameMachine && most != sameMachine && from != mesh.Origin:
+		return sameAddress // the tracker takes this node for one on its own machine, so something hides addresses from it
+	case l.trusted():
+		return said
+	}
+	return min(said, most)
+}
+
+// located returns the address at which the tracker was reached. A browser does not say.
+func (l *line) located() (ip netip.Addr) {
+	if s, ok := l.pipe.(Located); !inBrowser && ok {
+		return s.RemoteIP()
+	}
+	return ip
+}
+
+// trusted reports whether the tracker has only a name to be judged by, and is a member or the page's own host. Those are trusted with everything.
+func (l *line) trusted() bool {
+	link, srv := l.e.site.link, l.e.site.serverAt(l.addr)
+	own := streamlink.ServerName(l.url) == streamlink.ServerName(cmp.Or(link.Page, cmp.Or(link.Trackers...)))
+	return !l.located().IsValid() && (own || srv != nil && srv.Role == servers.Member)
+}
+
+// credence returns the nearest that the tracker can truly have seen anyone to be, by its address or else its URL.
+// One on the internet sees only this node's public address.
 func (l *line) credence() nearness {
-	if s, ok := l.pipe.(Located); !inBrowser && ok && s.RemoteIP().IsValid() {
-		return max(reach(s.RemoteIP()), sameAddress)
+	if ip := l.located(); ip.IsValid() {
+		return max(reach(ip), sameAddress)
 	}
-	name, link, srv := streamlink.ServerName(l.url), l.e.site.link, l.e.site.serverAt(l.addr)
-	if srv != nil && srv.Role == servers.Member || name == streamlink.ServerName(cmp.Or(link.Page, cmp.Or(link.Trackers...))) {
-		return sameMachine
-	}
+	name := streamlink.ServerName(l.url)
 	host := name[:max(strings.LastIndexByte(name, ':'), 0)]
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return max(reach(ip.Unmap()), sameAddress)

@@ -9,6 +9,7 @@ import (
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/known"
+	"layermesh/internal/network/streamlink"
 )
 
 // prying is an offer that names one address of each kind.
@@ -169,7 +170,8 @@ func TestTwoInOneHouseMayProbeEachOther(t *testing.T) {
 }
 
 // Known issue K44 (strangers): A stranger behind the same carrier's NAT looks like another device in the viewer's home. It can
-// make the viewer's computer send a few probes to ports from 32768 up on the home network. A malicious tracker can do the same.
+// make the viewer's computer send a few probes to ports from 32768 up on the home network. So can a malicious tracker,
+// and anyone if a proxy or port mapping hides visitors' addresses.
 
 // The viewer is told the very same as in the test above, so both cannot pass.
 func TestAStrangerBehindTheSameCarrierCannotAimProbesAtAHighPort(t *testing.T) {
@@ -193,7 +195,7 @@ func TestAFalseTrackerCannotAimABrowsersProbesAtItsHomeNetwork(t *testing.T) {
 			r.site.Follow(now, listing(t, 1, servers.Server{Role: servers.Tracker, Address: "http://" + host}))
 			l := r.lines[0]
 			l.pipe, l.ready = &pipe{}, true
-			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, sameMachine)))
+			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, max(want, sameNetwork))))
 		})
 		if got := r.last().probed; len(got) != probes[want] {
 			t.Errorf("a tracker at %s had it probe %v", host, got)
@@ -208,10 +210,47 @@ func TestATrackerCannotVouchForMoreThanItsOwnAddressAllows(t *testing.T) {
 		r.site.loop.Do(func(now mesh.Time) {
 			l := r.lines[0]
 			l.pipe, l.ready = &pipe{ip: netip.MustParseAddr(ip)}, true
-			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, sameMachine)))
+			l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, max(want, sameNetwork))))
 		})
 		if got := r.last().probed; len(got) != probes[want] {
 			t.Errorf("a tracker at %s had it probe %v", ip, got)
 		}
 	}
+}
+
+// Such a mapping gives every visitor its own address, which may be loopback.
+func TestAPortMappingThatHidesAddressesMakesNoStrangerANeighbour(t *testing.T) {
+	for _, mapping := range []string{"172.17.0.1", "127.0.0.1"} {
+		hidden := netip.MustParseAddr(mapping)
+		for name, socket := range map[string]*pipe{"a browser": {}, "a viewer on the origin's network": {ip: netip.MustParseAddr("10.0.0.1")}} {
+			r := newRigFor(t, streamlink.Link{Trackers: []string{"https://live.example.org"}})
+			r.site.loop.Do(func(now mesh.Time) {
+				l := r.lines[0]
+				l.pipe, l.ready = socket, true
+				l.message(now, envelope(msgRelayed, Anonymous().addr, prying(sigOffer, between(hidden, hidden))))
+			})
+			if got := r.last().probed; len(got) > probes[sameAddress] {
+				t.Errorf("behind %s, %s probed %v", mapping, name, got)
+			}
+		}
+		r := newRig(t)
+		r.id.addr = mesh.Origin
+		r.site.loop.Do(func(now mesh.Time) {
+			r.signalled(now, mesh.Tracker(0), Anonymous().addr, prying(sigOffer, between(hidden, here)))
+		})
+		if got := r.last().probed; len(got) > probes[sameAddress] {
+			t.Errorf("behind %s, the origin probed %v", mapping, got)
+		}
+	}
+}
+
+// The origin's port is a low one, so the viewer must be free to send the first packet.
+func TestABrowserBehindSuchAMappingStillProbesTheOrigin(t *testing.T) {
+	r := newRigFor(t, streamlink.Link{Trackers: []string{"https://live.example.org"}})
+	r.site.loop.Do(func(mesh.Time) {
+		l := r.lines[0]
+		if l.pipe = (&pipe{}); l.believe(mesh.Origin, sameMachine) != sameMachine {
+			t.Error("it would not probe the origin's own addresses")
+		}
+	})
 }
