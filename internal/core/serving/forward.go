@@ -61,7 +61,7 @@ func (s *Server) leaveOut(c *Child, ref wire.Ref) {
 
 // lead returns how far a request goes ahead for those that its child reaches, from 0 to 1.
 func (r *request) lead() float64 {
-	reach := float64(r.child.lanes.reach[r.slot.StripeOf(r.Piece)])
+	reach := float64(r.child.xr(r.slot.StripeOf(r.Piece), 8))
 	return reach / (reach + halfLead)
 }
 

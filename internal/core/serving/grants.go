@@ -75,6 +75,7 @@ func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 	g.upload += float64(span) / float64(uploadMemory) * (goodput - g.upload)
 	for _, c := range s.children {
 		s.revoke(now, c, c.lanes.held&^s.offers(c))
+		if xRevoke > 0 && c.Offered == nil && c.lanes.held != 0 && s.room0() && s.fairRoom(c) < 1-int(xRevoke) { s.revoke(now, c, c.leastLane()) }
 		c.lanes.forget(s.last - min(s.last, uint32(len(s.slots))))
 	}
 	s.dropLanes(func(r *request) bool { return !r.held() })
@@ -92,7 +93,7 @@ func (s *Server) shed(now mesh.Time, most int, spared *Child) (freed bool) {
 	stripe, least := 0, most
 	for _, c := range s.children {
 		for k := range c.lanes.held.All() {
-			if value := int(c.lanes.reach[k]); value <= least && c != spared {
+			if value := c.xr(k, 2); value <= least && c != spared {
 				child, stripe, least = c, k, value
 			}
 		}
@@ -124,13 +125,41 @@ func (s *Server) room(c *Child) int {
 
 // fairRoom returns how many more it could have if there were upload. None may have more than it could ask for without greed.
 func (s *Server) fairRoom(c *Child) int {
-	all := s.grants.upload / s.newest.StripeRate()
-	return int(math.Ceil(fairGreed*all/float64(max(s.Taking(), 1)))) - c.lanes.held.Len()
+	return max(int(math.Ceil(xG*s.share())), int(xFloor)) - c.lanes.held.Len()
+}
+
+func (s *Server) share() float64 {
+	n := s.Taking()
+	if xWatch > 0 { n = s.watching }
+	return s.grants.upload / s.newest.StripeRate() / float64(max(n, 1))
+}
+
+func (s *Server) hoarder(c *Child) *Child {
+	if xWay == 0 || c.Offered != nil { return nil }
+	var h *Child
+	for _, o := range s.children {
+		if n := o.lanes.held.Len(); n > c.lanes.held.Len()+1 && float64(n) > math.Ceil(xWay*s.share()) && (h == nil || n > h.lanes.held.Len()) {
+			h = o
+		}
+	}
+	return h
+}
+
+func (c *Child) leastLane() stream.Stripes {
+	best := -1
+	for k := range c.lanes.held.All() {
+		if best < 0 || c.lanes.reach[k] < c.lanes.reach[best] { best = k }
+	}
+	return stream.Stripe(best)
 }
 
 // makeWay frees a lane for a child that has a tree to feed with a stripe, if it can. A newcomer cannot have one.
 func (s *Server) makeWay(now mesh.Time, c *Child, stripe int) bool {
-	deserves := c.Offered == nil && now-c.Since > settling && c.Reach(stripe) >= TreeReach && s.fairRoom(c) > 0
+	if h := s.hoarder(c); h != nil {
+		s.revoke(now, h, h.leastLane())
+		return true
+	}
+	deserves := c.Offered == nil && now-c.Since > settling && c.xr(stripe, 4) >= TreeReach && s.fairRoom(c) > 0
 	return deserves && s.shed(now, (c.Reach(stripe)-1)/2, c)
 }
 
@@ -162,7 +191,7 @@ func (s *Server) count(c *Child, stripes stream.Stripes, sign int32) {
 	for k := range stripes.All() {
 		s.grants.lanes += sign
 		s.grants.fed[k] += sign
-		s.grants.reach[k] += sign * (1 + int32(c.lanes.reach[k]))
+		s.grants.reach[k] += sign * (1 + min(int32(c.xr(k, 1)), int32(xUp)))
 	}
 }
 
@@ -232,6 +261,7 @@ func (s *Server) grantFor(c *Child) wire.Grant {
 		return m
 	}
 	m.Room = uint8(min(s.room(c), stream.MaxStripes))
+	if m.Room == 0 && xWay > 0 && xSum == 0 && s.hoarder(c) != nil { m.Room = 1 }
 	if c.Offered == nil {
 		m.Load = granted / upload
 	}
@@ -253,3 +283,5 @@ func (s *Server) leavesAt(c *Child, stripe int) float64 {
 	segments := blocks * s.newest.StripeRate() / g.upload
 	return float64(g.ages[stripe]) + segments*float64(f.Segment)/float64(f.Delay)
 }
+
+func (s *Server) room0() bool { return int(s.grants.upload/s.newest.StripeRate()) <= int(s.grants.lanes) }

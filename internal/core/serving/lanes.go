@@ -24,7 +24,7 @@ type lanes struct {
 func (c *Child) HasLanes() bool { return c.lanes.held != 0 }
 
 // Reach returns how many viewers the child says that it reaches with a stripe.
-func (c *Child) Reach(stripe int) int { return int(c.lanes.reach[stripe]) }
+func (c *Child) Reach(stripe int) int { return c.xr(stripe, 16) }
 
 // change begins or ends some lanes, from a segment on.
 type change struct {
