@@ -56,6 +56,8 @@ type seed struct {
 }
 
 type block struct {
+	who string
+	lacked float64
 	offers  int
 	out     float64        // those, fading
 	last    mesh.Time      // of the latest

@@ -11,3 +11,6 @@ var xG, xWay, xUp, xWatch, xRevoke, xFloor, xSum = X("G", 4), X("WAY", 0), X("UP
 
 var xL = int(X("L", 0))
 func (c *Child) xr(k, bit int) int { if xL&bit != 0 && c.Upload > 1e8 { return 0 }; return int(c.lanes.reach[k]) }
+
+var Liars = map[uint64]string{}
+var Trace = X("TRACE",0) > 0

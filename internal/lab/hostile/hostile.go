@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/peer"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 	"layermesh/internal/lab/scenario"
@@ -37,6 +38,7 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		p := peer.New(now, cfg.Peer, net, player, rng)
 		return p, p
 	}
+	serving.Liars[uint64(cfg.Peer.Self)] = string(cfg.Behaviour)
 	out := &bundler{Network: net}
 	h := &host{Network: out, rng: rng, verifier: cmp.Or[stream.Verifier](cfg.Peer.Verifier, cfg.Peer.Stream)}
 	var a adversary
