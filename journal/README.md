@@ -29,6 +29,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 | [pull-versus-push](pull-versus-push.md) | Viewers request each block. Standing requests carry manifests, and the first hops at a short delay. |
 | [the-race-for-the-base](the-race-for-the-base.md) | The base travels on granted lanes where both time and upload are short. Elsewhere they lost to pull. |
 | [mending-the-base](mending-the-base.md) | Broken lanes are mended at the top, a full uplink is noticed sooner, and a late mesh puts out only what it lacks. |
+| [a-share-of-the-lanes](a-share-of-the-lanes.md) | Reach is a child's own word, so it wins no more than a share of a parent's lanes, and never all of a stripe's roots. |
 | [acting-on-news](acting-on-news.md) | A viewer asks when news arrives, and finds its uplink's rate from bursts. |
 | [a-thin-top-layer](a-thin-top-layer.md) | Fast viewers feed each other on standing requests, urgent blocks interrupt others, and uplinks keep a shorter queue. |
 | [a-creeping-queue](a-creeping-queue.md) | A busy uplink rests now and then, so that its children do not mistake its queue for distance. |

@@ -904,3 +904,9 @@ The design decisions are in [the journal](../README.md).
 | [summary-edges](summary-edges.md) | An outage across kick-off was left out, and one across full time was all charged to the match. |
 | [summary-upgrade](summary-upgrade.md) | An upgrade from 0.5 in a match counted reports twice. |
 | [match-edge-backlog](match-edge-backlog.md) | A stall across `match end` left pictures in neither match, and in no hole. |
+## Dishonest viewers
+
+| bug | in short |
+| --- | --- |
+| [false-reach](false-reach.md) | A viewer that overstated its reach took whole parents, and every root (partly open). |
+| [fuzzers-behind](fuzzers-behind.md) | The viewer's fuzzers sent none of the newer messages. |

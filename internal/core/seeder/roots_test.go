@@ -63,9 +63,6 @@ func (s *rooted) roots(stripe int) (roots []mesh.Addr) {
 	return roots
 }
 
-// Known issue lim-20 (hostile): At a delay of 4 s or less, the origin gives the first copies of each block to the same children
-// in every segment. This helps an attacker who holds most of its places, so run a relay at such a delay.
-
 func TestAStripeKeepsItsRootsUntilOneFallsSilent(t *testing.T) {
 	s := newRooted(t, 12)
 	s.run(20 * time.Second)
