@@ -98,6 +98,13 @@ func (p *Peer) follow(now mesh.Time) {
 // outsideLayers returns how many the mesh gives anyone, or 0 if the viewer has no word of that.
 func (p *Peer) outsideLayers() (layers int) {
 	f := p.window.Format()
+	if !f.Sliced && p.parents.Trusted() == 0 && xU > 0 {
+		if o := p.parents.Find(mesh.Origin); o != nil && o.Report().Upload > 0 {
+			for layers < len(f.Ladder) && f.Rate(layers+1) <= 0.5*o.Report().Upload { layers++ }
+			return layers
+		}
+		if xU > 1 { return len(f.Ladder) }
+	}
 	if f.Sliced || p.parents.Trusted() == 0 {
 		return 0
 	}

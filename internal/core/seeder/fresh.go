@@ -23,6 +23,7 @@ const (
 
 // SetAudience tells the seeder how many are watching. That sets the part of the offers that new segments are sure of, while they have takers.
 func (s *Seeder) SetAudience(viewers int) {
+	s.audience = viewers
 	bases := s.line.upload / s.cfg.Format.Rate(1)
 	ample := min(max(1-repairBases/bases, 0), mostFresh)
 	s.freshShare = ample * max(1-leastDoubling*bases/float64(max(viewers, 1)), 0)

@@ -1,0 +1,3 @@
+package seeder
+import "layermesh/internal/core/serving"
+var xP = serving.X("P",0)
