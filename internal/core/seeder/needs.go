@@ -62,9 +62,12 @@ func (s *Seeder) poll() {
 		for layer := range c.Aim {
 			s.wanting[layer] += c.Weight
 		}
+		got, all := 1, 1
 		for i := 0; i < len(s.seeds) && s.seeds[i].ripe; i++ {
 			sd := &s.seeds[i]
 			o := c.Offer(sd.seq)
+			got, all = got+(o.Needed&sd.blocks(1)).Len(), all+sd.blocks(1).Len()
+			c.Neediness = float64(got)/float64(all)
 			needed := o.Needed & sd.blocks(c.Aim) &^ o.Pieces
 			for piece := range needed.All() {
 				sd.block[piece].needy += c.Weight
@@ -118,7 +121,7 @@ func (s *Seeder) findClaimers() {
 	}
 	for _, n := range s.needy {
 		for piece := range (n.offer.Needed & n.seed.blocks(1) &^ n.offer.Pieces).All() {
-			if b := &n.seed.block[piece]; b.claimer == nil || n.child.Claimed < b.claimer.Claimed {
+			if b := &n.seed.block[piece]; b.claimer == nil || key(n.child) < key(b.claimer) {
 				b.claimer = n.child
 			}
 		}

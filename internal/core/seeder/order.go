@@ -94,6 +94,7 @@ func (s *Seeder) rank(now mesh.Time, sd *seed, piece int) float64 {
 	}
 	if b.claimer != nil && sd.overdue(now) {
 		rank = min(rank, b.claimer.Claimed)
+		if xR > 0 { rank = min(rank, key(b.claimer)) }
 	}
 	return rank
 }
