@@ -167,6 +167,9 @@ func (l *Ledger) hearFeed(now mesh.Time, f stream.Format, r *request) (turn, pac
 	if last := m.book.now.Turn; l.paces[next.Feed] == (pace{}) && last.Feed == next.Feed && last.Index+1 == next.Index {
 		p.making = pace{index: last.Index, ready: last.Handed, steady: last.Handed, late: last.Late}.after(f, next.Index, next.Handed).making
 	}
+	if p.late == 0 && !h.Noise {
+		p.usual = h.Source.Making
+	}
 	l.paces[next.Feed], next.Late = p, p.owed
 	if !h.Noise {
 		next.Making = cmp.Or(h.Source.Making, p.making)
@@ -228,6 +231,7 @@ func (l *Ledger) place(now mesh.Time, s *state, f stream.Format, r *request, nex
 	made.Ahead = h.Ahead
 	s.fill(&made, at, f, h, next.Index)
 	made.Filing = s.filing(f, at.Due, next, h.Skipped)
+	next.Making = p.longest(next.Making)
 	e := &entry{Format: f, Segment: &made, Turn: &next}
 	if s.Programme.IsTurning() {
 		e.Bulletin = s.bill(t, s.fed(e))
