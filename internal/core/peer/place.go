@@ -84,7 +84,7 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 
 func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
-		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
+		Trip: p.parents.UsualTrip(), Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
 		Narrow: p.downlink.Lean(), Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
 		Rushed: p.trackers.Schedule().Busy() && !p.parents.Has(mesh.Origin), Gathering: p.neighbours.Gathering(now, p.window.Format()),
 		InLine: p.trackers.Schedule().Turn(now) > p.joined+briefTurn && p.parents.Alive(now) == 0,

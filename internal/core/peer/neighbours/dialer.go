@@ -106,6 +106,9 @@ func (d *dialer) dial(now mesh.Time, c contact, r role) bool {
 		d.cold++
 	}
 	d.credit -= unansweredCost
+	if r == asChild {
+Tr(d.Self, now, "dial", int64(c.addr-mesh.FirstViewer), c.via.IsTracker()) //TR
+}
 	d.Uplink.Dial(c.addr, c.via)
 	return true
 }

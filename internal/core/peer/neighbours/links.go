@@ -26,6 +26,7 @@ func (l *links) addParent(s *Situation, c contact) {
 		return
 	}
 	l.exchange.begin(i)
+Tr(l.Self, s.Now, "parent", int64(c.addr-mesh.FirstViewer), l.Parents.Len(), l.dialer.walled(s.Now)) //TR
 	l.exchange.provider.mark(c.addr)
 	l.Fetcher.Subscribe(s.Now, i, s.Aim, l.Budget.Upload())
 	if c.addr != mesh.Origin && l.Parents.Short() > 0 {
@@ -49,6 +50,7 @@ func (l *links) turnAway(now mesh.Time, addr mesh.Addr) {
 func (l *links) forgetParent(now mesh.Time, addr mesh.Addr, why Cause) {
 	if i := l.Parents.Index(addr); i >= 0 {
 		l.Parents.Remove(i)
+Tr(l.Self, now, "lost", int64(addr-mesh.FirstViewer), why) //TR
 		l.Fetcher.Forget(i)
 		l.Parted(now, addr, why)
 	}

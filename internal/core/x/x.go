@@ -1,0 +1,30 @@
+// Package x has the switches of an experiment, from the variable X. It is for a trial branch only.
+package x
+
+import (
+	"os"
+	"strconv"
+	"strings"
+)
+
+// V returns a switch's value, which is 1 if it has none, and 0 if it is off.
+func V(name string) float64 {
+	for _, s := range strings.Split(os.Getenv("X"), ",") {
+		if k, v, has := strings.Cut(s, "="); k == name {
+			if f, _ := strconv.ParseFloat(v, 64); has {
+				return f
+			}
+			return 1
+		}
+	}
+	return 0
+}
+
+var (
+Tight = V("tight") > 0
+Wide = V("wide") > 0
+Scant = V("scant")
+Plead = V("plead") > 0
+Keep = V("keep") > 0
+Trips = V("trips")
+)
