@@ -10,4 +10,4 @@
 | A socket has no pass, so a restart forgot its turn. An address inherited only six a second. | The file has the sockets' turns, and a tracker keeps one too. Large addresses share half of the door. | `TestTheTurnOfASocketOutlastsARestart`, `TestManyBehindOneAddressInheritTheirTurnsButNotWithoutEnd` |
 | The file `queue` was rewritten in place, and was once read empty. | It is replaced. | `TestTheQueuesFileIsNeverSeenHalfWrittenAndHasTheTurnsOfSockets` |
 
-**Cost.** The origin's Secret is 32 bytes longer. The file grows by 38 bytes for each socket that waits, and a turn that was told in its last 0.2 to 2 s is still lost.
+**Cost.** The origin sends a tracker [one more message](upgrade-secret.md). The file grows by 38 bytes for each socket that waits, and a turn that was told in its last 0.2 to 2 s is still lost.

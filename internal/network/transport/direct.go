@@ -7,7 +7,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"net/netip"
-	"slices"
 	"time"
 
 	"layermesh/internal/core/mesh"
@@ -100,12 +99,13 @@ func (l *line) timeout() time.Duration {
 // entrust has the origin give a lone tracker its secrets.
 func (l *line) entrust() {
 	key, srv := l.e.id.key, servers.Server{Role: servers.Tracker, Address: l.url}
-	send(l.pipe, slices.Concat([]byte{msgSecret}, TrackerSecret(key, l.e.site.link.Stream, srv), StampSecret(key, srv)))
+	send(l.pipe, append([]byte{msgStamp}, StampSecret(key, srv)...)) // first, since the other lets in those who hold passes
+	send(l.pipe, append([]byte{msgSecret}, TrackerSecret(key, l.e.site.link.Stream, srv)...))
 }
 
-// entrusted takes them.
-func (sb *SignalServer) entrusted(v *visitor, secrets []byte) {
-	if v.addr == mesh.Origin && len(secrets) == 2*sha256.Size && sb.Entrusted != nil {
-		sb.Entrusted(secrets[:sha256.Size], secrets[sha256.Size:])
+// entrusted gives one of them to whoever takes it.
+func (v *visitor) entrusted(secret []byte, take func([]byte)) {
+	if v.addr == mesh.Origin && len(secret) == sha256.Size && take != nil {
+		take(secret)
 	}
 }

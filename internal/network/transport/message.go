@@ -32,6 +32,7 @@ const (
 	msgSecret   // from the origin to a lone tracker: make your certificate from this
 	msgOutdated // from a tracker: your version is below my least
 	msgRelays   // from the origin to a lone tracker: these keys are my relays'
+	msgStamp    // likewise: stamp your door's passes by this
 )
 
 // What a pipe may have queued on each lane before more is dropped. Bulk is two of

@@ -74,10 +74,8 @@ func Start(c Config, log *slog.Logger) *Replica {
 		r.board = r.site.SignalServer(0) // its own place in the link is never used
 		r.board.Addresses, r.board.Locate = c.Addresses, c.Locate
 		if c.Reception != nil {
-			r.board.Entrusted = func(secret, stamp []byte) {
-				c.Reception.Stamp(stamp)
-				c.Reception.Host(c.Link.Stream.Tag(), secret, r.board)
-			}
+			r.board.Entrusted = func(secret []byte) { c.Reception.Host(c.Link.Stream.Tag(), secret, r.board) }
+			r.board.Stamped = c.Reception.Stamp
 		}
 		r.board.HelloRate, r.board.Places = tracker.HelloRate(upload), c.Places.Of
 		r.machine = lone.New(now, tracker.Config{Stream: link.Stream, Upload: upload, SourceOf: r.board.SourceOf, PlaceOf: r.board.PlaceOf, Crowded: c.Crowded}, r.board, node.Rand())
