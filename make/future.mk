@@ -4,5 +4,5 @@ test-future: build browser-tools ## Upgrade a group, a tracker and a relay in tu
 	go test -tags browser,future -count=1 -v -run TodaysPage ./internal/programs/web/e2e
 
 .PHONY: test-upgrades
-test-upgrades: ## Upgrade groups of releases 0.4 and 0.5, built from the history, in random orders (Linux; 5 minutes)
-	go test -tags future -count=1 -v -timeout 30m -parallel 4 -run 'InAnyOrder|BringsBackTheServers' ./internal/lab/e2e
+test-upgrades: ## Upgrade groups of releases 0.4 and 0.5, built from the history, in random orders (Linux; 8 minutes)
+	go test -tags future -count=1 -v -timeout 30m -parallel 4 -run 'InAnyOrder|BringsBackTheServers|Release0[45]' ./internal/lab/e2e

@@ -25,6 +25,8 @@ type Amendment struct {
 
 	Order  *programme.Order     `json:",omitzero"`
 	Recall *programme.Programme `json:",omitzero"` // as the archive has it
+	// Lacking, if set, is the time of an entry as of which the sender had applied the whole log, and still lacked some of that.
+	Lacking mesh.Time `json:",omitzero"`
 
 	Add, Remove string // members' addresses
 
@@ -47,6 +49,8 @@ type Bulletin struct {
 	Version uint64
 	Body    []byte
 	Memo    []byte `json:",omitzero"` // what its authors must remember of it, which viewers are not sent
+	// Before is the one that it replaced, if this process has applied that change. It has no Before of its own.
+	Before *Bulletin `json:"-"`
 }
 
 // Bulletin returns the one on a topic, as far as this member has applied the log.
@@ -54,7 +58,7 @@ func (l *Ledger) Bulletin(topic stream.Topic) Bulletin { return l.member.book.no
 
 // replaced returns the bulletin that follows this one, at a time.
 func (b Bulletin) replaced(now mesh.Time, body, memo []byte) *Bulletin {
-	return &Bulletin{b.Topic, max(b.Version+1, uint64(max(now.Milliseconds(), 0))), body, memo}
+	return &Bulletin{Topic: b.Topic, Version: max(b.Version+1, uint64(max(now.Milliseconds(), 0))), Body: body, Memo: memo}
 }
 
 // amend returns the entry for an amendment, with errWait, or else the answer to it.
@@ -70,7 +74,7 @@ func (l *Ledger) amend(now mesh.Time, a *Amendment) (e *entry, err error) {
 	case a.Order != nil:
 		e, err = s.obey(t, *a.Order)
 	case a.Recall != nil:
-		e = s.recall(t, *a.Recall)
+		e = s.recall(t, *a.Recall, a.Lacking)
 	case a.Body != nil:
 		e, err = s.post(t, a)
 	default:

@@ -23,10 +23,15 @@ func (s *state) whileHeld(h *Handover) (*entry, error) {
 }
 
 // recall returns the entry that takes in the archive's programme, or nil if the log has all of that.
-func (s *state) recall(t mesh.Time, archived programme.Programme) *entry {
+// A member that followed the log under another release may lack some all the same, and is then given the leader's.
+func (s *state) recall(t mesh.Time, archived programme.Programme, lacking mesh.Time) *entry {
 	next := s.Programme.Recall(archived)
-	if s.Last.Seq == 0 || next.Equal(s.Programme) {
-		return nil
+	switch {
+	case s.Last.Seq == 0:
+	case !next.Equal(s.Programme):
+		return &entry{Learned: &next, Bulletin: s.bill(t, next)}
+	case s.Restated < lacking && lacking <= s.At:
+		return &entry{Learned: &next, Restated: true}
 	}
-	return &entry{Learned: &next, Bulletin: s.bill(t, next)}
+	return nil
 }

@@ -84,6 +84,8 @@ func (s *state) fed(e *entry) programme.Programme {
 // applyProgramme takes in what an entry means to the programme, before the rest of the state does.
 func (s *state) applyProgramme(e *entry) {
 	switch o := e.Order; {
+	case e.Learned != nil && e.Restated:
+		s.Programme, s.Restated = *e.Learned, s.At
 	case e.Learned != nil:
 		s.Programme, s.Renumber = e.Learned.Reaching(s.air(s.At)), true
 	case e.Close != nil:

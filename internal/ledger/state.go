@@ -45,6 +45,7 @@ type state struct {
 	Programme programme.Programme `json:",omitzero"`
 	Started   mesh.Time           `json:",omitzero"` // when the operator last put the channel on air
 	Renumber  bool                `json:",omitzero"` // matches' IDs after the programme's last may have been used
+	Restated  mesh.Time           `json:",omitzero"` // when a leader last gave the others its own programme
 
 	Done []Once `json:",omitzero"` // the operator's changes that could still be repeated
 }
@@ -101,6 +102,7 @@ type entry struct {
 	Bulletin *Bulletin            `json:",omitzero"`
 	Order    *obeyed              `json:",omitzero"`
 	Learned  *programme.Programme `json:",omitzero"` // from the archive
+	Restated bool                 `json:",omitzero"` // or else it is the leader's own, so no ID has been lost
 	Close    *time.Duration       `json:",omitzero"` // the match that is closing, which is short by so much
 	Claim    bool                 `json:",omitzero"` // by an encoder
 	Once     Once                 `json:",omitzero"`
@@ -152,10 +154,17 @@ func (s state) apply(e *entry, keep int) state {
 		s.Former, s.Joining = append(slices.Clone(s.Former), e.Remove), e.Then
 		s.Members = slices.DeleteFunc(slices.Clone(s.Members), func(m string) bool { return m == e.Remove })
 	}
-	if b := e.Bulletin; b != nil {
-		s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old Bulletin) bool { return old.Topic == b.Topic }), *b)
+	if e.Bulletin != nil {
+		s.replace(*e.Bulletin)
 	}
 	return s
+}
+
+// replace puts a bulletin in the place of the last on its topic.
+func (s *state) replace(b Bulletin) {
+	before := s.bulletin(b.Topic)
+	before.Before, b.Before = nil, &before
+	s.Bulletins = append(slices.DeleteFunc(slices.Clone(s.Bulletins), func(old Bulletin) bool { return old.Topic == b.Topic }), b)
 }
 
 // noteDone remembers a change of the operator's, if there is one, and forgets those that no leader would now make again.

@@ -1,10 +1,13 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"layermesh/internal/core/mesh"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
@@ -202,5 +205,34 @@ func TestAMatchThatIsEndedAsItIsResumedLacksOnlyTheTimeSinceItsLastSegment(t *te
 		if m, _ := n.status().Programme.Latest(); (m.Short - want).Abs() > sec {
 			t.Errorf("with a blank disk %v, it lacks %v, want %v", blank, m.Short, want)
 		}
+	}
+}
+
+func TestAMemberThatReadAnOrderAsRelease04DoesIsGivenTheLeadersProgramme(t *testing.T) {
+	t.Parallel()
+	w, _ := lagging(t, 3, 3*sec)
+	leader := w.leader()
+	old := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n != leader })]
+	w.tap = func(from, to string, message []byte) bool {
+		if to != old.cfg.Self {
+			return false
+		}
+		unsealed := bytes.ReplaceAll(message, []byte(`"Seals"`), []byte(`"Other"`))
+		w.carry(link{from, to, ledger.Quick}, func() { old.call(func(now mesh.Time) { old.ledger.Receive(now, from, unsealed) }) })
+		return true
+	}
+	leader.obey(t, w.order(programme.End, ""))
+	w.run(10 * sec)
+	archived := leader.status().Programme
+	if old.status().Programme.Equal(archived) {
+		t.Fatal("it has read the order as the leader did")
+	}
+	old.obey(t, ledger.Amendment{Recall: &archived, Lacking: old.status().Fed})
+	if !old.status().Programme.Equal(archived) {
+		t.Errorf("it has %+v, and not %+v", old.status().Programme, archived)
+	}
+	leader.obey(t, w.fixture("two"))
+	if next, _ := leader.status().Programme.Next(); next.ID != archived.Count+1 {
+		t.Errorf("the next match has the number %d", next.ID)
 	}
 }

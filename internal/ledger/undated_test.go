@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/stream"
 	"layermesh/internal/network/programme"
 )
 
@@ -78,6 +79,45 @@ func TestAMemberThatMissedOrdersOfRelease04UndoesNoneOfThem(t *testing.T) {
 		}
 		if got := stale.Merge(current); !slices.Equal(list(got), list(current)) {
 			t.Fatalf("seed %d: the archive has\n%v, and not\n%v", seed, list(got), list(current))
+		}
+	}
+}
+
+func TestAMemberOfRelease04KeepsTheTailThatALaterLeaderTook(t *testing.T) {
+	const noon = 1_800_000_000 * time.Second
+	var pages []page
+	add := func(e entry) {
+		e.At = noon + time.Duration(len(pages))*time.Second
+		if e.Order != nil {
+			e.Order.At = e.At
+		}
+		pages = append(pages, page{Term: 1, Entry: &e})
+	}
+	order := func(action programme.Action, title string) {
+		add(entry{Order: &obeyed{Order: programme.Order{Action: action, Title: title}}}) // it has dropped Seals
+	}
+	feed := func(seqs ...uint32) {
+		for _, seq := range seqs {
+			add(entry{Segment: &record{Mark: stream.Mark{Seq: seq, Due: noon + time.Duration(len(pages))*time.Second}}, Turn: &turn{}})
+		}
+	}
+	for i, title := range []string{"one", "two"} {
+		order(programme.Start, title)
+		feed(uint32(3*i+1), uint32(3*i+2))
+		order(programme.End, "")
+		feed(uint32(3*i + 3))
+	}
+	for folded := range len(pages) + 1 {
+		b := book{BaseIndex: 1 + uint64(folded), Pages: pages[folded:], Commit: 1 + uint64(len(pages))}
+		for _, p := range pages[:folded] {
+			before := b.Base.Programme
+			if b.Base = undated(b.Base.apply(p.Entry, 0)); p.Entry.Turn != nil && !before.OnAir() {
+				b.Base.Programme = before
+			}
+		}
+		b.open(0, nil)
+		if got := b.now.Programme.Matches; got[0].First != 1 || got[0].Last != 3 || got[1].First != 4 || got[1].Last != 6 {
+			t.Errorf("with %d entries folded, it has %+v", folded, got)
 		}
 	}
 }

@@ -691,7 +691,7 @@ The design decisions are in [the journal](../README.md).
 | [settings-rolled-back](settings-rolled-back.md) | Settings that were rolled back with mv were ignored for good |
 | [broadcast-deleted](broadcast-deleted.md) | Deleting the last broadcast brought back an earlier one's decisions |
 | [channel-old-member](channel-old-member.md) | In a rolling upgrade, a command at a member of 0.5 was undone |
-| [upgrade-tail](upgrade-tail.md) | A match that ended beside a member of 0.4 lost its last segment (open) |
+| [upgrade-tail](upgrade-tail.md) | A match that ended beside a member of 0.4 lost its last segment |
 
 ## The loader
 
@@ -837,3 +837,10 @@ The design decisions are in [the journal](../README.md).
 | [relay-two-secrets](relay-two-secrets.md) | Relays with different ticket flags refused each other's televisions. |
 | [asis-second-look](asis-second-look.md) | Missing files ended sharing for good, and other faults of the first fixes. |
 | [break-no-feed](break-no-feed.md) | The end of a break was taken for a lost feed. |
+
+## What was left in the origin
+
+| bug | in short |
+| --- | --- |
+| [upgrade-secret](upgrade-secret.md) | A tracker and an origin of different releases took no visit by UDP. |
+| [upgrade-late-member](upgrade-late-member.md) | A member rebuilt with 0.4 emptied the list of servers. |

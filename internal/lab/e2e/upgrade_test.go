@@ -17,8 +17,12 @@ import (
 	"testing"
 	"time"
 
+	"layermesh/internal/core/servers"
 	"layermesh/internal/lab/rig"
 	"layermesh/internal/network/ports"
+	"layermesh/internal/network/rtc"
+	"layermesh/internal/network/streamlink"
+	"layermesh/internal/network/transport"
 )
 
 var (
@@ -312,9 +316,6 @@ func (u *upgrade) finish() {
 	u.want(u.unarchived)
 }
 
-// Known issue upgrade-tail (origin): If a match is ended while a group still has a member of release 0.4, its last segment can be left out
-// of it, though that stays in the archive. Upgrade from 0.4 between matches.
-
 func TestAGroupIsUpgradedInAnyOrderAndLosesNothing(t *testing.T) {
 	for _, commit := range []string{release04, release05} {
 		from := buildRelease(t, commit)
@@ -348,4 +349,91 @@ func TestAnUpgradeBringsBackTheServersThatRelease05Dropped(t *testing.T) {
 	}
 	u.upgradeAll()
 	u.finish()
+}
+
+// swap restarts a member as a program. Another then leads.
+func (u *upgrade) swap(member int, as string) {
+	u.servers[member].Stop()
+	u.down = member
+	u.awaitRunning()
+	u.bringUp(as)
+}
+
+func TestAMatchThatEndsBesideRelease04KeepsItsLastSegment(t *testing.T) {
+	old := buildRelease(t, release04)
+	u := newUpgrade(t, old, 1)
+	u.swap(0, program)
+	u.swap(1, program)
+	u.swap(2, old)
+	for range 2 {
+		u.play()
+		time.Sleep(8 * time.Second) // until its orders are folded into the base of each log
+	}
+	u.swap(2, program)
+	u.finish()
+	u.await("the members to have one programme", func() bool { return slices.Equal(u.programme(0), u.programme(2)) })
+	u.swap(0, program)
+	u.swap(1, program)
+	u.schedule()
+	u.want(u.differs)
+	if all := u.programme(2); slices.ContainsFunc(all, func(m listedMatch) bool { return m.ID > len(all) }) {
+		t.Errorf("the matches' numbers have jumped: %v", all)
+	}
+}
+
+func TestAMemberThatIsRebuiltWithRelease04TakesNoServerAway(t *testing.T) {
+	old := buildRelease(t, release04)
+	u := newUpgrade(t, old, 1)
+	late := u.members[2]
+	secrets := late.Secrets()
+	u.changeRelays()
+	u.play()
+	u.upgradeAll()
+	u.await("the list to have UDP ports", func() bool { return len(u.signedLink().Direct) > 0 })
+	u.servers[2].Stop()
+	late.Blank(secrets)
+	u.down = 2
+	u.bringUp(old)
+	u.wantRest()
+	u.want(u.differs)
+	u.swap(2, program)
+	u.finish()
+}
+
+func (u *upgrade) signedLink() streamlink.Link {
+	return must(streamlink.Parse(u.members[0].Port(http.DefaultClient).Describe().Link))
+}
+
+// takesVisitsByUDP reports whether a tracker opens a data channel.
+func takesVisitsByUDP(address string, d servers.Direct) bool {
+	stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
+	defer stack.Close()
+	ended := make(chan struct{}, 1)
+	end := func() {
+		select {
+		case ended <- struct{}{}:
+		default:
+		}
+	}
+	stack.Fallback = func(_ string, ev transport.Events) transport.Pipe { return stack.Socket("ws://127.0.0.1:1", ev) }
+	pipe := stack.Call(address, d, transport.Events{Opened: func() {}, Message: func(transport.Lane, []byte) { end() }, Closed: end})
+	defer pipe.Close()
+	<-ended
+	return pipe.(transport.Called).IsDirect()
+}
+
+func TestATrackerTakesVisitsByUDPThoughItOrItsOriginIsOfRelease05(t *testing.T) {
+	old := buildRelease(t, release05)
+	for name, programs := range map[string][2]string{"the origin is": {old, program}, "the tracker is": {program, old}} {
+		t.Run(name, func(t *testing.T) {
+			u := newUpgrade(t, programs[0], 1)
+			listen := ports.Loopback()
+			address := "http://" + listen
+			u.order("group", "add", "tracker", address)
+			u.await("the link to have its UDP port", func() bool { return u.signedLink().Direct[address] != "" })
+			link := u.signedLink()
+			u.start(&server{name: "tracker", args: []string{"tracker", link.String(), "--listen", listen, "--upload-mbps", "4"}}, programs[1])
+			u.await("a visit by UDP", func() bool { return takesVisitsByUDP(address, link.Direct[address]) })
+		})
+	}
 }

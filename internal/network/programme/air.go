@@ -51,7 +51,11 @@ func (a Air) Lacks(id, last uint32) bool { return a.Last > 0 && id > max(last, a
 
 // Fed returns the programme after a new segment. A match that is closing has had its last if that has the moment at which it was ended.
 func (p Programme) Fed(air Air, lag time.Duration) Programme {
-	return p.withOpen(func(m *Match) {
+	i := p.open()
+	if m, is := p.Latest(); i < 0 && is && m.endedAbruptly() { // a later release's leader has taken its tail
+		i = p.ended() - 1
+	}
+	return p.withMatch(i, func(m *Match) {
 		if m.First == 0 {
 			m.First, m.Lag = air.Last, lag
 		}
@@ -75,16 +79,36 @@ func (m Match) Lacks(air Air) time.Duration {
 
 // Close returns the programme once the oldest match that is closing has had all its video, but for so much.
 func (p Programme) Close(short time.Duration) Programme {
-	return p.withOpen(func(m *Match) { m.Closing, m.Short = false, short })
+	return p.withMatch(p.open(), func(m *Match) { m.Closing, m.Short = false, short })
 }
 
 // Reaching returns a programme of release 0.3 or 0.4 with what those did not keep: its dates, and how far its live match had got.
 func (p Programme) Reaching(air Air) Programme {
-	p = p.asOf(air.Now)
+	p = p.asOf(air.Now).withTails(air)
 	if m, _ := p.Open(); m.First == 0 || m.Last != 0 {
 		return p
 	}
-	return p.withOpen(func(m *Match) { m.Last, m.End, m.Restored = air.Last, air.Until, p.Held })
+	return p.withMatch(p.open(), func(m *Match) { m.Last, m.End, m.Restored = air.Last, air.Until, p.Held })
+}
+
+// endedAbruptly reports whether it was ended as in [Air.Abrupt].
+func (m Match) endedAbruptly() bool {
+	return m.State == Ended && m.Stop == 0 && !m.Restored && !m.Found
+}
+
+// withTails gives each such match the segments between it and the next. A leader of a later release took them for it, and
+// this member left them in none. A log that has been in doubt may have passed over those numbers instead.
+func (p Programme) withTails(air Air) Programme {
+	for i, m := range p.Matches {
+		switch next, _ := p.at(i + 1); {
+		case air.Restored || !m.endedAbruptly() || m.First == 0:
+		case next.First > m.Last+1:
+			p = p.withMatch(i, func(m *Match) { m.Last = next.First - 1 })
+		case next.First == 0 && next.State != Ended && air.Last > m.Last:
+			p = p.withMatch(i, func(m *Match) { m.Last, m.End = air.Last, max(m.End, air.Until) })
+		}
+	}
+	return p
 }
 
 // asOf gives whatever has no date the time at which it is known to have been true.
@@ -102,8 +126,9 @@ func (p Programme) asOf(t mesh.Time) Programme {
 	return p
 }
 
-func (p Programme) withOpen(change func(*Match)) Programme {
-	if i := p.open(); i >= 0 {
+// withMatch changes the one in a place, unless that is -1.
+func (p Programme) withMatch(i int, change func(*Match)) Programme {
+	if i >= 0 {
 		p.Matches = slices.Clone(p.Matches)
 		change(&p.Matches[i])
 	}

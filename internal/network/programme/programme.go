@@ -132,7 +132,7 @@ func (p Programme) ended() (n int) {
 }
 
 func (p Programme) at(i int) (Match, bool) {
-	if i < 0 {
+	if i < 0 || i >= len(p.Matches) {
 		return Match{}, false
 	}
 	return p.Matches[i], true

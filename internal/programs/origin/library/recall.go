@@ -26,10 +26,18 @@ func (l *Library) Recall() error {
 			return err
 		}
 	}
-	if own := keeper.Status().Programme; own.Recall(archived.Whole()).Equal(own) {
+	lacks := func() bool {
+		own := keeper.Status().Programme
+		return !own.Recall(archived.Whole()).Equal(own)
+	}
+	if !lacks() {
 		return nil
 	}
-	return keeper.Amend(ledger.Amendment{Recall: new(archived.Whole())})
+	recall := ledger.Amendment{Recall: new(archived.Whole())}
+	if !keeper.IsAlone(keeper.Status()) && keeper.Confirm() == nil && lacks() { // or it may only be a moment behind
+		recall.Lacking = keeper.Catalogue().At
+	}
+	return keeper.Amend(recall)
 }
 
 // vouches reports whether a ledger's catalogue can be taken as up to date, beside an archive's. A member's archive may be a moment ahead of its ledger.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"layermesh/internal/core/servers"
@@ -18,6 +19,27 @@ func (r *Roster) Publish(own direct.Own) {
 func takesDirect(signed servers.List, st ledger.Status) bool {
 	return slices.ContainsFunc(signed.Servers, func(s servers.Server) bool { return s.Direct != "" }) ||
 		!slices.ContainsFunc(st.Members, func(m ledger.Member) bool { return m.Earlier })
+}
+
+// refill puts back the list from before one that such a member has emptied all the same, since it joined after the rest were upgraded.
+// Nothing else takes a member off the list, and leaves its settings in the memo.
+func (d *draft) refill(before draft) {
+	emptied := slices.ContainsFunc(before.list.Servers, func(s servers.Server) bool {
+		_, isKnown := d.memo.Settings[s.ID]
+		return isMember(s) && isKnown && !has(d.list, s)
+	})
+	if !emptied {
+		return
+	}
+	for _, s := range before.list.Servers {
+		isDropped := has(d.memo.Dropped, s) && !has(before.memo.Dropped, s)
+		if s.Direct = ""; !has(d.list, s) && !isDropped {
+			d.list = with(d.list, s)
+		}
+	}
+	if dropped := d.memo.Dropped.CDN; dropped != before.list.CDN || dropped == before.memo.Dropped.CDN {
+		d.list.CDN = cmp.Or(d.list.CDN, before.list.CDN)
+	}
 }
 
 func (r *Roster) fillPorts(d *draft, leads bool) {

@@ -286,6 +286,9 @@ func (r *Roster) draft() draft { return r.revise(r.ledger.Bulletin(stream.Server
 
 func (r *Roster) revise(b ledger.Bulletin, st ledger.Status) draft {
 	d := r.read(b)
+	if b.Before != nil {
+		d.refill(r.read(*b.Before))
+	}
 	d.now, d.doubts, d.direct = st.Time, doubtsOf(st), takesDirect(d.list, st)
 	var members servers.List
 	for _, m := range st.Members {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"layermesh/internal/core/stream"
 	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/store"
+	"layermesh/internal/network/streamlink"
 	"layermesh/internal/programs/origin/decision"
 	"layermesh/internal/programs/origin/direct"
 )
@@ -186,5 +188,29 @@ func TestTheListHasNothingThatRelease04CannotReadUntilEveryMemberIsUpgraded(t *t
 		if own := readDraft(b).list.Servers[0]; (own.Direct != "") != (i > 0) {
 			t.Errorf("at step %d, it lists %+v", i, own)
 		}
+	}
+}
+
+func TestAListThatALateMemberOfRelease04EmptiesIsPutBack(t *testing.T) {
+	relay := func(name string) servers.Server { return servers.Server{Role: servers.Relay, Address: aRelay + name} }
+	added, retired, edited := relay("/added"), relay("/retired"), relay("/edited")
+	set := servers.List{Servers: []servers.Server{retired, edited}, CDN: aRelay + "/cdn"}
+	all, revise := rosters(set, set, set)
+	d := readDraft(revise(revise(ledger.Bulletin{})))
+	d.command(added, true, stamp{At: 1})
+	d.command(retired, false, stamp{At: 1})
+	d.list.Servers[0].Address = "http://127.0.0.1:8080"
+	d.list.Servers[0].Direct = streamlink.NewDirect([32]byte{}, netip.MustParseAddrPort("127.0.0.1:8080"))
+	a := must(d.amendment())
+	whole := ledger.Bulletin{Version: 100, Body: a.Body, Memo: a.Memo}
+
+	d = readDraft(whole)
+	d.list, d.memo.Decided, d.memo.Dropped = with(servers.List{}, all[2].own), nil, with(servers.List{}, edited)
+	a = must(d.amendment())
+	st := ledger.Status{Members: []ledger.Member{{Address: "a"}, {Address: "b"}, {Address: "c", Earlier: true}}}
+	got := all[1].revise(ledger.Bulletin{Version: 101, Body: a.Body, Memo: a.Memo, Before: &whole}, st).list
+	isUnreadable := slices.ContainsFunc(got.Servers, func(s servers.Server) bool { return s.Direct != "" })
+	if !has(got, added) || has(got, retired) || has(got, edited) || got.CDN != set.CDN || !all[1].Complete(got, st) || isUnreadable {
+		t.Errorf("it lists %+v", got)
 	}
 }
