@@ -24,4 +24,4 @@ Twelve crashes now leave 8.00 minutes of 8.00.
 
 ## What still changes a summary
 
-Late reports and replays add to one that has no doubts, until ten minutes into the next match. Freezing it sooner would lose the outages that viewers report late. Viewers who leave while the origin is down take their last reports with them, and nothing shows that.
+[The last reports, and those lost with the origin](bugs/summary-late.md), now leave doubts. A later replay, or a viewer that was taken to have left, can still add to a summary that has none.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/lab/known"
 	"layermesh/internal/ledger"
 	"layermesh/internal/network/programme"
 )
@@ -117,12 +119,7 @@ func TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone(t *testing.T)
 		w.encoders[0].stopped = true
 		w.run(20 * sec)
 		leader := w.leader()
-		for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.job != nil }) {
-			w.run(ms)
-		}
-		for _, n := range w.nodes {
-			n.drag = 40 * sec
-		}
+		w.hangDisks(40 * sec)
 		if leader.ask(w.fixture("final")) == nil {
 			t.Fatal("the disk has not hung")
 		}
@@ -140,5 +137,36 @@ func TestAnOrderThatMeetsAHungDiskIsNeverShownAsNotDoneAndThenDone(t *testing.T)
 		if notDone := w.leader().shownAsNotDone(); !notDone && (shown || members == 1) {
 			t.Errorf("with %d members, it was carried out late, and was shown as not done: %v", members, shown)
 		}
+	}
+}
+
+// Known issue orders-late (origin): If most of a group's disks hang on an order, the command fails, but the order takes effect when they return.
+// Reads are refused meanwhile.
+func TestAnOrderThatNoDiskOfAGroupSavedInTimeIsNotCarriedOut(t *testing.T) {
+	if known.Bug(t, "orders-late", `carried out late`) {
+		return
+	}
+	w := onAir(1, 3)
+	w.encoders[0].stopped = true
+	w.run(20 * sec)
+	w.hangDisks(40 * sec)
+	if w.leader().ask(w.fixture("final")) == nil {
+		t.Fatal("the disks have not hung")
+	}
+	for _, n := range w.nodes {
+		n.drag = 0
+	}
+	if w.run(60 * sec); !w.leader().shownAsNotDone() {
+		t.Error("it was carried out late")
+	}
+}
+
+// hangDisks has each member's next save take so long.
+func (w *world) hangDisks(d time.Duration) {
+	for slices.ContainsFunc(w.nodes, func(n *node) bool { return n.job != nil }) {
+		w.run(ms)
+	}
+	for _, n := range w.nodes {
+		n.drag = d
 	}
 }

@@ -59,6 +59,7 @@ type head struct {
 	Offset time.Duration
 
 	Farewell farewell `json:",omitzero"` // if the member was stopping
+	Fetched  bool     `json:",omitzero"` // by [CatchUpClosed], and not run since
 
 	Book book
 }

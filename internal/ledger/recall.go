@@ -52,6 +52,7 @@ func (h History) find(seq uint32) (_ slip, recent bool) {
 type Remains struct {
 	Doubts   uint32 // as in [Status]
 	Original bool   // the folder is not seen to be a copy
+	Fetched  bool   // it was taken from other members while it was closed, so this one has yet to see what it says
 
 	tip state
 }
@@ -61,19 +62,28 @@ func (r Remains) Bulletin(topic stream.Topic) Bulletin { return r.tip.bulletin(t
 
 // PeekRemains returns those of a folder that no ledger is using, whatever its broadcast and its key.
 func PeekRemains(fs store.FS) (Remains, error) {
-	data, err := fs.Read(HeadFile)
-	if err != nil {
+	c, err := peekContents(fs)
+	if c == nil {
 		return Remains{}, err
 	}
-	c := contents{disk: disk{files: map[string]bool{}}}
+	c.Book.open(0, nil)
+	tip := c.Book.tip()
+	return Remains{tip.Doubts, c.original, c.Fetched, tip}, err
+}
+
+// peekContents returns nil unless the folder has a head that is sound. Its book is not opened.
+func peekContents(fs store.FS) (*contents, error) {
+	data, err := fs.Read(HeadFile)
+	if err != nil {
+		return nil, err
+	}
+	c := &contents{disk: disk{files: map[string]bool{}}}
 	if intact, err := unseal(data, &c.head); !intact || err != nil || !c.Book.valid() {
-		return Remains{}, fmt.Errorf("the file %q is damaged", HeadFile)
+		return nil, fmt.Errorf("the file %q is damaged", HeadFile)
 	}
 	names, err := fs.List()
 	c.findFiles(fs, names)
-	c.Book.open(0, nil)
-	tip := c.Book.tip()
-	return Remains{tip.Doubts, c.original, tip}, err
+	return c, err
 }
 
 // PeekHistory returns that of a folder, which may be a running origin's. Without the broadcast's key, only segments whose manifests were saved can be read.

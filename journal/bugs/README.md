@@ -844,3 +844,6 @@ The design decisions are in [the journal](../README.md).
 | --- | --- |
 | [upgrade-secret](upgrade-secret.md) | A tracker and an origin of different releases took no visit by UDP. |
 | [upgrade-late-member](upgrade-late-member.md) | A member rebuilt with 0.4 emptied the list of servers. |
+| [summary-late](summary-late.md) | A summary with no doubts rose, or lacked viewers' last reports (partly open). |
+| [summary-group](summary-group.md) | A group's earlier broadcast was said to be restored. |
+| [asis-twice](asis-twice.md) | The dashboard counts a viewer twice after a change of rendition (open). |

@@ -9,9 +9,11 @@ order that once acted 11 s late, which was not reproduced.
 **Fix.** An origin that is alone empties an entry whose save ends too late, and saves again before it commits. No member answers a read while
 an order is in its log and undecided, and a leader that has one confirms no other member's read.
 
-**What cannot be mended.** A group cannot take an entry back: its leader may have seen a majority save it, confirmed it, and failed. The others
-cannot tell that from a leader that never did. A further entry that confirms the first can be held up in just the same way. Likewise, an origin that
-is alone and dies between the two saves cannot tell at its next start that it had not confirmed the order. Nobody has been shown otherwise in either case.
+**Still open.** A group cannot simply take an entry back: its leader may have seen a majority save it, confirmed it, and failed. That was taken for a proof, and is not one.
+It holds if the saves were in time and the answers were lost. But a member whose own save ended late knows that it helped to confirm nothing, and a majority of such members
+could void the order. They would have to save that, and tell each new leader, and releases 0.4 and 0.5 would read the same log otherwise. That has not been built.
+
+An origin that is alone, and dies between its two saves, cannot tell at its next start that it had not confirmed the order. Nobody has been shown otherwise.
 
 **Cost.** A read that meets an order waits for its commit. If the disk fails on that very entry, the member refuses reads until it works again.
 

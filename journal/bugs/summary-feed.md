@@ -8,6 +8,9 @@
 
 The first version counted a playlist's own delay as dark, and said 58% of a faultless match, as an independent test of the feed found. A match's lag is known only with its first segment, so held time is now kept by the second, and cut again then.
 
-**Cost.** Time before a match's first picture, or in a broadcast with no programme, is held in memory until video comes, so a crash then loses it. `feed_paused_s` still has it.
+Held time was at first only in memory, so a restart lost it. It now has minutes of its own, which are saved, checked and copied like any other, and are judged each time that the match is summed up.
+Moving it into the match's minutes would have needed one write to two files.
+
+**Cost.** A small file for each minute of such a wait. With no programme, only the first three hours of a stop are held.
 
 **Tests:** `stalls_test.go`.

@@ -10,7 +10,7 @@ A site also refuses on purpose, as when a preview ends, and tabs stay open for h
 
 **Not built.** Having the origin count those whom it turns away would miss the time that they stay, and those of lone trackers. Having it probe the site would miss a site that answers, and fails for its users.
 
-**Not mended.** A newcomer who has never had a ticket cannot be told from a stranger, so it is not counted: anyone could otherwise raise the critical alert. If nobody gets in, the verdict is grey. A rejection by a page's own `getTicket` counts as an outage.
+**Not mended.** A newcomer who has never had a ticket cannot be told from a stranger, so it is not counted: anyone could otherwise raise the critical alert. The summary doubts itself if, in some minute, viewers had no ticket for 10 s and 1% of their time (`TestAPaywallsOutageLeavesADoubtOfNewcomers`). If no ticket expires, nothing shows, and if nobody gets in, the verdict is grey. That is a known issue. To show it, every such newcomer would have to call a tracker, and lone trackers to pass that on. A rejection by a page's own `getTicket` counts as an outage.
 
 **Cost.** In an outage, each of the panel's 2,000 opens a socket every 3 to 7 s, where it was every 30 s. A Hello and a Tally each use two spare bits.
 

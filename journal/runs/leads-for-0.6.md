@@ -9,17 +9,16 @@ These were seen, or read in the code, and are not in [the known issues](../../do
 
 | part | what happens |
 | --- | --- |
-| channels | A channel that is off keeps its recordings when a majority is rebuilt, but returns as from a lost disk. A guessed name can be told from one that does not exist. |
+| channels | A guessed name can be told from one that does not exist. |
 | the feed | An interstitial with a relative address is left out. Inputs that only ffmpeg opens have no timeline. A take-over at an advert's very edge is not proved. A still in a film, or a pause that lost no picture, is listed as a hole. Sound that is muxed 2.6 s behind is silent. |
 | as it is | If only the encoder loses the main packager, it signs the backup's files for five minutes. Watermarks that go by address alone are not seen as tokens. Files that the origin refuses as late are not counted. |
-| figures | Newcomers who never had a ticket are not counted in a paywall's outage. The dashboard counts an as-is viewer twice for 20 s after a change of rendition. In a group, an earlier broadcast's last match has an untrue doubt. |
 | the door | The violation of `explore --seed 61000284` is [hidden, and not mended](../bugs/door-put-off.md). A new address of a CDN that offers only HTTP/1.1 looks like a browser. With 32 channels and five servers, the origin's own calls take 1.4 Mbps of `upload_mbps`. |
 | the loader | Its saving on real browsers was inconclusive on a loaded host: the CDN sent 3.5 to 70% of the bytes, against 8 to 22% for 0.5. `TestTheLoaderCarriesCMAF…` failed once after a pause of the host, untraced. A slate still fixes a rendition's share of the origin's upload. |
 | the seeder | It sends blocks unasked for 300 ms, so near viewers kept 67 MB of 126. At 20 ms they kept 95 of 102 (one run each). |
 
 ## Limits that have only an argument
 
-An order that a group's hung disks commit late, the false seal, an untagged advert beside an untagged track that was left out, one or two lost frames, and interlaced HEVC from a device.
+An untagged advert beside an untagged track that was left out, one or two lost frames, and interlaced HEVC from a device.
 
 ## Not run since the mends
 

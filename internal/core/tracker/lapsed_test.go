@@ -25,3 +25,15 @@ func TestViewersWhoseTicketsHaveExpiredAreCountedAsDarkAndGivenNobody(t *testing
 		t.Errorf("one is told %+v", c.answer)
 	}
 }
+
+func TestATestimonySaysThatATicketHasExpiredUnlessTheSiteDeclinedIt(t *testing.T) {
+	for lapse, want := range map[wire.Lapse]bool{0: false, wire.Expired: true, wire.Expired | wire.Declined: false} {
+		var heard []Testimony
+		c := newCensus(0, nil)
+		c.heard = func(t Testimony) { heard = append(heard, t) }
+		c.count(time.Minute, lot{}, wire.Return{Addr: mesh.FirstViewer, Lapse: lapse, Experience: wire.Experience{Number: 1, Span: time.Second}})
+		if len(heard) != 1 || heard[0].Lapsed != want {
+			t.Errorf("with the lapse %d, it has heard %+v", lapse, heard)
+		}
+	}
+}

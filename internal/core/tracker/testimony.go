@@ -14,6 +14,9 @@ const testifyEvery = 2 * time.Second
 // A whole minute then has no file, which shows if the origin is stopped before the disk is mended.
 const longestHold = 2 * time.Minute
 
+// A viewer on the panel has missed a report after FreshFor, and is taken to have left after GoneAfter.
+const FreshFor, GoneAfter = freshFor, goneAfter
+
 // Testimony is the experience of a viewer on the panel, without its address.
 type Testimony struct {
 	wire.Experience
@@ -23,6 +26,8 @@ type Testimony struct {
 	ID uint64
 	// Guessed says that the report never came, and that this is what its viewer is credited with instead.
 	Guessed bool
+	// Lapsed says that its viewer's ticket had expired, though the site had not declined it.
+	Lapsed bool
 }
 
 // hear takes a seated viewer's experience, and says whether that was new. No two of them may cover the same time.
@@ -74,7 +79,7 @@ func (s *seat) id(number byte) uint64 { return s.alias<<8 | uint64(number) }
 
 func (c *census) testify(now mesh.Time, s *seat, t Testimony) {
 	if floor := c.floor(now); c.heard != nil && s.rank >= floor {
-		t.Experience, t.Viewers = s.told, t.Viewers/share(floor)
+		t.Experience, t.Viewers, t.Lapsed = s.told, t.Viewers/share(floor), s.lapse == wire.Expired
 		c.heard(t)
 	}
 }

@@ -26,7 +26,7 @@ func (c *Channel) openDecisions(o Options) {
 	last := roster.Last(c.folder.Path, c.broadcast.Name)
 	c.roster.Inherit(roster.Past{Remains: last, Others: swarms.Decisions(last)})
 	own, _ := ledger.PeekRemains(c.saved) // a new broadcast has none
-	if c.lastPlan = own.Bulletin(stream.Tracks); c.lastPlan.Version == 0 {
+	if c.lastPlan = own.Bulletin(stream.Tracks); c.lastPlan.Version == 0 || own.Fetched {
 		c.lastPlan = last.Bulletin(stream.Tracks)
 	}
 }

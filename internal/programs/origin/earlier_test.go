@@ -10,6 +10,7 @@ import (
 
 	"layermesh/internal/core/stream"
 	"layermesh/internal/lab/memnet"
+	"layermesh/internal/lab/script"
 	"layermesh/internal/ledger/archive"
 	"layermesh/internal/network/ports"
 	"layermesh/internal/network/programme"
@@ -78,4 +79,21 @@ func testASummaryIsDoubtedThoughOnlyTheManifestsShowARestore(t *testing.T) {
 	if len(doubtsOf(t, archive.Catalogue{At: time.Hour, Last: stream.Mark{Seq: 1}, Unplanned: true})) == 0 {
 		t.Error("it has no doubt")
 	}
+}
+
+func TestAGroupsEarlierBroadcastIsNotSaidToHaveBeenRestored(t *testing.T) {
+	memnet.Test(t, func(t *testing.T) {
+		o := newOperator(t, script.Rand(7, 8))
+		main := o.channels[0]
+		o.recordOn(main)
+		o.check()
+		time.Sleep(30 * time.Second) // for the last reports
+		o.stopAll()
+		o.begin(main)
+		o.startAll()
+		sum := must(tally.Summarise(t.Context(), must(o.cfgs[0].Channel(main.name)), main.recordings[0].broadcast, "", 0))
+		if len(sum.Doubts) != 1 || !strings.Contains(sum.Doubts[0], "one member's disk") {
+			t.Errorf("its doubts are %q", sum.Doubts)
+		}
+	})
 }

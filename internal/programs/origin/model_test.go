@@ -40,7 +40,6 @@ type modelChannel struct {
 	off, removed, unlisted bool
 	broadcast              string
 	recordings             []recording
-	rebuilt                bool // a member has been, since it last ran
 }
 
 type recording struct {
@@ -224,7 +223,7 @@ func (o *operator) rest(how func(*modelChannel)) {
 
 func (o *operator) bringBack() {
 	if c := o.pick(func(c *modelChannel) bool { return !c.runs() }); c != nil {
-		c.off, c.removed, c.rebuilt = false, false, false
+		c.off, c.removed = false, false
 		o.restartEach(c)
 	}
 }
@@ -325,16 +324,7 @@ func (o *operator) rebuild(i int) {
 	o.members[i] = o.launch(o.cfgs[i])
 }
 
-// rebuildOne leaves each channel a majority of its ledgers. With fewer, it would come back as after a lost disk.
-func (o *operator) rebuildOne() {
-	if o.pick(func(c *modelChannel) bool { return c.rebuilt }) != nil {
-		return
-	}
-	for _, c := range o.channels {
-		c.rebuilt = !c.runs()
-	}
-	o.rebuild(o.rng.IntN(len(o.members)))
-}
+func (o *operator) rebuildOne() { o.rebuild(o.rng.IntN(len(o.members))) }
 
 func (o *operator) check() {
 	o.Helper()
@@ -458,8 +448,12 @@ func TestAChannelThatIsOffKeepsItsRecordingsWhileEveryMemberIsRebuilt(t *testing
 				t.Errorf("member %d has the counts %v, of %v", i, got, counted)
 			}
 		}
-		o.bringBack()
+		o.do("bring a channel back")
 		wantEvery(t, awaitWhole(t, must(o.cfgs[0].Channel("south")), ""), south.recordings[0].last)
+		o.recordOn(south)
+		if st := o.members[0].on(t, "south").seat.Status(); st.Doubts > 0 || south.recordings[1].first != south.recordings[0].last+1 {
+			t.Errorf("it has been in doubt %d times, and has recorded %+v", st.Doubts, south.recordings)
+		}
 	})
 }
 

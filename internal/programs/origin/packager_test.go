@@ -303,13 +303,15 @@ type stranger struct {
 	files map[string]stream.Segment
 	head  tracks.Head
 	twice []string
+	leave func()
 }
 
 func joinSwarm(t *testing.T, track tracks.Track) *stranger {
 	s := &stranger{track: track, files: map[string]stream.Segment{}}
 	stack := must(rtc.Listen(rtc.Config{Listen: "127.0.0.1:0"}))
 	v := viewer.Join(stack, track.Link, peer.Config{Posted: s.posted}, s)
-	t.Cleanup(func() { v.Leave(); stack.Close() })
+	s.leave = sync.OnceFunc(func() { v.Leave(); stack.Close() })
+	t.Cleanup(s.leave)
 	return s
 }
 

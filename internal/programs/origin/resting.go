@@ -13,7 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"layermesh/internal/ledger"
 	"layermesh/internal/ledger/archive"
+	"layermesh/internal/ledger/store"
 	"layermesh/internal/programs/lineup"
 	"layermesh/internal/programs/origin/folder"
 	"layermesh/internal/programs/origin/library"
@@ -24,7 +26,7 @@ import (
 )
 
 const (
-	// restingPath is where a member lists its resting channels for the others. Under it are their archives and counts.
+	// restingPath is where a member lists its resting channels for the others. Under it are their archives, counts and ledgers.
 	restingPath = "/resting"
 	// restingWithin is how long it has for the list. A dead member must not hold up its own replacement.
 	restingWithin = 2 * time.Second
@@ -88,6 +90,13 @@ func (r *resting) mount(at *seat.Seat) {
 		own := http.NewServeMux()
 		own.Handle(archive.Path, archive.Handler(archive.Disk(cfg.ArchiveRoot())))
 		own.Handle("POST "+summary.SharePath, r.clerk(cfg).Shares())
+		own.HandleFunc("GET "+closedPath+"{broadcast}", func(w http.ResponseWriter, request *http.Request) {
+			if broadcast := request.PathValue("broadcast"); settings.IsName(broadcast) {
+				json.NewEncoder(w).Encode(ledger.PeekClosed(store.Peek(ledgerPath(cfg, broadcast))))
+			} else {
+				http.NotFound(w, request)
+			}
+		})
 		http.StripPrefix(restingPath+"/"+name, own).ServeHTTP(w, request)
 	}))
 }
@@ -111,20 +120,25 @@ func (r *resting) anywhere(ctx context.Context, at *seat.Seat) []string {
 	return slices.Compact(all)
 }
 
-func askResting(ctx context.Context, at *seat.Seat, member string) (names []string, _ error) {
+func askResting(ctx context.Context, at *seat.Seat, member string) (names []string, err error) {
+	_, err = askMember(ctx, at, member+restingPath, &names)
+	return names, err
+}
+
+// askMember reads the JSON at an address, and reports whether the member has any there.
+func askMember(ctx context.Context, at *seat.Seat, address string, into any) (found bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, restingWithin)
 	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, member+restingPath, nil) // a member's address has been checked
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, address, nil) // a member's address has been checked
 	reply, err := at.Client().Do(request)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	defer reply.Body.Close()
 	if reply.StatusCode != http.StatusOK {
-		return nil, nil
+		return false, nil
 	}
-	err = json.NewDecoder(reply.Body).Decode(&names)
-	return names, err
+	return true, json.NewDecoder(reply.Body).Decode(into)
 }
 
 // lacks says what this member has yet to copy of the others', or returns nil. It never waits.
@@ -142,6 +156,9 @@ func (r *resting) mirror(ctx context.Context, at *seat.Seat) {
 		if m.InTouch && m.Address != at.Self() {
 			lack = cmp.Or(r.mirrorFrom(ctx, at, "http://"+m.Address), lack)
 		}
+	}
+	if lack == nil { // a folder that has a ledger no longer counts as blank
+		lack = r.catchUp(ctx, at)
 	}
 	r.lack.Store(&lack)
 }

@@ -70,6 +70,7 @@ type entry struct {
 	figures
 	id      uint64 // as in [tracker.Testimony], or 0 for a relay's
 	guessed bool   // likewise
+	lapsed  bool   // likewise
 	kind    byte
 	many    bool    // it is a relay's, of all its televisions
 	viewers float64 // for whom each of its own stands
@@ -99,13 +100,14 @@ type Clerk struct {
 	air       func() Air
 	inbox     chan func(Air) entry
 
-	inGroup, lacking atomic.Bool
-	backlog          backlog
-	layouts          layouts
-	runs             runs
-	saved            atomic.Int64 // the time by which all that had been heard is on the disk
-	samples          chan Sample
-	latest           atomic.Pointer[Showing]
+	inGroup, lacking   atomic.Bool
+	backlog            backlog
+	layouts            layouts
+	runs               runs
+	saved              atomic.Int64 // the time by which all that had been heard is on the disk
+	since, othersSince atomic.Int64 // when this member began to count, and the earliest that another has said
+	samples            chan Sample
+	latest             atomic.Pointer[Showing]
 
 	mu    sync.Mutex
 	own   map[sheet]*minute
@@ -116,17 +118,19 @@ type Clerk struct {
 	swept   mesh.Time
 	closed  int64 // the first minute that may still have aliases
 	marks   marks
-	stalls  map[stall]float64 // in viewers' seconds
+	restart restart
 	showing showing
 }
 
 // NewClerk returns one that keeps a broadcast's counts in a folder under root, beside those of earlier broadcasts. It saves nothing until it is run.
 func NewClerk(root, broadcast string, air func() Air) *Clerk {
-	return &Clerk{
+	c := &Clerk{
 		shelf: newShelf(root), broadcast: broadcast, air: air, inbox: make(chan func(Air) entry, mostWaiting), backlog: backlog{met: map[string]time.Time{}},
 		own: map[sheet]*minute{}, dirty: map[sheet]bool{}, counted: map[uint64]receipt{},
-		stalls: map[stall]float64{}, samples: make(chan Sample, mostSamples),
+		samples: make(chan Sample, mostSamples),
 	}
+	c.othersSince.Store(int64(mesh.Never))
+	return c
 }
 
 func (c *Clerk) post(report func(Air) entry) {
@@ -145,7 +149,7 @@ func (c *Clerk) Hear(t tracker.Testimony) {
 }
 
 func (r report) entry(a Air) entry {
-	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, kind: r.Kind, viewers: r.Viewers}
+	e := entry{span: span{r.Until - r.Span, r.Until}, id: r.ID, guessed: r.Guessed, lapsed: r.Lapsed, kind: r.Kind, viewers: r.Viewers}
 	sent := r.Relay
 	if sent == nil {
 		e.figures = believed(r.Experience, a.Format)
@@ -220,7 +224,6 @@ func (c *Clerk) shelve() Air {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	a, matches := c.fileWaiting()
-	c.fileStalls(a, matches)
 	c.fileSamples()
 	c.mark(a, matches)
 	for s, m := range c.own {
@@ -249,6 +252,7 @@ func (c *Clerk) fileWaiting() (Air, []programme.Match) {
 		return a, matches
 	}
 	c.runs.begin(a, matches)
+	c.noteRestart(a, matches)
 	for range len(c.inbox) {
 		c.file(a, matches, (<-c.inbox)(a))
 	}
@@ -276,6 +280,7 @@ func (c *Clerk) file(a Air, matches []programme.Match, e entry) {
 	}
 	e.Dark += c.stalled(a, matches, e)
 	c.divide(a, matches, e)
+	c.passEnds(matches, e)
 }
 
 // charge gives what the origin has sent to the match whose video was on its way. Between matches it is of none.
@@ -300,7 +305,7 @@ func (c *Clerk) divide(a Air, matches []programme.Match, e entry) {
 	audience := e.audience(onScreen, a.Format.Segment)
 	for _, m := range slices.Backward(matches) {
 		if onScreen == 0 && m.Start <= e.to {
-			if e.Dark = 0; e.present()+sum(e.Bytes[:])+e.relayed > 0 {
+			if e.Dark = 0; !e.guessed && e.present()+sum(e.Bytes[:])+e.relayed > 0 {
 				c.write(a, m, e.to, e, e.span, 1, 0)
 			}
 			return
@@ -333,6 +338,9 @@ func (c *Clerk) write(a Air, match programme.Match, at mesh.Time, e entry, part 
 		m.Ladder = a.Format.Ladder
 	}
 	m.Edge.add(e)
+	if m.Edge.follow(s, e); e.lapsed {
+		grow(&m.Lapsed, share*e.viewers*e.Dark)
+	}
 	m.Relayed += share * e.relayed
 	m.Sent += share * e.sent
 	if c.dirty[s] = true; e.present()+sum(e.Bytes[:]) == 0 {

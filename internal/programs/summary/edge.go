@@ -17,6 +17,12 @@ import (
 type edge struct {
 	Reports map[uint64][]byte `json:"reports,omitempty"` // their numbers, by their viewers' aliases
 	Relays  stints            `json:"relays,omitempty"`
+
+	// These are as in awaited.go.
+	Heard    reach     `json:"heard,omitempty"`
+	Gone     reach     `json:"gone,omitempty"`
+	Awaited  reach     `json:"awaited,omitempty"` // as the origin went down
+	Replayed mesh.Time `json:"replayed,omitzero"` // the end of the last report with a replay
 }
 
 // sender splits an entry's ID.
@@ -45,21 +51,25 @@ func (g *edge) add(e entry) {
 }
 
 // clone returns one that no later report changes.
-func (g edge) clone() edge { return edge{maps.Clone(g.Reports), maps.Clone(g.Relays)} }
+func (g edge) clone() edge { return edge{Reports: maps.Clone(g.Reports), Relays: maps.Clone(g.Relays)} }
 
 // closeMinutes takes the viewers' aliases out of the minutes of which no report can come any longer. The caller holds the lock.
 func (c *Clerk) closeMinutes(now mesh.Time) {
 	const atFirst = 24 * 60 // minutes, in case the origin was stopped before it had closed them
 	until := int64((now - openFor) / time.Minute)
 	sheets, err := c.shelf.list(scope{From: max(c.closed, until-atFirst)})
+	closed := map[sheet]*minute{} // each is judged before any has lost its aliases
 	for s := range sheets {
 		if s.minute >= until {
 			continue
 		}
-		if m := c.shelf.get(s); m != nil && m.Edge.Reports != nil {
-			m.Edge.Reports = nil
-			c.shelf.improve(s, m)
+		if m := c.shelf.get(s); m != nil && len(m.Edge.Reports)+len(m.Edge.Heard)+len(m.Edge.Awaited) > 0 {
+			m.Unheard = m.Unheard || c.hasLostAny(s, m)
+			m.Edge, closed[s] = edge{Relays: m.Edge.Relays}, m
 		}
+	}
+	for s, m := range closed {
+		c.shelf.improve(s, m)
 	}
 	if err == nil {
 		c.closed = until

@@ -6,7 +6,7 @@
 //	stalls.go   the time for which the feed was missing; showings.go, a stream that is carried as it is
 //	files.go    the disk; edge.go, what a crash lost; witness.go, what the disk has lost
 //	members.go  what the other members have counted; apart.go, what they missed
-//	summary.go  a whole match; proof.go, whether that is all of it; words.go and page.go, that for people
+//	summary.go  a whole match; proof.go and awaited.go, whether that is all of it; words.go and page.go, that for people
 package summary
 
 import (
@@ -116,6 +116,13 @@ type minute struct {
 	Sealed float64 `json:"sealed,omitzero"`
 	// Short says that it went on from less than had been saved.
 	Short bool `json:"short,omitzero"`
+	// Outages counts those of the whole origin that began in it. Unheard says that a viewer who was there never reported again.
+	Outages int  `json:"outages,omitzero"`
+	Unheard bool `json:"unheard,omitzero"`
+	// Lapsed is the part of its dark time that was for want of a ticket.
+	Lapsed float64 `json:"lapsed,omitzero"`
+	// Held is only in the [heldBook].
+	Held []heldTime `json:"held,omitempty"`
 
 	// These are only of streams that are carried as they are.
 	AsIs    *asIsMinute `json:"as_is,omitzero"`
@@ -134,6 +141,9 @@ func (m *minute) weight() (seconds float64) {
 	} else if s := m.Earlier; s != nil {
 		return max(s.End.Sub(s.Start).Seconds()-s.UncountedS, 0)
 	}
+	for _, h := range m.Held {
+		seconds += sum(h.Seconds[:])
+	}
 	for _, device := range diary.Devices {
 		if g := m.Groups[device]; g != nil {
 			seconds += g.present()
@@ -145,6 +155,7 @@ func (m *minute) weight() (seconds float64) {
 // rank puts the counts of a minute in one order, so that all members end with the same. One that is added to never falls in it.
 type rank struct {
 	Weight, Bytes float64
+	Doubts        int `json:",omitzero"`
 	Digest        uint32
 }
 
@@ -152,7 +163,10 @@ func (m *minute) rank() rank {
 	if m == nil {
 		return rank{Weight: -1}
 	}
-	r := rank{Weight: m.weight(), Bytes: m.Relayed + m.Sent}
+	r := rank{Weight: m.weight(), Bytes: m.Relayed + m.Sent, Doubts: m.Outages}
+	if m.Unheard {
+		r.Doubts++
+	}
 	for _, device := range diary.Devices {
 		if g := m.Groups[device]; g != nil {
 			r.Bytes += sum(g.Bytes[:])
@@ -173,7 +187,8 @@ func (m *minute) rank() rank {
 }
 
 func (r rank) over(other rank) bool {
-	return cmp.Or(cmp.Compare(r.Weight, other.Weight), cmp.Compare(r.Bytes, other.Bytes), cmp.Compare(r.Digest, other.Digest)) > 0
+	fuller := cmp.Or(cmp.Compare(r.Weight, other.Weight), cmp.Compare(r.Bytes, other.Bytes))
+	return cmp.Or(fuller, cmp.Compare(r.Doubts, other.Doubts), cmp.Compare(r.Digest, other.Digest)) > 0
 }
 
 // minutes is those of a match, by their numbers from the Unix epoch.

@@ -66,7 +66,10 @@ func (m *minute) isSound() bool {
 	if m == nil || m.Groups == nil || len(m.Ladder) > stream.MaxLayers {
 		return false
 	}
-	numbers := []float64{m.Relayed, m.Sent}
+	numbers := []float64{m.Relayed, m.Sent, m.Lapsed}
+	for _, h := range m.Held {
+		numbers = append(numbers, h.Seconds[:]...)
+	}
 	for _, g := range m.Groups {
 		if g == nil || slices.ContainsFunc(slices.Collect(maps.Keys(g.Starts)), func(bin int) bool { return bin < -lastBin || bin > lastBin }) {
 			return false

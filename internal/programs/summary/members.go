@@ -19,6 +19,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"layermesh/internal/core/mesh"
 )
 
 const (
@@ -55,6 +57,7 @@ type question struct {
 }
 
 type answer struct {
+	Since   mesh.Time `json:",omitzero"` // when its member began to count
 	Digests []digest
 	Minutes [minutesAnHour]*minute
 }
@@ -117,6 +120,7 @@ func (c *Clerk) Shares() http.Handler {
 		} else if a, err := c.shelf.answer(q); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		} else {
+			a.Since = mesh.Time(c.since.Load())
 			json.NewEncoder(w).Encode(a) // a member that misses it asks again
 		}
 	})
@@ -175,14 +179,25 @@ func each(members []string, try func(string) error) []string {
 
 // Gather takes the others' minutes of a match, where they are fuller. It returns the members that did not answer.
 func (c *Clerk) Gather(ctx context.Context, client *http.Client, others []string, match uint32) (silent []string) {
-	return c.gather(ctx, client, others, scope{book: book{c.broadcast, match}})
+	held := scope{book: book{c.broadcast, heldBook}}
+	for _, m := range c.air().Matches() {
+		if m.First == match {
+			held.From = int64(m.Start / time.Minute)
+		}
+	}
+	return c.gather(ctx, client, others, scope{book: book{c.broadcast, match}}, held)
 }
 
-func (c *Clerk) gather(ctx context.Context, client *http.Client, others []string, within scope) (silent []string) {
+func (c *Clerk) gather(ctx context.Context, client *http.Client, others []string, scopes ...scope) (silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
 	return each(others, func(member string) error {
-		return c.take(ctx, client, member, within, func() error { return nil })
+		for _, within := range scopes {
+			if err := c.take(ctx, client, member, within, func() error { return nil }); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -220,6 +235,7 @@ func (c *Clerk) take(ctx context.Context, client *http.Client, member string, wi
 	if err != nil {
 		return err
 	}
+	c.hearSince(theirs.Since)
 	slices.SortFunc(theirs.Digests, func(a, b digest) int { return cmp.Compare(b.Hour, a.Hour) })
 	for _, d := range theirs.Digests {
 		if !label.MatchString(d.Broadcast) || c.shelf.digest(d.hour, within) == d.Digest {

@@ -35,7 +35,26 @@ type marks struct {
 }
 
 // doubts returns a sentence for each reason why a match's figures may not be whole.
-func (a Air) doubts(m programme.Match, k kept) []string { return k.doubts(a.unproved(m, k)) }
+func (a Air) doubts(m programme.Match, k kept) []string {
+	return k.doubts(cmp.Or(a.unproved(m, k), a.pending(m, k.minutes), k.uncountable()))
+}
+
+// A paywall is taken to have failed if, in some minute, viewers were without tickets for leastLapsed seconds and lapsedShare of their time.
+// Less may be a few viewers' own trouble.
+const leastLapsed, lapsedShare = 10, 0.01
+
+// uncountable returns why some viewers' time can never be reported, or "".
+func (all minutes) uncountable() string {
+	for _, m := range all {
+		if m.Lapsed >= max(leastLapsed, lapsedShare*m.weight()) {
+			return "tickets could not be renewed for a while, and newcomers who got none then are not counted"
+		}
+	}
+	if all.hasUnheard() {
+		return "some viewers have not reported since the origin was down, so their last seconds are missing"
+	}
+	return ""
+}
 
 // doubts adds what the files themselves show to any other reason.
 func (k kept) doubts(why string) (doubts []string) {
@@ -152,7 +171,7 @@ func (c *Clerk) seal(a Air, matches []programme.Match) {
 		}
 		b := book{c.broadcast, m.First}
 		k, err := c.shelf.minutesOf(b)
-		if err == nil && len(a.doubts(m, k)) == 0 {
+		if err == nil && len(k.doubts(a.unproved(m, k))) == 0 {
 			c.shelf.begin(sheet{b, sealMinute}, k.weight())
 		}
 		c.marks.sealed[m.First] = err == nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/network/diary"
 	"layermesh/internal/network/programme"
 )
 
@@ -48,7 +49,7 @@ func (r *runs) add(segment span) {
 	}
 }
 
-// gaps returns the parts of a span that had no video. The ledger may know of a later segment than this member has seen.
+// gaps returns the stretches with no video that meet a span. The ledger may know of a later segment than this member has seen.
 func (r *runs) gaps(during span, a Air) (found []span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -57,7 +58,7 @@ func (r *runs) gaps(during span, a Air) (found []span) {
 		if i+1 < len(r.all) {
 			gap = span{run.to, r.all[i+1].from}
 		}
-		if gap = gap.within(during); gap.from < gap.to {
+		if gap.within(during).seconds() > 0 {
 			found = append(found, gap)
 		}
 	}
@@ -75,11 +76,15 @@ func (a Air) owed(m programme.Match) span {
 	return owed
 }
 
-// stall names a second that is outside its match's video so far: before the first picture, or after the last.
-type stall struct {
-	match uint32 // its ID
-	at    mesh.Time
-	kind  byte
+// heldBook has the time for which viewers waited outside their match's video so far: before the first picture, or after the last.
+// Whether that was an outage is known only later, so it is judged each time that a match is summed up.
+const heldBook = earlierBook - 1
+
+// heldTime is one minute of that, for one kind of viewer.
+type heldTime struct {
+	Match   uint32      `json:"match"` // its ID
+	Kind    byte        `json:"kind"`
+	Seconds [60]float64 `json:"seconds"` // viewers' time in each
 }
 
 // stalled returns how long an entry's viewer waited for the feed within a match's video, and holds any other such time.
@@ -94,40 +99,77 @@ func (c *Clerk) stalled(a Air, matches []programme.Match, e entry) (seconds floa
 	}
 	for _, gap := range c.runs.gaps(e.span, a) {
 		for _, m := range matches {
-			part := gap.within(a.owed(m))
+			part := gap.within(e.span).within(a.owed(m))
 			waited := min(part.seconds(), idle)
 			idle -= waited
 			if m.First > 0 && !isEndless(m) && part.to <= a.onScreen(m).to {
 				seconds += waited
-			} else if waited > 0 {
-				c.hold(stall{match: m.ID, kind: e.kind}, part, e.viewers*waited/part.seconds())
+			} else if waited > 0 && (!isEndless(m) || part.from < gap.from+longestStall) {
+				c.hold(m, e, part, e.viewers*waited/part.seconds())
 			}
 		}
 	}
 	return seconds
 }
 
-// hold notes that so many viewers were waiting throughout a span.
-func (c *Clerk) hold(st stall, during span, viewers float64) {
-	for st.at = during.from.Truncate(time.Second); st.at < during.to; st.at += time.Second {
-		c.stalls[st] += viewers * during.within(span{st.at, st.at + time.Second}).seconds()
+// hold notes that an entry stands for so many viewers who were waiting throughout a span.
+func (c *Clerk) hold(match programme.Match, e entry, during span, viewers float64) {
+	for at := during.from.Truncate(time.Second); at < during.to; at += time.Second {
+		s := sheet{book{c.broadcast, heldBook}, int64(at / time.Minute)}
+		m := c.open(s)
+		if m.resumed.lacks(e, during) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(m.Held, func(h heldTime) bool { return h.Match == match.ID && h.Kind == e.kind })
+		if i < 0 {
+			i, m.Held = len(m.Held), append(m.Held, heldTime{Match: match.ID, Kind: e.kind})
+		}
+		m.Held[i].Seconds[(at-s.start())/time.Second] += viewers * during.within(span{at, at + time.Second}).seconds()
+		m.Edge.add(e)
+		c.dirty[s] = true
 	}
 }
 
 // isEndless reports whether a match is just whatever is fed. Its feed's stop is then an outage only if more comes.
 func isEndless(m programme.Match) bool { return m.ID == 0 || m.Unplanned }
 
-// fileStalls counts those that are known to be of a match with video. The caller holds the lock.
-func (c *Clerk) fileStalls(a Air, matches []programme.Match) {
-	for st, seconds := range c.stalls {
-		i := slices.IndexFunc(matches, func(m programme.Match) bool { return m.ID == st.match })
-		known := i >= 0 && (!isEndless(matches[i]) || st.at < a.Last.Due)
-		if known && st.at >= a.owed(matches[i]).from {
-			e := entry{span: span{st.at, st.at + time.Second}, figures: figures{Dark: seconds}, kind: st.kind, viewers: 1}
-			c.write(a, matches[i], st.at, e, e.span, 1, 0)
-		}
-		if known || st.at < a.Now-longestStall {
-			delete(c.stalls, st)
+// heldFor returns the minutes in which time may have been held for a match.
+func (f *shelf) heldFor(broadcast string, a Air, m programme.Match) (kept, error) {
+	owed := a.owed(m)
+	return f.minutesIn(book{broadcast, heldBook}, int64(owed.from/time.Minute), min(int64(owed.to/time.Minute), lastMinute))
+}
+
+// addHeld counts as dark whatever of that has turned out to be in the match.
+func (all minutes) addHeld(held minutes, a Air, m programme.Match) {
+	owed := a.owed(m)
+	if isEndless(m) {
+		owed.to = min(owed.to, a.Last.Due)
+	}
+	for at, one := range held {
+		for _, h := range one.Held {
+			if h.Match == m.ID || h.Match == 0 && m.Unplanned {
+				all.addDark(at, h.Kind, h.within(mesh.Time(at)*time.Minute, owed))
+			}
 		}
 	}
+}
+
+// within returns as much as is in a span, given when its minute began.
+func (h heldTime) within(start mesh.Time, during span) (dark float64) {
+	for i, seconds := range h.Seconds {
+		if at := start + mesh.Time(i)*time.Second; at >= during.from && at < during.to {
+			dark += seconds
+		}
+	}
+	return dark
+}
+
+func (all minutes) addDark(at int64, kind byte, seconds float64) {
+	m := cmp.Or(all[at], &minute{Groups: map[string]*group{}})
+	device, network, route := diary.Names(kind)
+	for _, name := range []string{device, network, route} {
+		m.Groups[name] = cmp.Or(m.Groups[name], new(group))
+		m.Groups[name].Dark += seconds
+	}
+	all[at] = m
 }

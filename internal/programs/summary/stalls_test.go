@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"layermesh/internal/core/stream"
-	"layermesh/internal/lab/known"
 	"layermesh/internal/network/programme"
 )
 
@@ -76,33 +75,28 @@ func TestAMatchWhoseFeedIsFarBehindIsGivenNoneOfTheOneBefore(t *testing.T) {
 	near(t, "seconds", 60*must(c.Sum(one)).Minutes, 10, 1e-9)
 }
 
-// Known issue summary-feed (origin): If the origin restarts before a late feed begins, or in an outage with no programme, the summary
-// loses viewers' wait until then.
-func TestTheWaitForAMatchsFirstPictureOutlivesARestart(t *testing.T) {
-	if known.Bug(t, "summary-feed", `seconds(:| is) 0`) {
-		return
-	}
-	folder, m := t.TempDir(), programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
-	waiting := NewClerk(folder, final, func() Air {
-		return Air{Now: kickOff + 20*s, Format: format, Programme: programme.Programme{Count: 1}, Awaited: m}
-	})
-	waiting.Hear(watched(0, 10*s, 20*s))
-	must(0, waiting.save(time.Minute))
-	m.First = 1
-	near(t, "seconds", 60*must(clerkOf(folder, m).Sum(m)).MinutesDark, 10, 1e-9)
-}
-
-// Known issue summary-late (origin): A summary with no doubts can still rise, and lacks the last reports of viewers who left while the origin was down.
-func TestASummaryWithNoDoubtsNeverChanges(t *testing.T) {
-	if known.Bug(t, "summary-late", `it rose`) {
-		return
-	}
-	m := match(1, 0, 40*s)
-	c := clerkOf(t.TempDir(), m)
-	c.Hear(watched(10*s, 0, 10*s))
-	first := must(c.Sum(m))
-	c.Hear(watched(10*s, 10*s, 20*s))
-	if later := must(c.Sum(m)); first.Doubts == nil && later.Minutes != first.Minutes {
-		t.Errorf("it rose from %v minutes to %v", first.Minutes, later.Minutes)
+func TestTimeThatIsHeldForAFeedOutlivesRestartsAndCountsOnce(t *testing.T) {
+	t.Parallel()
+	awaited := programme.Match{ID: 1, State: programme.Live, Start: kickOff - format.Delay}
+	begun, unplanned := awaited, format
+	begun.First, unplanned.Began = 1, kickOff
+	for name, airs := range map[string][2]Air{
+		"a late feed": {
+			{Format: format, Programme: programme.Programme{Count: 1}, Awaited: awaited},
+			{Format: format, Programme: programme.Programme{Count: 1, Matches: []programme.Match{begun}}},
+		},
+		"no programme": {
+			{Format: unplanned, Last: stream.Mark{Seq: 5, Due: kickOff + 4*s}},
+			{Format: unplanned, Last: stream.Mark{Seq: 6, Due: kickOff + 90*s}},
+		},
+	} {
+		folder := t.TempDir()
+		airs[0].Now, airs[1].Now = kickOff+70*s, kickOff+100*s
+		for range 2 {
+			waiting := NewClerk(folder, final, func() Air { return airs[0] })
+			waiting.Hear(from(1, 1, watched(0, 55*s, 65*s)))
+			must(0, waiting.save(time.Minute))
+		}
+		near(t, name, 60*must(Saved(folder, final, airs[1], airs[1].Matches()[0])).MinutesDark, 10, 1e-9)
 	}
 }

@@ -100,10 +100,13 @@ func Saved(root, broadcast string, a Air, m programme.Match) (Summary, error) {
 
 func (f *shelf) sum(broadcast string, a Air, m programme.Match) (Summary, error) {
 	kept, err := f.minutesOf(book{broadcast, m.First})
-	if err != nil {
+	held, unread := f.heldFor(broadcast, a, m)
+	if err := cmp.Or(err, unread); err != nil {
 		return Summary{}, err
 	}
+	kept.lost = kept.lost || held.lost || held.damaged > 0
 	doubts := a.doubts(m, kept)
+	kept.addHeld(held.minutes, a, m)
 	if a.Over && m.End == 0 { // it ended with its broadcast
 		m.State, m.Last, m.End = programme.Ended, a.Last.Seq, a.Last.Due+a.Format.Segment
 		a.Now = max(a.Now, m.End)

@@ -78,7 +78,9 @@ func (r *Roster) Inherit(p Past) {
 		return
 	}
 	d := r.read(p.Bulletin(stream.Servers))
-	r.assume(d)
+	if !p.Fetched {
+		r.assume(d)
+	}
 	own := d.toCarry()
 	own.Version = max(own.Version, p.Bulletin(stream.Tracks).Version)
 	own.Had, own.Members, own.Others = 1, len(d.memo.Settings), decision.Set{}

@@ -136,7 +136,7 @@ func New(cfg settings.Config, b ledger.Config, address string, disk store.FS) (*
 func (r *Roster) recall(cfg settings.Config, broadcast string, disk store.FS) {
 	own := folder.Peek(cfg.Data)
 	remains, err := ledger.PeekRemains(disk)
-	r.Notes = decision.Place{Folder: own, Broadcast: broadcast, Blank: err != nil}
+	r.Notes = decision.Place{Folder: own, Broadcast: broadcast, Blank: err != nil || remains.Fetched}
 	r.witness, r.edited = decision.Open(r.Notes, noteFile), func() bool { return false }
 	if text, err := folder.Commanded(cfg); err == nil {
 		_ = json.Unmarshal(text, &r.carried) // one that is damaged is made again
@@ -150,7 +150,7 @@ func (r *Roster) recall(cfg settings.Config, broadcast string, disk store.FS) {
 			r.listed = &was
 		}
 	}
-	if hasList(remains) {
+	if hasList(remains) && !remains.Fetched {
 		r.assume(r.read(remains.Bulletin(stream.Servers)))
 	}
 }

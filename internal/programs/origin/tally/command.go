@@ -49,6 +49,7 @@ func (ch Choice) fromFolder(cfg settings.Config, name string, over bool) (summar
 	}
 	air := airOf(time.Duration(time.Now().UnixNano()), catalogue)
 	air.Over = over
+	air.Unvouched = air.Unvouched && !catalogue.Shared // no one member's ledger vouches, which is said below
 	sum, err := ch.of(catalogue, func(m programme.Match) (summary.Summary, error) {
 		sum, err := summary.Saved(summariesIn(cfg), countsOf(cfg, broadcast), air, m)
 		if catalogue.At == 0 {
