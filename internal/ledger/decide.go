@@ -49,7 +49,7 @@ func (l *Ledger) decide(now mesh.Time, r *request) (Receipt, *entry, error) {
 	}
 	if r.Amendment != nil {
 		e, err := l.amend(now, r.Amendment)
-		return Receipt{}, e, err
+		return Receipt{}, l.probe(r, e), err
 	}
 	h, b := r.Handover, l.member.book
 	s := &b.now

@@ -23,6 +23,15 @@ func (b *book) hasUndecidedOrder() bool {
 	return slices.ContainsFunc(b.Pages[b.at-b.BaseIndex:], page.isOrder)
 }
 
+// probe returns an empty entry in place of an order's, the first time, so that no order goes into the log of a group whose disks have hung already.
+func (l *Ledger) probe(r *request, e *entry) *entry {
+	if r.probed || l.member.alone() || !(page{Entry: e}).isOrder() {
+		return e
+	}
+	r.probed = true
+	return &entry{}
+}
+
 // withdrawOverdue empties an entry whose time is over, as the save that had it ends. Nothing is committed until that has been saved too.
 func (m *member) withdrawOverdue(now mesh.Time) {
 	b := m.book

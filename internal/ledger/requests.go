@@ -25,6 +25,7 @@ type request struct {
 	record  record    // of a handover, with no place yet
 	ready   mesh.Time // when its segment was, by the steady count
 	came    mesh.Time
+	probed  bool      // see [Ledger.probe]
 	local   bool      // it was made here, and not forwarded
 	sentIn  uint64    // the term in whose leader's hands it is
 	traced  mesh.Time // when it was sent to that leader, or was last said to be there
