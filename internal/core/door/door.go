@@ -152,6 +152,8 @@ func (d *Door) letIn(now mesh.Time, s *source, t turn, held bool, patience time.
 	}
 	d.busy = max(d.busy, now) + d.pace.each()
 	d.counts.Entered++
+	d.pace.audience++
+	d.pace.ahead = int(max(d.counts.Booked-d.counts.Kept, 0))
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 )
 
 // Way is how a visit is carried.
@@ -51,15 +52,16 @@ const (
 
 // pace is how many visits a second the host can finish.
 type pace struct {
-	cpu      cpu
-	offered  float64 // the upload, as it stands
-	upload   float64 // and on average
-	used     float64 // bytes a second that the port sends
-	other    float64 // and of those, beyond the cost of the visits
-	refusing float64 // and of those, for refusals, which other leaves out
-	settled  float64 // seconds of upload for a visit, over longMemory
-	usual    cost    // of recent visits
-	begun    int     // how many those are, up to mixMemory
+	cpu             cpu
+	offered         float64 // the upload, as it stands
+	upload          float64 // and on average
+	used            float64 // bytes a second that the port sends
+	other           float64 // and of those, beyond the cost of the visits
+	refusing        float64 // and of those, for refusals, which other leaves out
+	settled         float64 // seconds of upload for a visit, over longMemory
+	usual           cost    // of recent visits
+	audience, ahead int
+	begun           int // how many those are, up to mixMemory
 
 	// Since the last review:
 	reviewed mesh.Time
@@ -107,19 +109,34 @@ func (p *pace) lasting(refusing float64) float64 {
 }
 
 // each returns the time from one visit to the next.
-func (p *pace) each() time.Duration { return max(p.byUpload(), p.cpu.span(p.usual.cpu)) }
+func (p *pace) each() time.Duration { return max(p.byUpload(), p.cpu.span(p.usual.cpu), p.byMesh()) }
+
+// byMesh is the time in which the mesh can take one more, once all who are in or booked have come.
+func (p *pace) byMesh() time.Duration {
+	if x.R0 == 0 {
+		return 0
+	}
+	return time.Duration(float64(time.Second) / (x.R0 + x.G*float64(p.audience)))
+}
 
 // booking is each for a turn that is so far ahead.
 func (p *pace) booking(ahead time.Duration) time.Duration {
 	if ahead > farAhead {
 		return min(p.each(), mostSlowed*max(p.byUpload(), time.Duration(float64(p.usual.cpu)/p.cpu.most)))
 	}
-	return p.each()
+	return max(p.byUpload(), p.cpu.span(p.usual.cpu), p.meshAt(p.audience+p.ahead))
+}
+
+func (p *pace) meshAt(n int) time.Duration {
+	if x.R0 == 0 {
+		return 0
+	}
+	return time.Duration(float64(time.Second) / (x.R0 + x.G*float64(n)))
 }
 
 // lateTurn is each for a queue that is running late. A stall's refusals and backlog take much of the upload just then, but will be over by its turns.
 func (p *pace) lateTurn() time.Duration {
-	return max(min(p.byUpload(), time.Duration(p.settled*float64(time.Second))), p.cpu.span(p.usual.cpu))
+	return max(min(p.byUpload(), time.Duration(p.settled*float64(time.Second))), p.cpu.span(p.usual.cpu), p.byMesh())
 }
 
 func (p *pace) byUpload() time.Duration {

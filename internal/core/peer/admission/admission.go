@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/x"
 )
 
 // Rates are in base layers, and times are in delays.
@@ -192,6 +193,9 @@ func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
 		shortfall = max(shortfall, lateShortfall*(g.lateness-timely))
 	}
 	g.full = (yields || expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried, lack)
+	if x.NoGate {
+		g.full = false
+	}
 	if g.cover >= needed {
 		g.openAt = now
 	}
@@ -272,7 +276,7 @@ func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) Sta
 			return Standby
 		}
 	case Standby:
-		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
+		waiting := !x.NoQuit && !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
 		switch {
 		case g.seated && (r.Lonely || r.Choked) && skips > 0: // losing its parents or its uplink says nothing of the mesh
 		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):

@@ -8,6 +8,7 @@ import (
 	"layermesh/internal/core/peer/clock"
 	"layermesh/internal/core/peer/window"
 	"layermesh/internal/core/stream"
+	"layermesh/internal/core/x"
 )
 
 const (
@@ -188,7 +189,7 @@ func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCov
 // under way. The tighter the mesh, the lower it is, and in a rush it may be under 0.
 func (v Viewer) catchUp(f stream.Format) float64 {
 	if v.Rushed && !v.Started && !v.EverQueued && !f.Hurried() {
-		return -float64(headStart) / float64(f.Delay)
+		return -(float64(headStart) + x.Head*1e9) / float64(f.Delay)
 	}
 	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
