@@ -113,7 +113,7 @@ func (p *pace) each() time.Duration { return max(p.byUpload(), p.cpu.span(p.usua
 
 // byMesh is the time in which the mesh can take one more, once all who are in or booked have come.
 func (p *pace) byMesh() time.Duration {
-	if x.R0 == 0 {
+	if x.R0 == 0 || float64(p.audience) < x.N0 {
 		return 0
 	}
 	return time.Duration(float64(time.Second) / (x.R0 + x.G*float64(p.audience)))
@@ -128,7 +128,7 @@ func (p *pace) booking(ahead time.Duration) time.Duration {
 }
 
 func (p *pace) meshAt(n int) time.Duration {
-	if x.R0 == 0 {
+	if x.R0 == 0 || float64(n) < x.N0 {
 		return 0
 	}
 	return time.Duration(float64(time.Second) / (x.R0 + x.G*float64(n)))

@@ -10,6 +10,7 @@ import (
 	"layermesh/internal/core/peer/neighbours"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/peer/playout"
+	"layermesh/internal/core/x"
 )
 
 const (
@@ -102,7 +103,8 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 
 func (p *Peer) forPlayout(now mesh.Time) playout.Place {
 	return playout.Place{
-		Aim: p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
+		Held: x.Hold > 0 && p.window.IsOpen() && p.trackers.Schedule().Busy() && (now-p.joined).Seconds() < x.Hold && p.parents.ReportedSupply() < surelyRoomy*p.window.Format().Rate(1),
+		Aim:  p.aim(), Since: p.gate.Since(), Full: p.gate.Full(), EverQueued: p.gate.EverQueued(), Roomy: p.window.IsOpen() && p.ownRoom(now).Roomy(),
 		Narrow: p.downlink.Lean(), Choked: p.congestion.Choked(now), HeldUp: p.congestion.HasWitness() || p.parents.Discredited(now) != 0,
 		Rushed: p.trackers.Schedule().Busy() && !p.parents.Has(mesh.Origin), Gathering: p.neighbours.Gathering(now, p.window.Format()),
 		InLine: p.trackers.Schedule().Turn(now) > p.joined+briefTurn && p.parents.Alive(now) == 0,

@@ -206,6 +206,7 @@ type Introduction struct {
 	Ward     int           // that the viewer's source is in
 	Newest   stream.Mark   // the origin's, as far as the tracker knows
 	Jumped   uint32        // the first number after the origin's last jump, or 0. It is an addition, and takes the room of one contact
+	Turn     time.Duration
 	Contacts []mesh.Addr
 	Where    Whereabouts
 }
@@ -238,7 +239,7 @@ func (m *Introduction) SetTime(earliest, latest mesh.Time) {
 func (m *Introduction) Append(b []byte) []byte {
 	b = beginWith(b, KindIntroduction, jumpAddition, be.AppendUint32(nil, m.Jumped)...)
 	b = appendInstant(be.AppendUint32(be.AppendUint64(b, m.Nonce), m.Clock), m.Time)
-	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond))
+	b = be.AppendUint16(b, uint16(m.Spread/time.Millisecond)&0xff|uint16(min(m.Turn/(100*time.Millisecond), 255))<<8) // an experiment borrows this field
 	b = append(be.AppendUint16(b, uint16(min(m.ComeBack/time.Second, unheardBit-1))|unheardBit*uint16(flagByte(m.Unheard))), flagByte(m.OnPanel)|flagByte(m.Busy)<<1|byte(m.Ward)<<2, byte(m.Floor)|promptBit*flagByte(m.Prompt))
 	return m.Where.append(appendInstant(be.AppendUint32(b, m.Newest.Seq), m.Newest.Due), m.Contacts)
 }
@@ -247,6 +248,7 @@ func (m *Introduction) Append(b []byte) []byte {
 func (m *Introduction) Decode(f mesh.Frame) error {
 	r := read(f, KindIntroduction)
 	m.Nonce, m.Clock, m.Time, m.Spread = r.u64(), r.u32(), r.instant(), time.Duration(r.u16())*time.Millisecond
+	m.Turn, m.Spread = m.Spread/time.Millisecond>>8*100*time.Millisecond, m.Spread/time.Millisecond&0xff*time.Millisecond
 	wait := r.u16()
 	m.ComeBack, m.Unheard = time.Duration(wait&^unheardBit)*time.Second, wait&unheardBit != 0
 	flags, floor := r.u8(), r.u8()

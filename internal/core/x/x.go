@@ -22,6 +22,11 @@ func V(name string) float64 {
 
 // The switches.
 var (
+	T0, TG         = V("t0"), V("tg")
+	More           = V("more") > 0
+	Hold           = V("hold")
+	Patient        = V("patient") > 0
+	N0             = V("n0")
 	R0, G          = V("r0"), V("g")
 	NoQuit, NoGate = V("noquit") > 0, V("nogate") > 0
 	Usual          = V("usual") > 0

@@ -47,6 +47,7 @@ type Viewer struct {
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
 	Introduced         mesh.Time
+	Turn               time.Duration
 	Since              mesh.Time // when it last left the queue, if it was ever in it
 	CutOff             mesh.Time // when it last was, or else when it joined
 }
@@ -189,7 +190,7 @@ func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCov
 // under way. The tighter the mesh, the lower it is, and in a rush it may be under 0.
 func (v Viewer) catchUp(f stream.Format) float64 {
 	if v.Rushed && !v.Started && !v.EverQueued && !f.Hurried() {
-		return -(float64(headStart) + x.Head*1e9) / float64(f.Delay)
+		return -(float64(headStart+v.Turn) + x.Head*1e9) / float64(f.Delay)
 	}
 	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
