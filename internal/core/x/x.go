@@ -22,6 +22,7 @@ func V(name string) float64 {
 
 // The switches.
 var (
+	Founders       = V("founders")
 	T0, TG         = V("t0"), V("tg")
 	More           = V("more") > 0
 	Hold           = V("hold")
