@@ -22,6 +22,8 @@ func V(name string) float64 {
 
 // The switches.
 var (
+	FC             = V("fc")
+	Idle           = V("idle") > 0
 	Founders       = V("founders")
 	T0, TG         = V("t0"), V("tg")
 	More           = V("more") > 0
