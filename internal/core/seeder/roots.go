@@ -81,23 +81,45 @@ func (s *Seeder) countCopies(f stream.Format) {
 
 // root gives a stripe to the children with the best claims.
 func (s *Seeder) root(now mesh.Time, m *stream.Manifest, stripe int) {
-	lost := now > s.roots.settled+m.Format.Delay && s.lost(stripe)
+	lost := (now > s.roots.settled+m.Format.Delay || xEarly > 0 && now > s.roots.settled) && s.lost(stripe)
 	if s.roots.draws[stripe] == 0 || lost {
 		s.roots.draws[stripe], s.roots.judged[stripe] = s.rng.Uint64(), m.Seq+1
 	}
 	type claimant struct {
 		*serving.Child
 		claim float64
+		was bool
 	}
 	var all []claimant
+	n := 0.0
+	for _, c := range s.server.Children() { if mayRoot(now, c) { n += c.Weight } }
+	most := max(int(math.Ceil(xRG*float64(s.roots.copies*m.Stripes().Len())/max(n, 1))), 1)
 	for _, c := range s.server.Children() {
-		rooted := c.Roots.Has(stripe) && !lost
+		was := c.Roots.Has(stripe)
 		c.Roots &^= stream.Stripe(stripe)
 		if mayRoot(now, c) {
-			all = append(all, claimant{c, s.rootClaim(now, c, m, stripe, rooted)})
+			claim := s.rootClaim(now, c, m, stripe, was && !lost)
+			if xRG > 0 && c.Roots.Len() >= most || xEx > 0 && was && lost {
+				claim *= 1e-12
+			}
+			all = append(all, claimant{c, claim, was && !lost})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b claimant) int { return cmp.Compare(b.claim, a.claim) })
+	free := s.roots.copies
+	if xHalf == 1 { free = max(free-1, 1) } else if xHalf == 2 { free = (free+1)/2 } else if xHalf == 3 { free = free/2 }
+	if lost && xEx > 1 { free = 0 }
+	if len(all) > s.roots.copies && free < s.roots.copies {
+		rest := all[free:]
+		for i := range rest {
+			c := rest[i].Child
+			lot := math.Sqrt(rand.New(rand.NewPCG(uint64(c.Addr), s.roots.draws[stripe])).ExpFloat64())
+			if rest[i].claim > 1e-3 && !(rest[i].was && now >= s.roots.settled) {
+				rest[i].claim = min(c.Upload, m.Format.Rate(1)) / float64(1+c.Roots.Len()) * trust(c) * c.Weight / lot * min(float64(now-c.Since+time.Second)/float64(minStay), 1)
+			}
+		}
+		slices.SortStableFunc(rest, func(a, b claimant) int { return cmp.Compare(b.claim, a.claim) })
+	}
 	for _, c := range all[:min(s.roots.copies, len(all))] {
 		c.Roots |= stream.Stripe(stripe)
 	}

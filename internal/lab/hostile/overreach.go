@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 	"layermesh/internal/core/wire"
 )
@@ -56,9 +57,13 @@ func (o *overreacher) overhear(now mesh.Time, v *victim, f mesh.Frame) {
 
 // claimLanes asks a victim for the stripes that it offers, while the download has room, and sends any receipt.
 func (o *overreacher) claimLanes(now mesh.Time, v *victim) {
-	if o.victim(mesh.Origin) == nil && len(o.leads) > 0 && now-o.sought > remindAfter {
-		o.sought, o.leads[len(o.leads)-1] = now, mesh.Origin
+	if w := o.victim(mesh.Origin); w == nil && now-o.sought > raidEvery {
+		o.sought = now
+		o.leads = append(o.leads, mesh.Origin)
+	} else if w != nil && !w.dialing && now-w.heard > remindAfter {
+		w.heard = now - deadAfter
 	}
+	if xOnly > 0 && v.addr != mesh.Origin { return }
 	if o.newest == nil || v.unreceipted == nil && now-v.told < remindAfter/2 {
 		return
 	}
@@ -85,3 +90,4 @@ func (o *overreacher) hasRoom() bool {
 	}
 	return float64(lanes)*o.newest.StripeRate() < usableDownload*o.cfg.Download
 }
+var xOnly = serving.X("ONLY",0)
