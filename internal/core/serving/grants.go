@@ -1,6 +1,7 @@
 package serving
 
-// A parent grants no more lanes than its upload carries. It takes one back for another child's sake only if that has a tree to feed.
+// A parent grants no more lanes than its upload carries. It takes one back for another child's sake only if that has a tree to feed,
+// or the holder has over its share.
 
 import (
 	"math"
@@ -20,6 +21,8 @@ const (
 	// A child that reaches TreeReach viewers may have the lane of one that reaches under half as many. The parents
 	// that have a stripe early are always full, and a tree that had to hang from a late one would be late throughout.
 	TreeReach = 3
+	// A child may have leastShare lanes however many others there are, so that it has one to swap.
+	leastShare = 2
 	// A child that feeds nobody waits behind aheadShare of a stripe's other lanes.
 	aheadShare = 0.6
 )
@@ -74,7 +77,7 @@ func (s *Server) ReviewGrants(now mesh.Time, goodput float64) {
 	}
 	g.upload += float64(span) / float64(uploadMemory) * (goodput - g.upload)
 	for _, c := range s.children {
-		s.revoke(now, c, c.lanes.held&^s.offers(c))
+		s.revoke(now, c, c.lanes.held&^s.offers(c)|s.surplus(c))
 		c.lanes.forget(s.last - min(s.last, uint32(len(s.slots))))
 	}
 	s.dropLanes(func(r *request) bool { return !r.held() })
@@ -91,10 +94,11 @@ func (s *Server) shed(now mesh.Time, most int, spared *Child) (freed bool) {
 	var child *Child
 	stripe, least := 0, most
 	for _, c := range s.children {
-		for k := range c.lanes.held.All() {
-			if value := int(c.lanes.reach[k]); value <= least && c != spared {
-				child, stripe, least = c, k, value
-			}
+		if c == spared || c.lanes.held == 0 {
+			continue
+		}
+		if k := c.lanes.least(); c.Reach(k) <= least {
+			child, stripe, least = c, k, c.Reach(k)
 		}
 	}
 	if child != nil {
@@ -119,13 +123,28 @@ func (s *Server) room(c *Child) int {
 	if c.Offered != nil {
 		return (c.Roots &^ c.lanes.held).Len()
 	}
-	return max(min(int(s.grants.upload/s.newest.StripeRate())-int(s.grants.lanes), s.fairRoom(c)), 0)
+	return max(min(s.unused(), s.fairRoom(c)), 0)
 }
 
-// fairRoom returns how many more it could have if there were upload. None may have more than it could ask for without greed.
+// unused returns how many more lanes the upload would carry.
+func (s *Server) unused() int {
+	return int(s.grants.upload/s.newest.StripeRate()) - int(s.grants.lanes)
+}
+
+// fairRoom returns how many more it could have if there were upload. None may have over an equal share,
+// whatever it says that it reaches: that is its own word, and a lane is never refused.
 func (s *Server) fairRoom(c *Child) int {
-	all := s.grants.upload / s.newest.StripeRate()
-	return int(math.Ceil(fairGreed*all/float64(max(s.Taking(), 1)))) - c.lanes.held.Len()
+	share := s.grants.upload / s.newest.StripeRate() / float64(max(s.Taking(), 1))
+	return max(int(math.Ceil(share)), leastShare) - c.lanes.held.Len()
+}
+
+// surplus returns a lane that a child is to give back, if it has over its share and there is none for the others.
+// Otherwise whoever came first would keep all that it took while it was alone.
+func (s *Server) surplus(c *Child) stream.Stripes {
+	if c.Offered != nil || c.lanes.held == 0 || s.unused() > 0 || s.fairRoom(c) >= 0 {
+		return 0
+	}
+	return stream.Stripe(c.lanes.least())
 }
 
 // makeWay frees a lane for a child that has a tree to feed with a stripe, if it can. A newcomer cannot have one.

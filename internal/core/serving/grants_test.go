@@ -52,9 +52,9 @@ func (s *fixture) pass() (to []mesh.Addr) {
 }
 
 func TestNoMoreLanesAreGrantedThanTheUploadCarriesAndNoneIsTakenForAnother(t *testing.T) {
-	s := withRoomFor(t, 3, ann, bob)
-	if held := s.want(ann, 0b11111, 0); held != 0b111 {
-		t.Errorf("ann holds %b", held)
+	s := withRoomFor(t, 3, ann, bob, cat)
+	if anns, cats := s.want(ann, 0b11, 0), s.want(cat, 0b11111, 0); anns != 0b11 || cats != 0b1 {
+		t.Errorf("ann holds %b, and cat %b", anns, cats)
 	}
 	if held := s.want(bob, 0b1, 255); held != 0 {
 		t.Errorf("bob holds %b", held)
@@ -63,7 +63,7 @@ func TestNoMoreLanesAreGrantedThanTheUploadCarriesAndNoneIsTakenForAnother(t *te
 	if len(told) != 1 || !told[0].HasGrant || told[0].Grant.Stripes != 0 || told[0].Grant.Room != 0 {
 		t.Errorf("bob was told %+v", told)
 	}
-	if to := s.pass(); !slices.Equal(to, []mesh.Addr{ann, ann, ann}) {
+	if to := s.pass(); !slices.Equal(slices.Sorted(slices.Values(to)), []mesh.Addr{ann, ann, cat}) {
 		t.Errorf("blocks went to %v", to)
 	}
 }
@@ -83,8 +83,9 @@ func TestAFullParentMakesWayOnlyForAFarLargerTree(t *testing.T) {
 }
 
 func TestARepairOfTheBaseTakesItsTurnAmongTheLanes(t *testing.T) {
-	s := withRoomFor(t, 3, ann, bob)
-	s.want(ann, 0b111, 0)
+	s := withRoomFor(t, 3, ann, bob, cat)
+	s.want(ann, 0b011, 0)
+	s.want(cat, 0b100, 0)
 	s.Wipe()
 	old := s.seq
 	s.seq++
@@ -110,8 +111,27 @@ func TestOneChildOfManyCannotTakeEveryLane(t *testing.T) {
 		children = append(children, script.Crowd+i)
 	}
 	s := withRoomFor(t, 9, children...)
-	if held := s.want(children[0], s.Newest().Stripes(), 255); held.Len() > 4 {
+	if held := s.want(children[0], s.Newest().Stripes(), 255); held.Len() > 2 {
 		t.Errorf("it holds %b", held)
+	}
+}
+
+func TestAChildThatCameFirstGivesBackWhatIsOverItsShareWhateverItSaysThatItReaches(t *testing.T) {
+	s := withRoomFor(t, 6, eve)
+	if held := s.want(eve, 0b111111, 255); held.Len() != 6 {
+		t.Fatalf("alone, eve holds %b", held)
+	}
+	for _, child := range []mesh.Addr{ann, bob} {
+		s.Adopt(s.Now, child, *s.show.Subscribe(0))
+	}
+	for range 4 {
+		for _, child := range []mesh.Addr{ann, bob} {
+			s.ReviewGrants(s.Now, 7*s.Newest().StripeRate())
+			s.want(child, 0b11, 0)
+		}
+	}
+	if anns, bobs := s.want(ann, 0b11, 0), s.want(bob, 0b11, 0); anns.Len()+bobs.Len() < 3 {
+		t.Errorf("ann holds %b, and bob %b", anns, bobs)
 	}
 }
 
@@ -166,16 +186,17 @@ func TestALaneThatEndsBringsOnlyTheSegmentsUnderWayAndFreesItsRoom(t *testing.T)
 }
 
 func TestAnUplinkThatHasFallenTakesBackTheLaneThatReachesFewest(t *testing.T) {
-	s := withRoomFor(t, 6, ann, bob)
-	s.want(ann, 0b111, 0)
-	s.want(bob, 0b111, 9)
+	s := withRoomFor(t, 6, ann, bob, cat)
+	s.want(ann, 0b11, 0)
+	s.want(bob, 0b11, 9)
+	s.want(cat, 0b11, 9)
 	s.up.SetLimit(5000)
 	for range 3 {
 		s.pass()
 		s.ReviewGrants(s.Now, 5000)
 	}
-	if held := s.want(bob, 0b111, 9); held != 0b111 || s.Fed(0)+s.Fed(1)+s.Fed(2) == 6 {
-		t.Errorf("bob holds %b, and ann %d", held, s.Fed(0)+s.Fed(1)+s.Fed(2)-held.Len())
+	if held := s.want(bob, 0b11, 9) & s.want(cat, 0b11, 9); held != 0b11 || s.Fed(0)+s.Fed(1) == 6 {
+		t.Errorf("bob and cat hold %b, of %d lanes in all", held, s.Fed(0)+s.Fed(1))
 	}
 }
 

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"math"
 	"slices"
 
 	"layermesh/internal/core/stream"
@@ -25,6 +26,17 @@ func (c *Child) HasLanes() bool { return c.lanes.held != 0 }
 
 // Reach returns how many viewers the child says that it reaches with a stripe.
 func (c *Child) Reach(stripe int) int { return int(c.lanes.reach[stripe]) }
+
+// least returns the stripe that reaches fewest, of those that are held. There must be one.
+func (l *lanes) least() (stripe int) {
+	fewest := uint8(math.MaxUint8)
+	for k := range l.held.All() {
+		if l.reach[k] <= fewest {
+			stripe, fewest = k, l.reach[k]
+		}
+	}
+	return stripe
+}
 
 // change begins or ends some lanes, from a segment on.
 type change struct {

@@ -35,6 +35,7 @@ type greedy struct {
 	credit  float64 // bytes that its download has room for
 	leads   []mesh.Addr
 	victims []*victim
+	raid    func(mesh.Time, *victim) // what it does to each, every raidEvery
 
 	heard   wire.Advert
 	refusal wire.Refusal
@@ -45,6 +46,17 @@ type victim struct {
 	dialing     bool
 	heard, told mesh.Time
 	unasked     []wire.Holding
+
+	// These are an overreacher's.
+	grant       wire.Grant
+	claimed     mesh.Time
+	unreceipted *wire.Receipt
+}
+
+func newGreedy(now mesh.Time, h *host, cfg Config) *greedy {
+	g := &greedy{overclaimer: overclaimer{h}, cfg: cfg, next: now}
+	g.raid = g.askForAll
+	return g
 }
 
 func (g *greedy) victim(addr mesh.Addr) *victim {
@@ -181,8 +193,8 @@ func (g *greedy) Wake(now mesh.Time) {
 	g.hunt(now)
 }
 
-// raid asks a victim for as many of its pieces as it will queue.
-func (g *greedy) raid(now mesh.Time, v *victim) {
+// askForAll asks a victim for as many of its pieces as it will queue.
+func (g *greedy) askForAll(now mesh.Time, v *victim) {
 	v.unasked = slices.DeleteFunc(v.unasked, func(h wire.Holding) bool {
 		return h.Pieces == 0 || g.newest != nil && h.Seq+uint32(g.newest.Format.Window()) <= g.newest.Seq+1
 	})

@@ -51,7 +51,10 @@ func New(now mesh.Time, cfg Config, net mesh.Network, player peer.Player, rng *r
 		a = &blackhole{overclaimer{h}}
 	case scenario.Greedy:
 		cfg.Peer.Upload = topSpeed
-		a = &greedy{overclaimer: overclaimer{h}, cfg: cfg, next: now}
+		a = newGreedy(now, h, cfg)
+	case scenario.Overreach:
+		cfg.Peer.Upload = topSpeed
+		a = newOverreacher(newGreedy(now, h, cfg))
 	case scenario.Forge:
 		a = &forger{host: h, earlier: cfg.Earlier}
 	case scenario.Understate:

@@ -75,6 +75,7 @@ func TestEachDoesItsWorstAndBreaksNoPromise(t *testing.T) {
 		scenario.Corrupt:    func(h harm) bool { return h.badBlocks > 0 && h.badManifests == 0 },
 		scenario.Blackhole:  func(h harm) bool { return h.served == 0 && h.children > 0 },
 		scenario.Greedy:     func(h harm) bool { return h.served == 0 && h.taken > 0 },
+		scenario.Overreach:  func(h harm) bool { return h.served == 0 && h.taken > 0 },
 		scenario.Forge:      func(h harm) bool { return h.badManifests > 0 && h.badBlocks == 0 },
 		scenario.Understate: func(h harm) bool { return h.served > h.taken && h.badManifests+h.badBlocks == 0 },
 		scenario.Overstate:  func(h harm) bool { return h.served > h.taken && h.badManifests+h.badBlocks == 0 },

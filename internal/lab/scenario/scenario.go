@@ -153,6 +153,7 @@ const (
 	Forge      Behaviour = "forge"      // sends its own manifests
 	Understate Behaviour = "understate" // serves honestly, but says that the mesh is as poor as can be
 	Overstate  Behaviour = "overstate"  // or as rich
+	Overreach  Behaviour = "overreach"  // claims that a whole tree hangs from it, takes every lane, serves nothing
 	Usurp      Behaviour = "usurp"      // claims to lead its site, under one name after another, and fetches only the base
 )
 

@@ -131,7 +131,7 @@ func (c *checker) classes(classes []Class) (names []string) {
 		c.pair("download_mbps", class.DownloadMbps, minMbps, maxMbps)
 		c.within("download_loss_percent", class.DownloadLossPercent, 0, 99)
 		c.within("most_kbps", float64(class.MostKbps), 0, 1000*maxMbps)
-		oneOf(c, "behaviour", class.Behaviour, Honest, Freeride, Corrupt, Blackhole, Greedy, Forge, Understate, Overstate, Usurp)
+		oneOf(c, "behaviour", class.Behaviour, Honest, Freeride, Corrupt, Blackhole, Greedy, Forge, Understate, Overstate, Overreach, Usurp)
 		oneOf(c, "nat", cmp.Or(class.NAT, OpenNAT), OpenNAT, ConeNAT, SymmetricNAT, Blocked)
 		c.that(!class.KeepsUpload || class.Behaviour == Honest, "keeps_upload is for honest viewers; remove it, or the behaviour")
 		names, total = append(names, class.Name), total+class.Share
