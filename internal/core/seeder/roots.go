@@ -25,6 +25,8 @@ const (
 	incumbency = 8
 	// No claim of speed counts beyond rootSpeed times the base.
 	rootSpeed = 6
+	// Nor does any claim win a child over rootShares equal shares of the lanes.
+	rootShares = 2
 	// A root sends receipts all the time, so one that has sent none for rootSilence has probably gone.
 	rootSilence = 800 * time.Millisecond
 	// rootAge is how old a block is when the origin has it.
@@ -79,28 +81,61 @@ func (s *Seeder) countCopies(f stream.Format) {
 	}
 }
 
-// root gives a stripe to the children with the best claims.
+// claimant is a child that may be a root of some stripe.
+type claimant struct {
+	*serving.Child
+	sated   bool    // it has its part of the other stripes, so it comes after all who have not
+	claim   float64 // if it is believed
+	unaided float64 // without what only its own word supports
+}
+
+// root gives a stripe to the children with the best claims. Liars can have the best, so if there are several roots,
+// one is chosen without regard to speed or reach.
 func (s *Seeder) root(now mesh.Time, m *stream.Manifest, stripe int) {
 	lost := now > s.roots.settled+m.Format.Delay && s.lost(stripe)
 	if s.roots.draws[stripe] == 0 || lost {
 		s.roots.draws[stripe], s.roots.judged[stripe] = s.rng.Uint64(), m.Seq+1
 	}
-	type claimant struct {
-		*serving.Child
-		claim float64
-	}
 	var all []claimant
+	most := s.mostStripes(now, m)
 	for _, c := range s.server.Children() {
 		rooted := c.Roots.Has(stripe) && !lost
 		c.Roots &^= stream.Stripe(stripe)
 		if mayRoot(now, c) {
-			all = append(all, claimant{c, s.rootClaim(now, c, m, stripe, rooted)})
+			all = append(all, s.rootClaim(now, c, m, stripe, rooted, most))
 		}
 	}
-	slices.SortStableFunc(all, func(a, b claimant) int { return cmp.Compare(b.claim, a.claim) })
+	rank(all, func(c claimant) float64 { return c.claim })
+	if n := s.roots.copies; n > 1 && n < len(all) {
+		rank(all[n-1:], func(c claimant) float64 { return c.unaided })
+	}
 	for _, c := range all[:min(s.roots.copies, len(all))] {
 		c.Roots |= stream.Stripe(stripe)
 	}
+}
+
+// rank puts the best first.
+func rank(all []claimant, by func(claimant) float64) {
+	slices.SortStableFunc(all, func(a, b claimant) int {
+		switch {
+		case a.sated == b.sated:
+			return cmp.Compare(by(b), by(a))
+		case a.sated:
+			return 1
+		}
+		return -1
+	})
+}
+
+// mostStripes returns how many are a child's part.
+func (s *Seeder) mostStripes(now mesh.Time, m *stream.Manifest) int {
+	fit := 0.0
+	for _, c := range s.server.Children() {
+		if mayRoot(now, c) {
+			fit += c.Weight
+		}
+	}
+	return int(math.Ceil(rootShares * float64(s.roots.copies*m.Stripes().Len()) / max(fit, 1)))
 }
 
 // lost reports whether most children need a late block of a stripe: its roots have not passed it on.
@@ -121,22 +156,28 @@ func (s *Seeder) lost(stripe int) bool {
 
 // rootClaim returns a child's claim to a stripe: the upload that it has for each of its stripes, by a lasting lot.
 // One that has only just come may soon go. The broadcaster's relays are roots of all the base.
-func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, stripe int, rooted bool) float64 {
+func (s *Seeder) rootClaim(now mesh.Time, c *serving.Child, m *stream.Manifest, stripe int, rooted bool, most int) claimant {
 	if c.Vouched {
-		return math.Inf(1)
+		return claimant{Child: c, claim: math.Inf(1), unaided: math.Inf(1)}
 	}
-	upload := 1 + min(c.Upload, rootSpeed*m.Format.Rate(1))
 	stay := min(float64(now-c.Since+time.Second)/float64(minStay), 1)
 	lot := math.Sqrt(rand.New(rand.NewPCG(uint64(c.Addr), s.roots.draws[stripe])).ExpFloat64())
-	claim := upload / float64(1+c.Roots.Len()) * stay * trust(c) * c.Weight / lot
+	title := stay * trust(c) * c.Weight / lot / float64(1+c.Roots.Len())
+	r := claimant{Child: c, sated: c.Roots.Len() >= most}
+	r.claim = title * (1 + min(c.Upload, rootSpeed*m.Format.Rate(1)))
+	r.unaided = title * (1 + min(c.Upload, m.Format.Rate(1)))
+
 	tree := float64(c.Reach(stripe) * c.Reach(stripe))
-	if now < s.roots.settled { // after a restart, those with the trees below them are the best roots
-		claim *= 1 + tree
-	}
+	hold := incumbency + tree/incumbency
 	if rooted {
-		claim *= incumbency + tree/incumbency
+		r.claim *= hold
 	}
-	return claim
+	if now < s.roots.settled { // after a restart, those with the trees below them are the best roots
+		r.claim *= 1 + tree
+	} else if rooted { // it loses no tree because other children have come
+		r.unaided, r.sated = r.unaided*hold, false
+	}
+	return r
 }
 
 // countLanes takes the blocks that lanes carry of a new segment to have been offered.

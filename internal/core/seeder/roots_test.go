@@ -111,3 +111,36 @@ func TestARootWithATreeDoesNotGiveWayToFasterChildren(t *testing.T) {
 		t.Errorf("its roots were %v, and then %v", first, later)
 	}
 }
+
+// amongLiars returns each child's lanes at an origin that has two roots for each of many stripes.
+// The first few of its twelve children say that they are the fastest, and that every tree hangs from them.
+func amongLiars(t *testing.T, liars mesh.Addr) (stripes map[mesh.Addr]stream.Stripes, all stream.Stripes) {
+	show := script.Final()
+	show.Format.Ladder, show.Format.Delay = []int{400, 400, 400}, 3*time.Second
+	s := &rooted{fixture: newFixtureOf(t, show, 1.2), lanes: map[mesh.Addr]stream.Stripes{}, reach: map[mesh.Addr]wire.ByStripe{}}
+	s.Hear = s.answer
+	s.crowd(12)
+	for i := range liars {
+		s.reach[script.Crowd+i] = wire.ByStripe(slices.Repeat([]uint8{255}, stream.MaxStripes))
+		s.children[script.Crowd+i] = 1e8
+	}
+	s.run(10 * time.Second)
+	return s.lanes, show.Segment(s.next).Stripes()
+}
+
+func TestAFalseReachDoesNotMakeAChildTheRootOfMostStripes(t *testing.T) {
+	if lanes, all := amongLiars(t, 1); 2*lanes[script.Crowd].Len() > all.Len() {
+		t.Errorf("it has %b of %b", lanes[script.Crowd], all)
+	}
+}
+
+func TestFalseReachesDoNotWinEveryRoot(t *testing.T) {
+	lanes, _ := amongLiars(t, 6)
+	var honest stream.Stripes
+	for i := range mesh.Addr(6) {
+		honest |= lanes[script.Crowd+6+i]
+	}
+	if honest == 0 {
+		t.Errorf("only liars have lanes: %b", lanes)
+	}
+}

@@ -56,9 +56,7 @@ func (o *overreacher) overhear(now mesh.Time, v *victim, f mesh.Frame) {
 
 // claimLanes asks a victim for the stripes that it offers, while the download has room, and sends any receipt.
 func (o *overreacher) claimLanes(now mesh.Time, v *victim) {
-	if o.victim(mesh.Origin) == nil && len(o.leads) > 0 && now-o.sought > remindAfter {
-		o.sought, o.leads[len(o.leads)-1] = now, mesh.Origin
-	}
+	o.seekOrigin(now)
 	if o.newest == nil || v.unreceipted == nil && now-v.told < remindAfter/2 {
 		return
 	}
@@ -76,6 +74,16 @@ func (o *overreacher) claimLanes(now mesh.Time, v *victim) {
 	}
 	v.told, v.unreceipted = now, nil
 	o.say(v.addr, &m, nil)
+}
+
+// seekOrigin dials it until there is a place, and afresh if it falls silent. After a restart, the liar is among the first.
+func (o *overreacher) seekOrigin(now mesh.Time) {
+	switch v := o.victim(mesh.Origin); {
+	case v == nil && now-o.sought > raidEvery:
+		o.sought, o.leads = now, append(o.leads, mesh.Origin)
+	case v != nil && !v.dialing && now-v.heard > remindAfter:
+		v.heard = now - deadAfter
+	}
 }
 
 func (o *overreacher) hasRoom() bool {
