@@ -167,5 +167,8 @@ func (s *Seeder) judge(sd *seed) {
 		for piece := range (c.Offer(sd.seq).Pieces & sd.blocks(common)).All() {
 			c.Doubt += doubtGain * (s.lack(sd, piece) - c.Doubt)
 		}
+		for piece := range (c.Offer(sd.seq).Pieces &^ sd.Upto(common)).All() {
+			c.Doubt += xB * doubtGain * max(s.lack(sd, piece)-c.Doubt, 0)
+		}
 	}
 }
