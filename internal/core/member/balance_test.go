@@ -30,6 +30,7 @@ func newColleague(t *testing.T, children int) *colleague {
 		Tracker: tracker.Config{Stream: c.show.Identity, Share: func(m []byte) { c.shared = append(c.shared, m) }},
 	}, c.Scene, c.Scene, c.Rand)
 	c.Machine, c.Hear, c.next = c.Member, c.take, c.show.First
+	defer func() { c.shared = nil }()
 	for i := range mesh.Addr(children) {
 		c.children = append(c.children, script.Crowd+i)
 		c.Say(script.Crowd+i, c.show.Subscribe(mesh.Mbps))
@@ -74,7 +75,7 @@ func (c *colleague) beside(other *colleague, d time.Duration) {
 
 func TestACrowdedMemberSendsItsLatestChildrenOnToOneThatHasRoom(t *testing.T) {
 	crowded := newColleague(t, 12)
-	crowded.beside(newColleague(t, 0), time.Second)
+	crowded.beside(newColleague(t, 1), time.Second)
 	if left := crowded.Seeder.Stats().Children; left == 12 || left < 6 {
 		t.Fatalf("%d of 12 are left", left)
 	}
@@ -85,11 +86,14 @@ func TestACrowdedMemberSendsItsLatestChildrenOnToOneThatHasRoom(t *testing.T) {
 }
 
 func TestAMemberKeepsItsChildrenUnlessAnotherWouldServeThemMuchBetter(t *testing.T) {
-	withdrawn := newColleague(t, 0)
+	withdrawn := newColleague(t, 1)
 	withdrawn.SetServing(withdrawn.Now, false)
-	for name, other := range map[string]*colleague{"nearly as full": newColleague(t, 8), "not serving": withdrawn} {
+	for name, other := range map[string]*colleague{
+		"nearly as full":       newColleague(t, 8),
+		"not serving":          withdrawn,
+		"reached by no viewer": newColleague(t, 0),
+	} {
 		c := newColleague(t, 12)
-		other.shared = nil
 		if c.beside(other, 5*time.Second); c.Seeder.Stats().Children != 12 {
 			t.Errorf("beside one that is %s, it kept %d of 12", name, c.Seeder.Stats().Children)
 		}
@@ -109,5 +113,16 @@ func TestChildrenAreSentOnEverLessOftenToAMemberThatNoneReaches(t *testing.T) {
 	}
 	if sent == 0 || sent > 15 {
 		t.Errorf("it sent %d on in a minute", sent)
+	}
+}
+
+func TestNoChildIsSentOnWhileAnyMemberIsUnreached(t *testing.T) {
+	crowded, roomy, unreached := newColleague(t, 12), newColleague(t, 1), newColleague(t, 0)
+	for range 10 {
+		crowded.beside(unreached, 300*time.Millisecond)
+		crowded.beside(roomy, 300*time.Millisecond)
+	}
+	if left := crowded.Seeder.Stats().Children; left != 12 {
+		t.Errorf("it kept %d of 12", left)
 	}
 }

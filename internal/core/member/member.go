@@ -144,13 +144,13 @@ func (m *Member) Shared(now mesh.Time, msg []byte) {
 	}
 }
 
-// tellVacancy tells the other members, if this one has room for a child.
+// tellVacancy tells the other members, if this one has room for a child, or no viewer has reached it.
 func (m *Member) tellVacancy(now mesh.Time) {
 	if m.share == nil || now < m.nextTold {
 		return
 	}
 	m.nextTold = now + seeder.VacancyEvery
-	if share := m.Seeder.Vacancy(now); share > 0 {
+	if share, tell := m.Seeder.Vacancy(now); tell {
 		m.share((&wire.Vacancy{Share: share}).Append(nil))
 	}
 }

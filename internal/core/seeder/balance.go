@@ -15,12 +15,14 @@ const (
 	// VacancyEvery is how often the other members are to be told of one. It is forgotten after vacancyLife.
 	VacancyEvery = 250 * time.Millisecond
 	vacancyLife  = 2 * VacancyEvery
+	// A viewer that has been heard shows for reachedFor that viewers can reach this member. A child speaks at least that often.
+	reachedFor = 2500 * time.Millisecond
 	// A member is crowded if a child would have crowdedBy times its share at another.
 	crowdedBy = 1.5
 	// It then sends on one in surplusDivisor of its surplus, since others may do the same, and no more than mostSentOn.
 	surplusDivisor = 4
 	mostSentOn     = 6
-	// They have moveTime to arrive. Viewers may be unable to reach that member, so the time doubles while none does, up to mostMoveTime.
+	// They have moveTime to arrive. Some viewers may be unable to reach that member, so the time doubles while none does, up to mostMoveTime.
 	moveTime     = time.Second
 	mostMoveTime = 30 * time.Second
 )
@@ -34,18 +36,24 @@ type balance struct {
 	next    mesh.Time
 }
 
-// Vacancy returns the share of the upload that one more child would have, or 0 if it would have to displace another.
-func (s *Seeder) Vacancy(now mesh.Time) float64 {
-	children := s.strangers()
-	if s.Withdrawn || !s.wantsMore(now, children) || len(children) >= s.line.affordable() {
-		return 0
+// Vacancy returns the share of the upload that one more child would have, and whether to tell the other members.
+// The share is 0 until a viewer has reached this member, which may be behind a firewall. They then send no child on at all,
+// since one tries each member in turn, and would lose the picture while it tried this one.
+func (s *Seeder) Vacancy(now mesh.Time) (share float64, tell bool) {
+	have := len(s.server.Children())
+	if s.Withdrawn || have == 0 || now-s.absence.heard > reachedFor {
+		return 0, !s.Withdrawn
 	}
-	return s.line.upload / float64(len(s.server.Children())+1)
+	children := s.strangers()
+	return s.line.upload / float64(have+1), s.wantsMore(now, children) && len(children) < s.line.affordable()
 }
 
 // HearVacancy takes another member's.
 func (s *Seeder) HearVacancy(now mesh.Time, share float64) {
-	if b := &s.balance; share >= b.vacancy || now-b.heard > vacancyLife {
+	switch b := &s.balance; {
+	case share == 0:
+		b.next = max(b.next, now+moveTime)
+	case share >= b.vacancy || now-b.heard > vacancyLife:
 		b.vacancy, b.heard = share, now
 	}
 }
@@ -53,7 +61,7 @@ func (s *Seeder) HearVacancy(now mesh.Time, share float64) {
 // sendOn hangs up on some children if this member is crowded. With no Dismiss, each tries the next member.
 func (s *Seeder) sendOn(now mesh.Time) {
 	b := &s.balance
-	if now < b.next || now-b.heard > vacancyLife || b.vacancy == 0 {
+	if now < b.next || b.vacancy == 0 || now-b.heard > vacancyLife {
 		return
 	}
 	have, fair := float64(len(s.server.Children())), s.line.upload/b.vacancy

@@ -72,7 +72,7 @@ func (m *Credential) Decode(f mesh.Frame) error {
 
 // Vacancy tells the other members of a group that this one would take another child.
 type Vacancy struct {
-	Share float64 // of its upload that each child would then have, in bytes a second
+	Share float64 // of its upload that each child would then have, in bytes a second; 0 if no viewer has reached it
 }
 
 // Append implements the encoding.

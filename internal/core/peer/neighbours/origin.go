@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
+	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/peer/parents"
 	"layermesh/internal/core/serving"
 )
@@ -21,6 +22,8 @@ const (
 	// After that, tries are one part in retryDivisor of the further wait apart, up to mostRetry.
 	retryDivisor = 32
 	mostRetry    = time.Second
+	// A child that a crowded member starves leaves it at one tick in crowdedOdds. All at once, they would crowd the next.
+	crowdedOdds = 8
 	// A relay that is turned away tries again ever less often, up to mostClaimWait. The origin may yet learn its key.
 	mostClaimWait = 15 * time.Second
 )
@@ -51,6 +54,17 @@ func (o *originLink) dial(now mesh.Time, via mesh.Addr) {
 // A narrow download may be holding the heartbeat up, but not once the stream has stopped.
 func (o *originLink) silent(s *Situation, origin *parents.Parent) bool {
 	return (!s.Narrow || s.Starved) && origin.Answered() && s.Now-origin.Heard() > originSilence && s.Heard-origin.Heard() > deafAfter
+}
+
+// crowded reports whether to try another member of a group, since the viewer lives on this one and is skipping.
+// Members move children sooner, but only to one that some viewer has reached. This is how the first gets there.
+func (o *originLink) crowded(s *Situation, origin *parents.Parent) bool {
+	if !s.Grouped || !s.Dark || s.Starved || s.Now-origin.Since() <= trial {
+		return false
+	}
+	supply := o.Parents.Supply(s.Now)
+	livesOnIt := 2*origin.Report().Share > supply
+	return livesOnIt && supply < admission.TightCover*s.Format.Rate(1) && o.Rand.IntN(crowdedOdds) == 0
 }
 
 // lose notes that a node is about to be forgotten without having said goodbye.
