@@ -112,6 +112,7 @@ Unless an entry says otherwise, a figure is from one simulated run on seed 1, ma
 
 | entry | decision |
 | --- | --- |
+| [a-place-before-a-picture](a-place-before-a-picture.md) | A newcomer has a place on trust, and a picture only on evidence. Until then it gives up what is late. |
 | [places](places.md) | Parents serve placed viewers first. A newcomer asks on standby until the cover includes it. |
 | [first-picture-in-the-mesh](first-picture-in-the-mesh.md) | A first picture is handed over as soon as it may be played, and a tight mesh goes back half way for it. |
 | [rushes-and-queues](rushes-and-queues.md) | A newcomer goes by its own parents and not by stale votes, and nobody dials in vain. Which rules of neighbours and admission earn their place. |

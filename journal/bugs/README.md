@@ -944,3 +944,11 @@ The design decisions are in [the journal](../README.md).
 | bug | in short |
 | --- | --- |
 | [outage-blame](outage-blame.md) | Viewers left good parents, and forgot their download's limit, just as a backlog began. |
+## Admission
+
+| bug | in short |
+| --- | --- |
+| [false-queue](false-queue.md) | In a rush, newcomers queued themselves in a mesh that had room. |
+| [false-start](false-start.md) | A newcomer began with nothing in hand, and was then put out. |
+| [held-not-played](held-not-played.md) | A viewer that had lost its place skipped bases that it held. |
+| [false-narrow](false-narrow.md) | In a tight mesh, viewers took their parents' queues for a narrow download. |

@@ -19,10 +19,6 @@ const (
 	briefTurn = 2 * time.Second
 	// surelyRoomy is more cover than most votes in a tight mesh show, even in a rush.
 	surelyRoomy = 2.5
-	// In a mesh that is on time, a viewer's parents offer all of a base between them spreadWithin after it was made.
-	// They may lack one of over lateUntil only because they came too late for it.
-	spreadWithin = 3500 * time.Millisecond
-	lateUntil    = 6 * time.Second
 )
 
 // ownRoom is the room that the viewer can see for itself, until it has a picture. In a rush the votes are seconds
@@ -36,21 +32,7 @@ func (p *Peer) ownRoom(now mesh.Time) admission.Room {
 		implied *= max(neighbours.UsualParents(p.tide.Guess(), f)/float64(max(p.parents.Wanted(), parents.Least)), 1) // it has yet to want as many
 		room = min(room, max(admission.Room(implied/f.Rate(1)), admission.TightCover))
 	}
-	if room <= surelyRoomy && p.meshIsLate(now) {
-		return min(room, admission.SpareCover)
-	}
 	return room
-}
-
-// meshIsLate reports whether all the parents lack some of a base that should have reached them.
-func (p *Peer) meshIsLate(now mesh.Time) bool {
-	for slot := range p.window.All() {
-		age := time.Duration(p.clock.Age(now, slot.Manifest) * float64(slot.Format.Delay))
-		if age > spreadWithin && age < lateUntil && slot.Upto(1)&^slot.Have&^p.window.Offered(slot.Seq) != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // ownLevel is the tide, unless the viewer is short of the base in a poor corner of the mesh, as behind a strict NAT. The votes
@@ -91,12 +73,12 @@ func (p *Peer) forAdmission(now mesh.Time) admission.Reading {
 	if lonely {
 		cover = max(cover, p.parents.Supply(now)/base) // few votes can be old ones, from an outage
 	}
-	wanted := p.parents.Wanted()
-	links := p.parents.Supply(now) * max(float64(wanted)/float64(max(wanted-p.parents.Short(), 1)), 1)
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: cover, Links: links / base, Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
-		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Lateness: p.parents.Lateness(),
-		Rushed: p.trackers.Schedule().Busy(), Granted: p.lanes.Granted(), Lonely: lonely, Choked: p.congestion.Choked(now), Backlog: p.plan.CatchingUp(now), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Delay: p.window.Format().Delay, Cover: cover, Lateness: p.parents.Lateness(),
+		Brings: p.budget.Goodput() / base, Measured: p.uplink.Measured() || p.budget.Upload() == 0,
+		Watching: p.playout.Watching(), InHand: p.plan.InHand(now), Dark: p.playout.Dark(), Backlog: p.plan.CatchingUp(now),
+		Granted: p.lanes.Granted(), Served: p.parents.Serving(now) != 0 && p.parents.Hollow() < parents.Few,
+		Lonely: lonely, Choked: p.congestion.Choked(now),
 	}
 }
 

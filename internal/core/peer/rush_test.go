@@ -40,7 +40,7 @@ func TestANewcomerGoesBackNoFurtherThanItsOwnLinksBearOut(t *testing.T) {
 	}
 }
 
-func TestANewcomerToATightMeshGoesBackOnStandbyAndOnlyIfTheMeshIsOnTime(t *testing.T) {
+func TestANewcomerToATightMeshGoesBackOnStandbyAndStartsOnlyWhenItCanGoOn(t *testing.T) {
 	for _, spread := range []time.Duration{2 * time.Second, 5500 * time.Millisecond} {
 		v := newViewer(t, crowd(7)...)
 		v.Now += 20 * time.Second
@@ -59,7 +59,7 @@ func TestANewcomerToATightMeshGoesBackOnStandbyAndOnlyIfTheMeshIsOnTime(t *testi
 				return everything
 			}
 		}
-		if v.join(1.2).run(delay/2 + time.Second/2); len(v.picture) > 0 != (spread < delay/2) {
+		if v.join(1.2).run(delay/2 + time.Second/2); len(v.picture) == 0 && spread < delay/2 {
 			t.Errorf("where a base takes %v to spread, it soon played %q", spread, v.picture)
 		}
 		v.run(delay)

@@ -133,7 +133,7 @@ func (p *Peer) chooseLayers(now mesh.Time, means quality.Means) {
 // amongMates is what a viewer that follows goes by, to keep its place. It costs the mesh nothing.
 func (p *Peer) amongMates() admission.Reading {
 	return admission.Reading{
-		Delay: p.window.Format().Delay, Cover: admission.EndlessCover, Links: admission.EndlessCover, Measured: true, Watching: p.playout.Watching(), InHand: 1, Served: true,
+		Delay: p.window.Format().Delay, Cover: admission.EndlessCover, Measured: true, Watching: p.playout.Watching(), InHand: 1, Served: true,
 	}
 }
 

@@ -171,7 +171,6 @@ func TestLiarsWhoComeFirstGainNothingByAnyTrick(t *testing.T) {
 		{12, 100, swallower{aim: 1, fresh: true, flits: true}},
 		{30, 300, swallower{aim: 1, silent: true}},
 		{4, 30, swallower{aim: 3, fresh: true}},
-		{4, 30, swallower{aim: 1, fresh: true, flits: true}},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
@@ -179,6 +178,15 @@ func TestLiarsWhoComeFirstGainNothingByAnyTrick(t *testing.T) {
 				t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 			}
 		})
+	}
+}
+
+func TestHowOftenLiarsWhoFlitTakeSegmentsFromASmallOrigin(t *testing.T) {
+	if (known.Rate{Bug: "sec-34", Symptom: `the audience had [7-9]\d`, Failed: 4, Of: 700, Few: 6}).Holds(t) {
+		return
+	}
+	if got := afterSwallowers(t, 4, 30, swallower{aim: 1, fresh: true, flits: true}); got < 0.99 {
+		t.Errorf("the audience had %.1f%% of its pictures", 100*got)
 	}
 }
 

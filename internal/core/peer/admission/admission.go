@@ -5,9 +5,9 @@
 // Meanwhile its parents count it when they divide their upload, so the cover comes to include it, and everyone
 // who came with it. If that is still enough, it takes a place. If not, it is queued, and tries again later.
 //
-// The cover is only what uplinks promise. What the mesh delivers shows in its lateness: the age of the blocks that viewers
-// with a place ask for. A late mesh opens no places, and one that is later still takes them back, in a fixed order.
-// So a stale or false cover costs those who are watching nothing. journal/places.md and journal/lateness-and-places.md have the reasons for the numbers.
+// In a rush the cover reads low for some seconds, so a newcomer has the benefit of the doubt. That earns it a place, but no picture.
+// Until it has one it gives up any base that is late (package quality), so it cannot make the mesh late for those who watch.
+// They lose their places only when the mesh is both short and late, in a fixed order. journal/a-place-before-a-picture.md has the measurements.
 package admission
 
 import (
@@ -20,68 +20,40 @@ import (
 
 // Rates are in base layers, and times are in delays.
 const (
-	// There are places while the cover is at least openCover, and as much more as the lateness exceeds timely:
+	// There is room while the cover is at least OpenCover, and as much more as the lateness exceeds timely:
 	// a deep or hurried mesh cannot use all of its upload.
-	openCover = 1.035
+	OpenCover = 1.035
 	timely    = 0.45
 	// A viewer that can send paysItsWay brings as much as it costs, and has a place at any cover.
 	paysItsWay = 1.12
-	// So has one that keeps ampleHand of the base on standby. No full mesh could give it that, whatever parents say.
+	// So has one that keeps ampleHand of the base in hand. No full mesh could give it that, whatever parents say.
 	ampleHand = 0.65
-	// smoothing is the weight of the latest reading of the cover, and of what is in hand.
+	// smoothing is the weight of the latest reading.
 	smoothing = 0.3
 
-	// A cover that is falling has further to fall. It is expected to settle foresight times as far below the latest reading as the
-	// smoothed one is above it, but not below what the viewer's own links show.
-	// One that lacks over heavyLack goes by that, and so does one that lacks over fairLack and has yet to have a place.
-	foresight = 2.5
-	fairLack  = 0.3
-
-	// A sudden crowd makes a mesh late long before the cover shows it. So at any cover under doubtedCover, a newcomer that
-	// lacks over heavyLack has no place beyond a lateness of timely, and up to borneSpread more by its lot. The later
-	// the mesh, the more of the crowd give way. Lateness beyond timely then counts as a shortfall, times lateShortfall.
-	doubtedCover  = 1.33
-	borneSpread   = 0.4
-	lateShortfall = 0.5
-
-	// In a rush the cover reads low, and unevenly, since much of the audience has yet to measure its upload. So a newcomer
-	// that lacks under modestLack has a place from evenCover, until the mesh is tooLate. Any more trust lets a crowd of takers put the audience out.
-	modestLack = 0.45
-
-	// The cover takes leastTrial to include a newcomer. A first picture comes within longestTrial, if it is going to.
-	leastTrial   = 0.4
-	longestTrial = 1.25
-	// Until then, a viewer with no picture joins the queue with a chance each second of quitRate, times the cover's
-	// shortfall, times its own. If all went at once, too few would be left to carry the queue.
+	// The cover takes leastTrial to include a newcomer. For its first delay, one that brings a base
+	// overlooks a shortfall of benefit in a mesh that is not late at all. That fades over the second.
+	leastTrial = 0.4
+	benefit    = 0.4
+	// It joins the queue with a chance each second of quitRate, times the rest of what the cover lacks of OpenCover,
+	// times what it lacks of paying its way. If all went at once, too few would be left to carry the queue.
 	quitRate = 10
 
-	// The pressure on a place is what its viewer lacks, times shedRate, times the lateness beyond tooLate. A mesh that is
-	// catching up needs no more room, so relief of the cover beyond evenCover is taken off that lateness.
-	tooLate   = 0.6
-	shedRate  = 10
-	evenCover = 0.97
-	relief    = 2.0 / 3
-	// A viewer withstands a pressure of its lot and leastRank more, once it has watched for well over seniority.
-	// It withstands any while it has safeHand in hand, whatever its parents say.
+	// Under a cover of 1, the pressure on a watcher's place is what it lacks, times shedRate, times the lateness beyond tooLate.
+	// There is none with safeHand in hand, whatever parents say.
+	shedRate = 10
+	tooLate  = 0.6
+	safeHand = 0.4
+	// Lateness rises everywhere at once, and falls only seconds after viewers have gone. It would put out
+	// nearly all, and they would all come back together. So no more go than shedShare of the shortfall.
+	shedShare = 0.5
+	// A watcher withstands its lot and leastRank more, once it has watched for well over seniority.
 	leastRank = 0.1
 	seniority = 4
-	safeHand  = 0.4
-	// Lateness rises everywhere at once, and falls only seconds after viewers have gone. It would put out nearly all, and they would all
-	// come back together. So no more go than shedShare of what the cover lacks of paysItsWay, besides those who are down to lastHand.
-	shedShare = 0.5
-	lastHand  = 0.1
-	// A skip in a full mesh also costs a place. But a crowd on standby takes a while to leave, so one
-	// that has long been watching waits out forbearance of a shortfall.
-	forbearance = 0.7
-	// A tight mesh has no upload to catch up with after an outage. So a viewer that lacks over heavyLack asks on standby until it has caught up.
-	// So does one that finds the mesh full within heavyTrial: a large crowd takes longer than leastTrial to show in the cover.
-	// That goes by the most that the viewer has shown, since a new estimate of an uplink can halve for several seconds.
-	heavyLack  = 0.75
-	heavyTrial = 2
 
-	// A viewer waits in the queue for about the square of what it lacks of paying its way, and twice as long for each earlier
+	// A viewer waits in the queue for about the square of what it lacks, and twice as long for each earlier
 	// wait, up to mostDoublings, unless it has lost a place.
-	// That time passes faster for each hopeStep of cover beyond openCover, and never slower than leastHope.
+	// That time passes faster for each hopeStep of cover to spare, and never slower than leastHope.
 	mostDoublings = 3
 	hopeStep      = 0.05
 	leastHope     = 0.1
@@ -101,14 +73,12 @@ const (
 type Reading struct {
 	Delay    time.Duration
 	Cover    float64
-	Links    float64 // the cover by its own links alone, which is prompt but rough
 	Brings   float64 // the video that the viewer can send
 	Measured bool    // which is more than a guess
 	Watching bool    // it has a picture to lose
 	Served   bool    // its parents have shown that they are in the mesh
 	Granted  bool    // it has lanes for all of the base, or could have
 	Backlog  bool    // it is fetching what an outage held back
-	Rushed   bool    // it came in a rush
 	Lonely   bool    // it has too few parents to go by
 	Choked   bool    // even its requests are queueing in its own uplink
 	Lateness float64 // the age of the blocks that its parents are asked for, by those with a place
@@ -121,23 +91,18 @@ type Gate struct {
 	rng *rand.Rand
 	lot float64 // drawn once, from 0 to 1
 
-	state State
-	since mesh.Time
-	waits int     // how often it has been queued
-	wait  float64 // what is left of the present one
+	state  State
+	since  mesh.Time
+	waits  int     // how often it has been queued
+	wait   float64 // what is left of the present one
+	seated bool    // it has ever watched from a place
 
-	readAt        mesh.Time
-	openAt        mesh.Time // when the cover was last enough
-	readings      int
-	cover, inHand float64 // smoothed
-	lateness      float64 // likewise
-	brings        float64
-	shown         float64 // the most that it has been measured to bring, after leastTrial
-	watching      bool
-	behind        bool // see heavyLack
-	rushed        bool // it came in a rush, and has not been queued since. The trackers get over one before the cover does.
-	seated        bool // it has ever watched from a place
-	full          bool // there is no place for this viewer
+	readAt   mesh.Time
+	readings int
+	// These are smoothed.
+	cover, inHand, lateness, brings float64
+	// shortfall is what the cover lacks of room for this viewer.
+	shortfall float64
 }
 
 // New returns the gate of a viewer that has just arrived.
@@ -157,134 +122,128 @@ func (g *Gate) Introduced(at mesh.Time) { g.since = at }
 // EverQueued reports whether the viewer has had to wait.
 func (g *Gate) EverQueued() bool { return g.waits > 0 }
 
-// Full reports whether the viewer has no place, and there is none for it. A picture would not last.
-func (g *Gate) Full() bool { return g.full && g.state != Placed }
+// Full reports whether the mesh seems to have no room for the viewer. A first picture would not last.
+func (g *Gate) Full() bool { return g.shortfall > 0 }
 
 // Brings returns the video that the viewer can send, in base layers. A mere guess does not pay its way.
 func (g *Gate) Brings() float64 { return g.brings }
 
 // Review takes a reading, about twice a second and at each skip. It reports whether the viewer has joined or left the queue.
 func (g *Gate) Review(now mesh.Time, r Reading) (moved bool) {
-	span, tried := min(now-g.readAt, time.Second), float64(now-g.since)/float64(r.Delay)
-	if g.readAt, g.readings = now, g.readings+1; !r.Measured {
+	span := min(now-g.readAt, time.Second)
+	tried := float64(now-g.since) / float64(r.Delay)
+	g.readAt = now
+	r = g.smooth(r)
+
+	needed := min(OpenCover+max(g.lateness-timely, 0), paysItsWay)
+	g.shortfall = needed - r.Cover
+	if r.Watching { // it has more to lose by one low reading
+		g.shortfall = needed - max(g.cover, r.Cover)
+	}
+	if g.lack() <= 0 || r.Granted || tried >= 1 && g.inHand >= ampleHand {
+		g.shortfall = 0
+	}
+	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
+
+	next := g.next(r, tried, span)
+	moved = (next == Queued) != (g.state == Queued)
+	if moved {
+		g.since = now
+	}
+	if moved && next == Queued {
+		g.beginWait()
+	}
+	g.state = next
+	g.seated = g.seated || r.Watching && next == Placed
+	return moved
+}
+
+// smooth takes a reading into the averages, and returns as much of it as is believed.
+func (g *Gate) smooth(r Reading) Reading {
+	if !r.Measured {
 		r.Brings = min(r.Brings, 1)
 	}
 	if g.seated && r.Lonely && r.Backlog { // it has lost its parents in an outage, which says nothing of the mesh
 		r.Cover = max(r.Cover, g.cover)
 	}
-	g.noteRush(r)
+	g.readings++
 	weight := max(smoothing, 1/float64(g.readings))
 	g.brings = max(g.brings+weight*(r.Brings-g.brings), r.Brings) // a new estimate often dips for a moment
-	if r.Measured && tried > leastTrial {
-		g.shown = max(g.shown, r.Brings)
-	}
 	g.cover += weight * (r.Cover - g.cover)
 	g.inHand += weight * (r.InHand - g.inHand)
 	g.lateness += weight * (r.Lateness - g.lateness)
-	lack, needed := paysItsWay-g.brings, min(openCover+max(g.lateness-timely, 0), paysItsWay)
-	expected, shortfall := g.expected(r, lack), openCover-max(g.cover, r.Cover)
-	if r.Cover < TightCover && !r.Lonely {
-		shortfall += g.cover - expected
-	}
-	shortfall = max(shortfall, needed-max(g.cover, r.Cover))
-	yields := g.yields(r, lack)
-	if yields {
-		shortfall = max(shortfall, lateShortfall*(g.lateness-timely))
-	}
-	g.full = (yields || expected < openCover || g.cover < needed) && lack > 0 && !g.provided(r, tried, lack)
-	if g.cover >= needed {
-		g.openAt = now
-	}
-	g.wait -= max((g.cover-needed)/hopeStep, leastHope) * float64(span) / float64(r.Delay)
-
-	g.behind = lack > heavyLack && g.cover < TightCover && (r.InHand < ampleHand/2 || g.full) && (r.Backlog || g.behind)
-
-	next := g.next(tried, shortfall, span, r)
-	if moved = (next == Queued) != (g.state == Queued); moved {
-		g.since = now
-	}
-	if moved && next == Queued {
-		if g.wait = lack * lack * (0.5 + g.rng.Float64()); !g.seated {
-			g.wait *= float64(int(1) << min(g.waits, mostDoublings))
-		}
-		g.waits++
-	}
-	g.state, g.watching, g.seated = next, r.Watching, g.seated || r.Watching && next == Placed
-	return moved
+	return r
 }
 
-// expected returns where the cover will settle. A crowd that lacks much overfills a mesh long before the cover shows it.
-func (g *Gate) expected(r Reading, lack float64) float64 {
-	if lack > heavyLack || lack > fairLack && !g.seated {
-		return min(g.cover, max(r.Cover-foresight*(g.cover-r.Cover), r.Links))
+// lack returns what the viewer lacks of paying its way.
+func (g *Gate) lack() float64 { return paysItsWay - g.brings }
+
+func (g *Gate) beginWait() {
+	g.wait = g.lack() * g.lack() * (0.5 + g.rng.Float64())
+	if !g.seated {
+		g.wait *= float64(int(1) << min(g.waits, mostDoublings))
 	}
-	return g.cover
-}
-
-// yields reports whether the mesh is too late for a newcomer that brings little. It would get a picture only to lose it.
-func (g *Gate) yields(r Reading, lack float64) bool {
-	newcomer := !g.seated && !r.Watching
-	return newcomer && lack > heavyLack && r.Cover < doubtedCover && g.lateness > timely+borneSpread*(1-g.lot)
-}
-
-func (g *Gate) noteRush(r Reading) { g.rushed = r.Rushed || g.rushed && !g.EverQueued() }
-
-// trusted reports whether a newcomer is taken to fit: see modestLack.
-func (g *Gate) trusted(lack float64) bool {
-	return g.rushed && !g.seated && lack < modestLack && g.cover > evenCover && g.lateness < tooLate
-}
-
-// provided reports whether the viewer has its base whatever the cover is: by grants, on trust, or by having been served well while it waited.
-func (g *Gate) provided(r Reading, tried, lack float64) bool {
-	return r.Granted || g.trusted(lack) || tried >= 1 && g.inHand >= ampleHand
-}
-
-// pressure returns how badly the mesh needs the viewer's place. Lost parents and an outage's backlog say nothing of that.
-func (g *Gate) pressure(r Reading) float64 {
-	if !g.full || !r.Watching || r.Lonely || r.Backlog || g.inHand >= safeHand {
-		return 0
-	}
-	pressure := (paysItsWay - g.brings) * shedRate * (g.lateness - tooLate - relief*max(r.Cover-evenCover, 0))
-	if r.InHand < lastHand {
-		return pressure
-	}
-	return min(pressure, leastRank+shedShare*(paysItsWay-r.Cover))
+	g.waits++
 }
 
 // next holds every change of state. Tried is the time since [Gate.Since].
-func (g *Gate) next(tried, shortfall float64, span time.Duration, r Reading) State {
-	lack, skips := paysItsWay-g.brings, r.Dark
-	if !r.Watching && tried < longestTrial {
-		skips = 0 // of segments that it only went back for
-	}
-	juniority := math.Exp(-tried / seniority)
-	lasting := float64(g.readAt-g.openAt) > forbearance*(1-juniority)*float64(r.Delay)
-	switch g.state {
-	case Queued:
-		if tried > leastTrial && (g.wait < 0 || lack <= 0) {
+func (g *Gate) next(r Reading, tried float64, span time.Duration) State {
+	excess := g.shortfall - g.doubt(tried)
+	switch {
+	case g.state == Queued:
+		if tried > leastTrial && (g.wait < 0 || g.lack() <= 0) {
 			return Standby
 		}
-	case Placed:
-		if g.pressure(r) > (1-juniority)*(1-juniority)*(leastRank+g.lot) {
-			return Queued // and not on standby, where it would take back all that it gave
-		}
-		if g.behind || g.full && (!r.Watching || lasting && skips > 0 || min(lack, paysItsWay-g.shown) > heavyLack && tried < heavyTrial) {
-			return Standby
-		}
-	case Standby:
-		waiting := !r.Watching && r.Served && tried > leastTrial && r.InHand < ampleHand
-		switch {
-		case g.seated && (r.Lonely || r.Choked) && skips > 0: // losing its parents or its uplink says nothing of the mesh
-		case g.full && shortfall > 0 && (skips > 0 || waiting && g.rng.Float64() < quitRate*shortfall*lack*span.Seconds()):
+	case g.seated && (r.Lonely || r.Choked) && excess > 0: // losing its parents or its uplink says nothing of the mesh
+	case r.Watching && g.givesWay(r, tried):
+		return Queued // and not on standby, where it would take back all that it gave
+	case r.Watching && excess > 0:
+	case excess > 0:
+		// Lateness alone passes, so that is waited out on standby.
+		overfull := OpenCover - r.Cover - g.doubt(tried)
+		underfed := r.Served && tried > g.trial() && r.InHand < ampleHand
+		if underfed && g.rng.Float64() < quitRate*overfull*g.lack()*span.Seconds() {
 			return Queued
-		case g.behind && skips > 0:
-			return Queued
-		case g.behind, g.full:
-		case r.Watching && !g.watching && !Room(g.cover).Roomy(): // there a first picture waits for a place
-			return Placed
-		case tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
-			return Placed
 		}
+		return Standby
+	case tried > leastTrial && (r.Measured || r.Watching || tried > 2*leastTrial):
+		return Placed
 	}
 	return g.state
+}
+
+// trial returns how long the viewer tries before it may give up. A newcomer asks for little at first, and only requests show up decoys.
+func (g *Gate) trial() float64 {
+	if g.EverQueued() {
+		return leastTrial
+	}
+	return 2 * leastTrial
+}
+
+// doubt returns the shortfall that a newcomer overlooks. The less it brings, the more a mistake would cost the others.
+// The later the mesh, the likelier it is that a low cover is true.
+func (g *Gate) doubt(tried float64) float64 {
+	if g.EverQueued() {
+		return 0
+	}
+	timeLeft := 1 - g.lateness
+	fade := min(max(2-tried, 0), 1)
+	return benefit * min(g.brings, 1) * timeLeft * timeLeft * fade
+}
+
+// givesWay reports whether a watcher is to join the queue. One that has skipped twice has lost the picture already.
+// An outage's backlog makes any mesh late, and so presses on nobody.
+func (g *Gate) givesWay(r Reading, tried float64) bool {
+	switch {
+	case !g.Full():
+		return false
+	case r.Dark > 1:
+		return true
+	case r.Backlog || g.inHand >= safeHand || g.cover >= 1:
+		return false
+	}
+	pressure := g.lack() * shedRate * (g.lateness - tooLate)
+	pressure = min(pressure, leastRank+shedShare*g.shortfall)
+	standing := 1 - math.Exp(-tried/seniority)
+	return pressure > standing*standing*(leastRank+g.lot)
 }

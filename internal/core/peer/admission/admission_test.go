@@ -158,14 +158,14 @@ func TestASteadyShortageTakesTheSameFewPlacesHoweverLongItLasts(t *testing.T) {
 }
 
 func TestHoweverLateAMeshIsNoMoreGiveWayThanItLacksUntilTheyRunOut(t *testing.T) {
-	with := func(inHand float64) float64 {
+	with := func(inHand float64, skips int) float64 {
 		return share(0.7, func(v *viewer) bool {
 			v.watch(5 * time.Minute)
-			v.InHand, v.Lateness = inHand, 0.9
+			v.InHand, v.Lateness, v.Dark = inHand, 0.9, skips
 			return v.read(10*time.Second, 0.8) > 0
 		})
 	}
-	if early, last := with(0.3), with(0.05); early < 0.1 || early > 0.25 || last < 0.9 {
+	if early, last := with(0.3, 0), with(0, 2); early < 0.1 || early > 0.25 || last < 0.9 {
 		t.Errorf("%.0f%% gave way with time in hand, and %.0f%% with none", 100*early, 100*last)
 	}
 }
@@ -195,18 +195,6 @@ func TestAQueuedViewerTriesAgainWhateverItIsTold(t *testing.T) {
 	})
 }
 
-func TestAPoorCrowdGoesByWhereAFallingCoverWillSettle(t *testing.T) {
-	for settles, placed := range map[float64]bool{full: false, TightCover: true} {
-		always(t, light, func(v *viewer) bool {
-			v.Links = settles
-			for over := 2.0; over > 0.3; over *= 0.85 {
-				v.read(time.Second/2, settles+over)
-			}
-			return (v.State() == Placed) == placed
-		})
-	}
-}
-
 func TestADipInANewViewersUploadDoesNotCostItsPlace(t *testing.T) {
 	always(t, 0.7, func(v *viewer) bool {
 		v.watch(time.Second)
@@ -217,54 +205,53 @@ func TestADipInANewViewersUploadDoesNotCostItsPlace(t *testing.T) {
 	})
 }
 
-func TestTheLaterAMeshTheMoreOfAPoorCrowdWait(t *testing.T) {
-	for _, c := range []struct{ brings, cover, lateness, least, most float64 }{
-		{light, 1.3, 0.4, 1, 1},
-		{light, 1.3, 0.65, 0.4, 0.6},
-		{light, 1.3, 0.95, 0, 0},
-		{light, 1.45, 0.95, 1, 1},
-		{fair, 1.3, 0.95, 1, 1},
-	} {
-		placed := share(c.brings, func(v *viewer) bool {
-			v.Lateness = c.lateness
-			v.read(6*time.Second, c.cover)
-			return v.State() == Placed
-		})
-		if placed < c.least || placed > c.most {
-			t.Errorf("%+v: %.2f have a place", c, placed)
-		}
-	}
-}
-
-func TestANewcomerThatBringsHalfTakesNoPlaceOnAFallingCover(t *testing.T) {
-	always(t, 0.5, func(v *viewer) bool {
-		for cover := 1.45; cover > 1.08; cover -= 0.05 {
-			v.read(time.Second/2, cover)
-		}
-		return v.Full()
-	})
-}
-
-func TestInARushOneThatLacksLittleHasAPlaceUnlessTheMeshIsOverfull(t *testing.T) {
+func TestANewcomerHasTheBenefitOfTheDoubtForAPlaceButNotForAPicture(t *testing.T) {
 	for _, c := range []struct {
-		rushed                  bool
 		brings, cover, lateness float64
 		placed                  bool
-	}{{true, 0.8, 1, 0.5, true}, {false, 0.8, 1, 0.5, false}, {true, 0.6, 1, 0.5, false}, {true, 0.8, full, 0.5, false}, {true, 0.8, 1, 0.7, false}} {
+	}{{0.8, 0.85, 0.1, true}, {0.8, 1.03, 0.5, true}, {light, 0.85, 0.1, false}, {0.8, 0.85, 0.5, false}, {0.8, 0.6, 0.1, false}} {
 		always(t, c.brings, func(v *viewer) bool {
-			v.Rushed, v.Lateness = c.rushed, c.lateness
-			v.read(8*time.Second, c.cover)
-			return (v.State() == Placed) == c.placed
+			v.Lateness = c.lateness
+			v.read(6*time.Second, c.cover)
+			return (v.State() == Placed) == c.placed && v.Full()
 		})
 	}
 }
 
-func TestANewcomerIsTrustedThoughTheTrackersGetOverTheRushBeforeItHasAPicture(t *testing.T) {
-	always(t, 0.8, func(v *viewer) bool {
-		v.Rushed, v.Lateness = true, 0.5
-		v.read(time.Second, 1)
-		v.Rushed = false
-		v.read(7*time.Second, 1)
-		return v.State() == Placed
+func TestNobodyIsQueuedByACoverThatReadsLowInTheFirstSecondsOfARush(t *testing.T) {
+	always(t, 0.7, func(v *viewer) bool {
+		v.Lateness = 0.1
+		moves := v.read(7*time.Second, 0.85)
+		v.Lateness = 0.5
+		moves += v.read(5*time.Second, 1.15)
+		return moves == 0 && v.State() == Placed && !v.Full()
 	})
+}
+
+func TestTheDoubtDoesNotLast(t *testing.T) {
+	always(t, 0.7, func(v *viewer) bool { return v.read(40*time.Second, full) > 0 })
+}
+
+func TestLatenessAloneQueuesNobody(t *testing.T) {
+	for _, watching := range []bool{true, false} {
+		always(t, 0.7, func(v *viewer) bool {
+			if watching {
+				v.watch(time.Second)
+			}
+			v.InHand, v.Lateness = 0.2, 0.7
+			return v.read(time.Minute, 1.05) == 0
+		})
+	}
+}
+
+func TestAWatcherInAFullMeshKeepsItsPlaceThroughOneSkipButNotTwo(t *testing.T) {
+	for skips, state := range map[int]State{1: Placed, 2: Queued} {
+		always(t, 0.7, func(v *viewer) bool {
+			v.watch(time.Second)
+			v.read(10*time.Second, full)
+			v.Dark = skips
+			v.read(time.Second, full)
+			return v.State() == state
+		})
+	}
 }

@@ -44,3 +44,15 @@ func (d *Downlink) reviewLeanness(through float64) {
 		d.lean.until = 0
 	}
 }
+
+// SetTight says whether the viewer has several parents, in a mesh whose uplinks are all busy.
+func (d *Downlink) SetTight(tight bool) { d.tight = tight }
+
+// blamed reports whether to put queues or losses down to the link, given the rate that came through. In a tight mesh they are mostly in
+// parents' uplinks, and a false limit keeps a viewer from catching up. So a first one needs a queue common to all, and a link that was in use.
+func (d *Downlink) blamed(through float64) bool {
+	if !d.tight || d.sole || d.Rate() > 0 {
+		return true
+	}
+	return d.Holds() && through >= videoShare*d.format.Rate(1)
+}

@@ -67,6 +67,12 @@ func TestNoLiarAddsMuchToTheSupply(t *testing.T) {
 	}
 }
 
+func TestAnInviterAddsNoMoreThanAUsualShare(t *testing.T) {
+	if got := table("10 | 10 new | 5 stranger | 30 stranger | 9999 stranger | 10 stranger quiet").Invited(now); got != 15 {
+		t.Errorf("they add %v", got)
+	}
+}
+
 func TestStrangersAndQueuedParentsDoNotFillAViewersPlaces(t *testing.T) {
 	tb := table("1 | 1 new | 1 stranger | 1 stranger | 1 queued")
 	if tb.Want(5); tb.Short() != 3 {

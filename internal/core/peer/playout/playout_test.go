@@ -116,6 +116,7 @@ func TestStories(t *testing.T) {
 		{"a lucky picture does not start the count again", "33000000100", roomy, "33000000100", status.NotReceiving},
 		{"one that is gathering parents waits for three bases", "1101110", playout.Place{Aim: 1, Roomy: true, Gathering: true}, "1110", status.BaseOnly},
 		{"a tight mesh waits for a safe start", "1101111", tight, "1111", status.BaseOnly},
+		{"however long that takes", "1010101010101010111", playout.Place{Aim: 1}, "111", status.BaseOnly},
 		{"and for a place", "1111", playout.Place{Aim: 1, Full: true}, "", status.NotReceiving},
 		{"one that is not admitted plays nothing", "111", playout.Place{}, "", status.NoRoom},
 	} {
@@ -194,6 +195,14 @@ func TestEvenWithRoomAFirstPictureDoesNotComeBeforeASegmentThatWasPassedOver(t *
 	v := arrive(roomy)
 	v.buffer.passed = v.buffer.next + 2
 	if v.playOut("110111"); v.reported != "111" {
+		t.Errorf("it reported %q", v.reported)
+	}
+}
+
+func TestInATightMeshAFirstPictureIsNotOneThatTheViewerHasLeftOut(t *testing.T) {
+	v := arrive(playout.Place{Aim: 1})
+	v.buffer.passed = v.buffer.next
+	if v.playOut("21111"); v.reported != "1111" {
 		t.Errorf("it reported %q", v.reported)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"layermesh/internal/core/mesh"
-	"layermesh/internal/core/peer/window"
+	"layermesh/internal/core/peer/admission"
 	"layermesh/internal/core/serving"
 	"layermesh/internal/core/stream"
 )
@@ -22,12 +22,15 @@ const (
 	spreadFactor = 1.6
 	mostSpread   = 0.6
 	salvageCover = 2
-	// A newcomer gives up a base that it went back for if it is not halfway through by overdueAge, and the mesh is behind with it too:
-	// fewer than spreadHolders parents have each missing block, on average. It first gives its parents fairTry.
-	spreadHolders = 3
-	fairTry       = 1500 * time.Millisecond
-	halfway       = 0.5
-	overdueAge    = 0.55
+	// A newcomer takes from the mesh for some seconds before it can give as much, which a tight one cannot afford in a rush.
+	// There it begins with the segments made from headStart after it came. Until then it only passes seeds on.
+	headStart = 2 * time.Second
+	// Once its parents have had fairTry, it gives up a base if over lastPart of it is on offer and yet to come at overdueAge. It would
+	// be as late with the next, so the same then goes for those over freshAge.
+	fairTry    = 3 * time.Second
+	lastPart   = 0.25
+	overdueAge = 0.7
+	freshAge   = 0.45
 )
 
 // backlog is what was made before the stream reached the viewer, or while it was away.
@@ -36,6 +39,11 @@ type backlog struct {
 	lastDue  mesh.Time // on the origin's clock, of the last segment before that
 	reached  mesh.Time // when it first came, or 0
 	dropped  mesh.Time // on the origin's clock: all that is due by then is given up
+	left     mesh.Time // likewise, for the head start
+}
+
+func (p *Plan) givenUp(m *stream.Manifest) bool {
+	return m.Due <= max(p.backlog.dropped, p.backlog.left)
 }
 
 // lost reports whether to leave a segment that was of some age when the stream came back. If the
@@ -50,29 +58,49 @@ func (p *Plan) lost(v Viewer, m *stream.Manifest, age float64) bool {
 	return 1-age < needed*tightness && !(spread && v.Room.Roomy())
 }
 
-// dropBacklog gives up a newcomer's base that is coming too slowly, and all before it, since a first picture must have no gap after it.
-// At a short delay every base comes that slowly. Parents that claim an overfull mesh may be decoys, which only its requests can show up.
-func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
+// sparing reports whether the viewer must spare a tight mesh, for want of a picture. At a short delay it has no time to.
+func (p *Plan) sparing(v Viewer) bool {
+	return !v.Watching && !v.Backed && !p.window.Format().Hurried()
+}
+
+// giveFirst leaves out the segments of the head start, even if they are whole: hardly anyone else will have the next.
+func (p *Plan) giveFirst(v Viewer) {
 	b := &p.backlog
-	b.reached = cmp.Or(b.reached, now)
-	began := max(b.reached, v.Since)
-	lean := v.Room >= 1 && !v.Room.Roomy() && !v.Ample
-	if v.Watching || !lean || now-began < fairTry || p.window.Format().Hurried() {
+	if !p.sparing(v) || v.Ample || v.Started || v.EverQueued {
+		b.left = 0
+		return
+	}
+	if !v.Rushed && v.Room >= admission.OpenCover {
 		return
 	}
 	for slot := range p.window.All() {
-		wentBack := p.clock.Age(began, slot.Manifest) >= 0
-		if wentBack && p.clock.Age(now, slot.Manifest) > overdueAge && p.behind(slot) {
-			b.dropped = max(b.dropped, slot.Due)
+		if p.clock.Age(p.arrived(v)+headStart-slot.Format.Segment/4, slot.Manifest) >= 0 {
+			b.left = max(b.left, slot.Due)
 		}
 	}
 }
 
-// behind reports whether the viewer lacks most of a base, and so do most of its parents.
-func (p *Plan) behind(slot *serving.Slot) bool {
-	missing, holders := slot.Upto(1)&^slot.Have, 0
-	for piece := range missing.All() {
-		holders += p.window.Holders(slot.Seq, piece).Len()
+// dropBacklog gives up a newcomer's base that is coming too slowly, and all before it, since a first picture must have no gap after it.
+// So the later a mesh is, the less its newcomers take, and the last seconds before a deadline are left to those who watch.
+// A mesh may always be that slow, so one that has waited for two delays gives up no more.
+func (p *Plan) dropBacklog(now mesh.Time, v Viewer) {
+	b := &p.backlog
+	b.reached = cmp.Or(b.reached, now)
+	waited := now - max(b.reached, v.Since)
+	if !p.sparing(v) || v.Room.Roomy() || waited < fairTry || waited > 2*p.window.Format().Delay {
+		return
 	}
-	return window.Progress(slot, 0) < halfway && holders < spreadHolders*missing.Len()
+	oldest := overdueAge
+	for slot := range p.window.All() {
+		if p.window.Aim(slot.Seq) > 0 && p.clock.Age(now, slot.Manifest) > oldest && p.untaken(slot) > lastPart {
+			b.dropped = max(b.dropped, slot.Due)
+			oldest = freshAge
+		}
+	}
+}
+
+// untaken returns the part of a base that parents offer, and the viewer lacks. To wait for the rest costs nobody anything.
+func (p *Plan) untaken(slot *serving.Slot) float64 {
+	base := slot.Base()
+	return float64((base & p.window.Offered(slot.Seq) &^ slot.Have).Len()) / float64(max(base.Len(), 1))
 }

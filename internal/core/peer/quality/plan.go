@@ -29,9 +29,6 @@ const (
 	// There it goes back to plentyAge, and is at the top two segments after its first picture.
 	plenty    = 2
 	plentyAge = 0.85
-	// A newcomer takes from the mesh for some seconds before it can give as much, which a tight one cannot afford in a rush.
-	// There it begins with the segments made from headStart after it came. Until then it only passes seeds on.
-	headStart = 2 * time.Second
 	// A viewer's time runs from when it reached a tracker, but from no later than trackerWait after
 	// it came: a picture is owed as soon, however long the tracker was silent.
 	trackerWait = 700 * time.Millisecond
@@ -43,7 +40,8 @@ type Viewer struct {
 	Ample              bool // the votes say that there is room, whatever its own links show
 	Queued, EverQueued bool
 	New                bool // it has only just arrived
-	Rushed             bool // it came in a rush, to a mesh with little room, and has nothing else to feed it
+	Rushed             bool // it came in a rush
+	Backed             bool // a CDN or a relay gives it any base that the mesh does not
 	Starting           bool // it is hurrying to its first picture
 	Started, Watching  bool // it has had one, and has kept its place since
 	Introduced         mesh.Time
@@ -124,13 +122,14 @@ func (p *Plan) apply(now mesh.Time, v Viewer, most int) {
 	}
 	// A newcomer may have chosen its oldest segments before any parent had spoken. It thinks again, up to the first that is well under way.
 	rash := !v.Watching
+	p.giveFirst(v)
 	p.dropBacklog(now, v)
 	for slot := range p.window.All() {
 		aim := p.window.Aim(slot.Seq)
 		rash = rash && (aim == 0 || window.Progress(slot, 0) < halfDone)
 		if v.finishes(slot, aim) {
 			aim = 1 // most of its cost has been paid
-		} else if v.Queued || rash || slot.Due <= p.backlog.dropped || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
+		} else if v.Queued || rash || p.givenUp(slot.Manifest) || aim == 0 || p.clock.Age(now, slot.Manifest) < replan {
 			aim = p.AimFor(now, v, slot.Manifest)
 		} else {
 			for aim = min(aim, most); aim > p.Layers() && window.Progress(slot, aim-1) < halfDone; {
@@ -160,19 +159,24 @@ func (p *Plan) CatchingUp(now mesh.Time) bool {
 // AimFor returns the layers to fetch of a segment. Of one that was under way before
 // the viewer arrived, the base is enough.
 func (p *Plan) AimFor(now mesh.Time, v Viewer, m *stream.Manifest) int {
-	arrived, resumed := min(v.Introduced, p.joined+trackerWait), max(v.CutOff, v.Introduced)
-	if v.EverQueued {
-		arrived = v.Since
-	}
+	arrived, resumed := p.arrived(v), max(v.CutOff, v.Introduced)
 	lostInOutage := resumed > arrived && p.lost(v, m, p.clock.Age(resumed, m))
 	switch ageOnArrival := p.clock.Age(arrived-m.Format.Segment/4, m); {
-	case v.Queued, ageOnArrival > v.catchUp(m.Format), lostInOutage, m.Due <= p.backlog.dropped:
+	case v.Queued, ageOnArrival > v.catchUp(), lostInOutage, p.givenUp(m):
 		return 0
 	case v.settling() && p.clock.Age(now, m) < settleAge, v.amidPlenty(m.Format) && p.clock.Age(now, m) < plentyAge:
 	case ageOnArrival > 0:
 		return 1
 	}
 	return p.Layers()
+}
+
+// arrived returns when the viewer's time began, or it last left the queue.
+func (p *Plan) arrived(v Viewer) mesh.Time {
+	if v.EverQueued {
+		return v.Since
+	}
+	return min(v.Introduced, p.joined+trackerWait)
 }
 
 // finishes reports whether the viewer has lost its place, and goes on with a base that it has aimed for.
@@ -193,11 +197,8 @@ func Plenty(room admission.Room, f stream.Format) bool {
 func (v Viewer) settling() bool { return v.Starting && v.Room.Towards(catchUpCover) == 1 }
 
 // catchUp returns the age up to which a newcomer goes back for the segments that were
-// under way. The tighter the mesh, the lower it is, and in a rush it may be under 0.
-func (v Viewer) catchUp(f stream.Format) float64 {
-	if v.Rushed && !v.Started && !v.EverQueued && !f.Hurried() {
-		return -float64(headStart) / float64(f.Delay)
-	}
+// under way. The tighter the mesh, the lower it is.
+func (v Viewer) catchUp() float64 {
 	if v.Room <= admission.SpareCover || v.EverQueued && !v.Room.Roomy() {
 		return 0
 	}

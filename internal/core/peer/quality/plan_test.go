@@ -72,8 +72,12 @@ func watching(held ...float64) *viewer {
 }
 
 // follow returns the aims for the segments once the plan has followed a tide.
-func (v *viewer) follow(m quality.Means) (aims string) {
+func (v *viewer) follow(m quality.Means) string {
 	v.Follow(now, v.Viewer, m)
+	return v.aims()
+}
+
+func (v *viewer) aims() (aims string) {
 	for slot := range v.window.All() {
 		aims += string(rune('0' + v.window.Aim(slot.Seq)))
 	}
@@ -173,37 +177,56 @@ func TestANewcomerWhoseDownloadWasMisjudgedIsNotHeldDown(t *testing.T) {
 	}
 }
 
-func TestANewcomerInATightMeshDropsABacklogThatTheMeshIsBehindWith(t *testing.T) {
-	tight := quality.Viewer{Room: admission.TightCover}
+func TestANewcomerToATightMeshGivesUpBasesThatAreLate(t *testing.T) {
+	const tight, tried = admission.TightCover, 3 * time.Second
 	for _, c := range []struct {
 		name     string
 		standing quality.Viewer
-		holders  int
+		offered  bool
 		after    time.Duration
 		want     string
 	}{
-		{"it gives up an old base that it has not begun, and all before", tight, 1, 1500 * time.Millisecond, "00000111"},
-		{"but not before it has tried", tight, 1, time.Second, "11111111"},
-		{"or if its parents have it", tight, 3, 1500 * time.Millisecond, "11111111"},
-		{"or with room", quality.Viewer{Room: admission.RoomyCover}, 1, 1500 * time.Millisecond, "11111111"},
-		{"or on the word of parents that there is too little upload", quality.Viewer{Room: 0.5}, 1, 1500 * time.Millisecond, "11111111"},
-		{"or with a picture to lose", quality.Viewer{Room: admission.TightCover, Watching: true}, 1, 1500 * time.Millisecond, "11111111"},
+		{"it gives up an old one that it has not begun, and begins afresh", quality.Viewer{Room: tight}, true, tried, "00000001"},
+		{"but not before it has tried", quality.Viewer{Room: tight}, true, time.Second, "11111111"},
+		{"or if no parent has it yet", quality.Viewer{Room: tight}, false, tried, "11111111"},
+		{"or with room", quality.Viewer{Room: admission.RoomyCover}, true, tried, "11111111"},
+		{"or with a CDN", quality.Viewer{Room: tight, Backed: true}, true, tried, "11111111"},
+		{"or with a picture to lose", quality.Viewer{Room: tight, Watching: true}, true, tried, "11111111"},
+		{"or for ever", quality.Viewer{Room: tight}, true, 17 * time.Second, "11111111"},
 	} {
 		v := arrive(longAgo, quality.Viewer{Room: 10})
-		v.Room, v.Watching = c.standing.Room, c.standing.Watching
+		v.Room, v.Backed, v.Watching = c.standing.Room, c.standing.Backed, c.standing.Watching
 		for slot := range v.window.All() {
-			for parent := range c.holders {
-				v.window.Offer(parent, slot.Seq, slot.Upto(1))
+			if c.offered {
+				v.window.Offer(0, slot.Seq, slot.Upto(1))
 			}
 		}
 		first := v.window.Slot(show.First)
 		first.Have |= first.Upto(1)
 		v.Follow(now+c.after, v.Viewer, quality.Means{Tight: true, Layers: 1})
-		got := ""
-		for slot := range v.window.All() {
-			got += string(rune('0' + v.window.Aim(slot.Seq)))
+		if got := v.aims(); got != c.want {
+			t.Errorf("%s: it aims for %s, want %s", c.name, got, c.want)
 		}
-		if got != c.want {
+	}
+}
+
+func TestANewcomerLeavesACrowdedMeshItsFirstSegmentsEvenIfItHoldsThem(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		standing quality.Viewer
+		want     string
+	}{
+		{"in a rush", quality.Viewer{Room: admission.TightCover, Rushed: true}, "00001111"},
+		{"when the mesh seems full", quality.Viewer{Room: 1}, "00001111"},
+		{"not in calm", quality.Viewer{Room: admission.TightCover}, "11111111"},
+		{"nor in a rush with room", quality.Viewer{Room: admission.TightCover, Rushed: true, Ample: true}, "11111111"},
+	} {
+		v := arrive(script.Start+1500*time.Millisecond, quality.Viewer{Room: 10})
+		v.Room, v.Rushed, v.Ample = c.standing.Room, c.standing.Rushed, c.standing.Ample
+		for slot := range v.window.All() {
+			slot.Have |= slot.Upto(1)
+		}
+		if got := v.follow(quality.Means{Tight: true, Layers: 1}); got != c.want {
 			t.Errorf("%s: it aims for %s, want %s", c.name, got, c.want)
 		}
 	}
@@ -227,20 +250,6 @@ func TestAfterALongOutageASegmentIsLeftIfItHasLessTimeThanTheMeshNeeds(t *testin
 		}
 		if got != c.want {
 			t.Errorf("after %v, at a lateness of %v, it aims for %s, want %s", c.away, c.lateness, got, c.want)
-		}
-	}
-}
-
-func TestANewcomerInARushLeavesATightMeshItsFirstSegments(t *testing.T) {
-	for _, rushed := range []bool{true, false} {
-		v := arrive(now, quality.Viewer{Room: admission.TightCover, Rushed: rushed})
-		aim := func(made time.Duration) int {
-			var m stream.Manifest
-			m.Format, m.Due = format, now+made+format.Delay
-			return v.AimFor(now, v.Viewer, &m)
-		}
-		if under, soon, later := aim(-time.Second), aim(time.Second), aim(2100*time.Millisecond); (under+soon == 0) != rushed || later == 0 {
-			t.Errorf("in a rush (%v), it aims for %d, %d and %d layers", rushed, under, soon, later)
 		}
 	}
 }
