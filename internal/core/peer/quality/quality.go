@@ -15,6 +15,8 @@ const (
 	// hysteresis is how far the tide must pass a mark to change the choice. With much
 	// more, the tide of a small audience overshoots, and there are more changes, not fewer.
 	hysteresis = 0.03
+	// While the tide turns through that, demand does not follow it. A short delay is used up meanwhile, so there it is hurriedHysteresis.
+	hurriedHysteresis = 0.011
 	// favour is how steeply a viewer's marks fall with its speed. Those who take a contested layer
 	// should be mostly the fast, who have each other for parents and so can spread it in few hops.
 	favour = 2
@@ -35,10 +37,14 @@ func New(lot float64) Selector { return Selector{lot: lot, covered: 1} }
 // Follow chooses the layers whose marks a tide covers, up to the most that are allowed.
 // Speed is the viewer's upload, as a multiple of the mean.
 func (s *Selector) Follow(f stream.Format, tide, speed float64, most int) {
-	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+hysteresis) {
+	slack := hysteresis
+	if f.Hurried() && !f.Sliced {
+		slack = hurriedHysteresis
+	}
+	for s.covered < len(f.Ladder) && tide > s.mark(f, s.covered, speed)*(1+slack) {
 		s.covered++
 	}
-	for s.covered > 1 && tide < s.mark(f, s.covered-1, speed)*(1-hysteresis) {
+	for s.covered > 1 && tide < s.mark(f, s.covered-1, speed)*(1-slack) {
 		s.covered--
 	}
 	s.covered = min(s.covered, most)

@@ -87,3 +87,19 @@ func TestTheChoiceIsAtLeastTheBaseAndAtMostWhatIsAllowed(t *testing.T) {
 		}
 	}
 }
+
+func TestAtAShortDelayDemandSoonFollowsATideThatHasTurned(t *testing.T) {
+	f, fell := format, 0
+	f.Delay = 3 * time.Second
+	tide := (f.Rate(3) + f.Rate(4)) / 2
+	for i := range 100 {
+		s := quality.New(float64(i) / 100)
+		s.Follow(f, tide, 1, all)
+		before := s.Layers()
+		s.Follow(f, 0.95*tide, 1, all)
+		fell += before - s.Layers()
+	}
+	if freed := float64(fell) / 100 * (f.Rate(4) - f.Rate(3)) / tide; freed < 0.02 {
+		t.Errorf("a fall of 5%% takes %.1f%% off the demand", 100*freed)
+	}
+}

@@ -31,3 +31,15 @@ func TestInALeanMeshABlocksFirstHopsGoAheadOfAnOldBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestAtAShortDelayAnOldLayerThatIsYetToBeBegunGoesAheadOfARareYoungBlock(t *testing.T) {
+	for delay, ahead := range map[time.Duration]bool{3 * time.Second: true, 8 * time.Second: false} {
+		f := stream.Format{Segment: time.Second / 2, Delay: delay, Ladder: []int{400, 500, 700}}
+		r := &schedule.Round{Format: f, Speed: 1, Haste: 1}
+		young := schedule.Greedy{}.Priority(r, &schedule.Want{Ref: wire.Ref{Piece: 9}, Layer: 2, Age: 0.2, Holders: 1})
+		old := schedule.Greedy{}.Priority(r, &schedule.Want{Ref: wire.Ref{Piece: 9}, Layer: 2, Age: 0.72, Holders: 0xff})
+		if old > young != ahead {
+			t.Errorf("at a delay of %v, the old one has a priority of %d, and the young one %d", delay, old, young)
+		}
+	}
+}

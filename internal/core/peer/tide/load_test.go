@@ -1,6 +1,7 @@
 package tide
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,44 +80,67 @@ func TestTheTideFallsAtOnceWhenParentsAreLateButNotFar(t *testing.T) {
 	}
 }
 
-// loadAfter returns a load that has seen a lateness for half a minute, and a miss of one round at each interval.
-func loadAfter(delay time.Duration, lateness float64, every time.Duration) (load, stream.Format) {
-	l, f := newLoad(), format
-	f.Delay = delay
-	for now := time.Second; now <= 30*time.Second; now += time.Second / 2 {
-		l.follow(now, lateness, now%every == 0, f)
-	}
-	return l, f
+// hurried is the format at a delay of 3 s.
+func hurried() stream.Format {
+	f := format
+	f.Delay = 3 * time.Second
+	return f
 }
 
-func TestRepeatedMissesOfOldBlocksLowerTheLoadForLong(t *testing.T) {
-	const late = 0.72
-	l, f := loadAfter(3*time.Second, late, 5*time.Second)
-	if l.use != leastCeiling || use(late, f) < 0.94 {
-		t.Fatalf("it aims for %v of the supply, where the age alone calls for %v", l.use, use(late, f))
+// loadAfter returns a load that has seen a lateness for so many rounds.
+func loadAfter(l load, rounds int, lateness float64, f stream.Format) load {
+	for range rounds {
+		l.follow(lateness, f)
 	}
-	for now := 30 * time.Second; now < 4*time.Minute; now += time.Second / 2 {
-		if l.follow(now, 0.4, false, f); now == 50*time.Second && l.use > 0.9 {
-			t.Errorf("20 s after the last miss, it is back at %v", l.use)
+	return l
+}
+
+func TestBlocksWithNoTimeForASecondTryTrimTheLoadUntilTheyAreYoungAgain(t *testing.T) {
+	f := hurried()
+	late := loadAfter(newLoad(), 60, 0.8, f)
+	if late.trim != mostTrim || late.target() > 0.8 {
+		t.Fatalf("after half a minute of old blocks, it aims for %v of the supply", late.target())
+	}
+	if held := loadAfter(late, 20, leastLate, f); held.trim < 0.9*mostTrim {
+		t.Errorf("10 s after they are in time again, the trim is down to %v", held.trim)
+	}
+	if calm := loadAfter(late, 80, 0.5, f); calm.target() != use(0.5, f) {
+		t.Errorf("after 40 s of young blocks, it aims for only %v", calm.target())
+	}
+}
+
+func TestBlocksWithTimeLeftOrAPriceLeaveTheLoadToTheirAge(t *testing.T) {
+	sliced := hurried()
+	sliced.Sliced = true
+	for name, c := range map[string]struct {
+		stream.Format
+		lateness float64
+	}{
+		"young ones":      {hurried(), 0.6},
+		"at a long delay": {format, 0.8},
+		"slices":          {sliced, 0.8},
+	} {
+		if l := loadAfter(newLoad(), 60, c.lateness, c.Format); l.trim != 0 {
+			t.Errorf("%s: it trims %v of the supply", name, l.trim)
 		}
 	}
-	if l.use != use(0.4, f) {
-		t.Errorf("after minutes of calm, it aims for only %v", l.use)
-	}
 }
 
-func TestOtherMissesLeaveTheLoadToTheAge(t *testing.T) {
-	for name, c := range map[string]struct {
-		delay, every time.Duration
-		lateness     float64
-	}{
-		"one long run, as in an outage":   {3 * time.Second, time.Second / 2, 0.72},
-		"rare ones":                       {3 * time.Second, missMemory, 0.72},
-		"while blocks are young":          {3 * time.Second, 5 * time.Second, 0.6},
-		"with time left for a second try": {8 * time.Second, 5 * time.Second, 0.72},
-	} {
-		if l, f := loadAfter(c.delay, c.lateness, c.every); l.use != use(c.lateness, f) {
-			t.Errorf("%s: it aims for %v of the supply, not %v", name, l.use, use(c.lateness, f))
+// The mesh is a queue, which can carry only some of what is taken for its supply. Demand follows the load 4 s late.
+func TestAnOverratedSupplyEndsInASteadyLoadThatLeavesTimeForASecondTry(t *testing.T) {
+	const youngest, oldest, lag = 0.55, 0.85, 8
+	f := hurried()
+	for _, carried := range []float64{0.85, 0.9, 0.95} {
+		l, lateness, aims := newLoad(), youngest, slices.Repeat([]float64{1}, lag)
+		var ages []float64
+		for round := range 360 {
+			lateness += (aims[round]/carried - 1) * roundSeconds / f.Delay.Seconds()
+			lateness = min(max(lateness, youngest), oldest)
+			l.follow(lateness, f)
+			aims, ages = append(aims, l.target()), append(ages, lateness)
+		}
+		if least, most := slices.Min(ages[240:]), slices.Max(ages[240:]); most > 0.74 || most-least > 0.02 {
+			t.Errorf("if it can carry %v, blocks are from %.3f to %.3f of the delay old in the third minute", carried, least, most)
 		}
 	}
 }
